@@ -1,0 +1,33 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>com.worthwise</groupId>
+    <artifactId>worthwise</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>worthwise-gateway</artifactId>
+  <description>HTTP API, chunker, write path and search</description>
+  <dependencies>
+    <dependency>
+      <groupId>com.worthwise</groupId>
+      <artifactId>worthwise-routing</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.worthwise</groupId>
+      <artifactId>worthwise-embedder</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.worthwise</groupId>
+      <artifactId>worthwise-simulator</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

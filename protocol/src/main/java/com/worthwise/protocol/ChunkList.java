@@ -1,0 +1,97 @@
+package com.worthwise.protocol;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+/**
+ * A view of the chunks of one document, in text order. A hash can occur more than once.
+ *
+ * <pre>entry = hash (16 bytes) | start byte (4 bytes) | length in bytes (2 bytes), all big-endian</pre>
+ */
+public final class ChunkList {
+    private static final int START_OFFSET = ChunkHash.BYTES;
+    private static final int LENGTH_OFFSET = START_OFFSET + Integer.BYTES;
+    private static final int ENTRY_BYTES = LENGTH_OFFSET + Short.BYTES;
+
+    private final ByteString bytes;
+    private final ByteBuffer buffer;
+
+    public ChunkList(ByteString bytes) {
+        this.bytes = bytes;
+        this.buffer = bytes.asReadOnlyByteBuffer().slice();
+    }
+
+    /** Returns the number of chunks in an encoded list. */
+    public static int countChunks(ByteString bytes) {
+        return bytes.size() / ENTRY_BYTES;
+    }
+
+    public int getChunkCount() {
+        return countChunks(bytes);
+    }
+
+    public ChunkHash getHash(int chunkIndex) {
+        int offset = chunkIndex * ENTRY_BYTES;
+        return new ChunkHash(buffer.getLong(offset), buffer.getLong(offset + Long.BYTES));
+    }
+
+    public int getStartByte(int chunkIndex) {
+        return buffer.getInt(chunkIndex * ENTRY_BYTES + START_OFFSET);
+    }
+
+    public int getLengthBytes(int chunkIndex) {
+        return buffer.getChar(chunkIndex * ENTRY_BYTES + LENGTH_OFFSET);
+    }
+
+    /** Returns the index of the first chunk with {@code hash}, or -1. */
+    public int findChunk(ChunkHash hash) {
+        for (int offset = 0; offset < buffer.limit(); offset += ENTRY_BYTES) {
+            if (buffer.getLong(offset) == hash.high() && buffer.getLong(offset + Long.BYTES) == hash.low()) {
+                return offset / ENTRY_BYTES;
+            }
+        }
+        return -1;
+    }
+
+    /** Returns a new set of the distinct hashes, in text order. */
+    public Set<ChunkHash> collectHashes() {
+        Set<ChunkHash> hashes = LinkedHashSet.newLinkedHashSet(getChunkCount());
+        for (int chunkIndex = 0; chunkIndex < getChunkCount(); chunkIndex++) {
+            hashes.add(getHash(chunkIndex));
+        }
+        return hashes;
+    }
+
+    public ByteString toBytes() {
+        return bytes;
+    }
+
+    /** Hashes and collects the chunks of one text. */
+    public static final class Builder {
+        private final byte[] text;
+        private ByteBuffer entries = ByteBuffer.allocate(16 * ENTRY_BYTES);
+
+        public Builder(byte[] text) {
+            this.text = text;
+        }
+
+        public Builder addChunk(int startByte, int lengthBytes) {
+            if (!entries.hasRemaining()) {
+                int size = entries.position();
+                entries = ByteBuffer.wrap(Arrays.copyOf(entries.array(), 2 * size))
+                        .position(size);
+            }
+            ChunkHash hash = ChunkHash.hashText(text, startByte, lengthBytes);
+            entries.putLong(hash.high()).putLong(hash.low()).putInt(startByte).putChar((char) lengthBytes);
+            return this;
+        }
+
+        public ChunkList build() {
+            return new ChunkList(UnsafeByteOperations.unsafeWrap(entries.array(), 0, entries.position()));
+        }
+    }
+}

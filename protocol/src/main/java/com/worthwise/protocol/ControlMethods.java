@@ -1,0 +1,48 @@
+package com.worthwise.protocol;
+
+import com.google.protobuf.Empty;
+import com.worthwise.protocol.message.ApiKey;
+import com.worthwise.protocol.message.ApiKeyList;
+import com.worthwise.protocol.message.ClusterStatus;
+import com.worthwise.protocol.message.GetClusterStatusRequest;
+import com.worthwise.protocol.message.GetOperationRequest;
+import com.worthwise.protocol.message.HeartbeatRequest;
+import com.worthwise.protocol.message.HeartbeatResponse;
+import com.worthwise.protocol.message.LocatePartitionRequest;
+import com.worthwise.protocol.message.OperationStatus;
+import com.worthwise.protocol.message.PartitionLocation;
+import com.worthwise.protocol.message.StartOperationRequest;
+import com.worthwise.runtime.rpc.RpcMethod;
+
+/** The remote procedures of the controller. Its leader answers, unless stated otherwise. */
+public final class ControlMethods {
+    /** Registers the node and reports its replicas. */
+    public static final RpcMethod<HeartbeatRequest, HeartbeatResponse> HEARTBEAT =
+            new RpcMethod<>(300, "heartbeat", HeartbeatRequest.parser(), HeartbeatResponse.parser());
+
+    /** Any controller replica, with or without a leader. UNAVAILABLE before the initial placement. */
+    public static final RpcMethod<LocatePartitionRequest, PartitionLocation> LOCATE_PARTITION =
+            new RpcMethod<>(301, "locate_partition", LocatePartitionRequest.parser(), PartitionLocation.parser());
+
+    /** Reflects every operation that has been reported as succeeded. */
+    public static final RpcMethod<GetClusterStatusRequest, ClusterStatus> GET_CLUSTER_STATUS =
+            new RpcMethod<>(302, "get_cluster_status", GetClusterStatusRequest.parser(), ClusterStatus.parser());
+
+    /** The operation is durable on return. */
+    public static final RpcMethod<StartOperationRequest, OperationStatus> START_OPERATION =
+            new RpcMethod<>(303, "start_operation", StartOperationRequest.parser(), OperationStatus.parser());
+
+    /** Returns a running or recently finished operation. */
+    public static final RpcMethod<GetOperationRequest, OperationStatus> GET_OPERATION =
+            new RpcMethod<>(304, "get_operation", GetOperationRequest.parser(), OperationStatus.parser());
+
+    /** Creates or replaces the key with that ID. A revoked key stays revoked. */
+    public static final RpcMethod<ApiKey, Empty> PUT_API_KEY =
+            new RpcMethod<>(305, "put_api_key", ApiKey.parser(), Empty.parser());
+
+    /** Linearizable. */
+    public static final RpcMethod<Empty, ApiKeyList> LIST_API_KEYS =
+            new RpcMethod<>(306, "list_api_keys", Empty.parser(), ApiKeyList.parser());
+
+    private ControlMethods() {}
+}

@@ -1,0 +1,55 @@
+package com.worthwise.protocol;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.protocol.message.KeyRange;
+import java.util.HexFormat;
+
+/** Operations on half-open key ranges, in which an empty end key is unbounded. */
+public final class KeyRanges {
+    public static final KeyRange ALL_KEYS = KeyRange.getDefaultInstance();
+
+    private KeyRanges() {}
+
+    public static KeyRange createRange(ByteString startKey, ByteString endKey) {
+        return KeyRange.newBuilder().setStartKey(startKey).setEndKey(endKey).build();
+    }
+
+    public static boolean containsKey(KeyRange range, ByteString key) {
+        return Keys.compareKeys(range.getStartKey(), key) <= 0 && isBelowEnd(key, range);
+    }
+
+    public static boolean containsRange(KeyRange outer, KeyRange inner) {
+        return Keys.compareKeys(outer.getStartKey(), inner.getStartKey()) <= 0 && compareEnds(inner, outer) <= 0;
+    }
+
+    public static boolean isOverlapping(KeyRange left, KeyRange right) {
+        return isBelowEnd(left.getStartKey(), right) && isBelowEnd(right.getStartKey(), left);
+    }
+
+    /** Returns the keys that two overlapping ranges share. */
+    public static KeyRange intersectRanges(KeyRange left, KeyRange right) {
+        KeyRange laterStart = Keys.compareKeys(left.getStartKey(), right.getStartKey()) >= 0 ? left : right;
+        KeyRange earlierEnd = compareEnds(left, right) <= 0 ? left : right;
+        return createRange(laterStart.getStartKey(), earlierEnd.getEndKey());
+    }
+
+    /** Returns {@code key} in hexadecimal, which sorts as the key does. */
+    public static String formatKey(ByteString key) {
+        return HexFormat.of().formatHex(key.toByteArray());
+    }
+
+    public static String formatRange(KeyRange range) {
+        return "[" + formatKey(range.getStartKey()) + ", " + formatKey(range.getEndKey()) + ")";
+    }
+
+    private static boolean isBelowEnd(ByteString key, KeyRange range) {
+        return range.getEndKey().isEmpty() || Keys.compareKeys(key, range.getEndKey()) < 0;
+    }
+
+    private static int compareEnds(KeyRange left, KeyRange right) {
+        if (left.getEndKey().isEmpty() || right.getEndKey().isEmpty()) {
+            return Boolean.compare(left.getEndKey().isEmpty(), right.getEndKey().isEmpty());
+        }
+        return Keys.compareKeys(left.getEndKey(), right.getEndKey());
+    }
+}

@@ -1,0 +1,27 @@
+package com.worthwise.protocol;
+
+import com.worthwise.protocol.message.KeyRange;
+import com.worthwise.protocol.message.PartitionDescriptor;
+import com.worthwise.protocol.message.Role;
+import com.worthwise.protocol.message.ShardDescriptor;
+import java.util.List;
+import java.util.Locale;
+
+/** Queries on the shard table of a partition. */
+public final class ShardTables {
+    public static final List<Role> STORE_ROLES = List.of(Role.TEXT, Role.METADATA, Role.VECTOR);
+
+    private ShardTables() {}
+
+    /** Returns the current shards of {@code store} that overlap {@code range}. */
+    public static List<ShardDescriptor> findShards(PartitionDescriptor partition, Role store, KeyRange range) {
+        return partition.getShardsList().stream()
+                .filter(shard -> shard.getStore() == store && KeyRanges.isOverlapping(shard.getRange(), range))
+                .toList();
+    }
+
+    /** Returns the name of {@code role} in the HTTP API, the command line and metrics. */
+    public static String formatRole(Role role) {
+        return role.name().toLowerCase(Locale.ROOT);
+    }
+}

@@ -1,0 +1,49 @@
+package com.worthwise.protocol;
+
+import com.google.protobuf.Empty;
+import com.worthwise.protocol.message.FindSplitKeyRequest;
+import com.worthwise.protocol.message.FindSplitKeyResponse;
+import com.worthwise.protocol.message.GetChunkTextsRequest;
+import com.worthwise.protocol.message.GetChunkTextsResponse;
+import com.worthwise.protocol.message.GetMetadataRequest;
+import com.worthwise.protocol.message.GetMetadataResponse;
+import com.worthwise.protocol.message.ReplicaRequest;
+import com.worthwise.protocol.message.SearchVectorsRequest;
+import com.worthwise.protocol.message.SearchVectorsResponse;
+import com.worthwise.protocol.message.StoreReplicaStatus;
+import com.worthwise.protocol.message.VerifyReplicaRequest;
+import com.worthwise.protocol.message.VerifyReplicaResponse;
+import com.worthwise.runtime.rpc.RpcMethod;
+
+/** The remote procedures of a node with a store role. The replica ID in a request selects the store. */
+public final class StoreMethods {
+    /** Metadata store. */
+    public static final RpcMethod<GetMetadataRequest, GetMetadataResponse> GET_METADATA =
+            new RpcMethod<>(400, "get_metadata", GetMetadataRequest.parser(), GetMetadataResponse.parser());
+
+    /** Text store. */
+    public static final RpcMethod<GetChunkTextsRequest, GetChunkTextsResponse> GET_CHUNK_TEXTS =
+            new RpcMethod<>(401, "get_chunk_texts", GetChunkTextsRequest.parser(), GetChunkTextsResponse.parser());
+
+    /** Vector store. */
+    public static final RpcMethod<SearchVectorsRequest, SearchVectorsResponse> SEARCH_VECTORS =
+            new RpcMethod<>(402, "search_vectors", SearchVectorsRequest.parser(), SearchVectorsResponse.parser());
+
+    /** Any store. */
+    public static final RpcMethod<VerifyReplicaRequest, VerifyReplicaResponse> VERIFY_REPLICA =
+            new RpcMethod<>(403, "verify_replica", VerifyReplicaRequest.parser(), VerifyReplicaResponse.parser());
+
+    /** Any store. */
+    public static final RpcMethod<FindSplitKeyRequest, FindSplitKeyResponse> FIND_SPLIT_KEY =
+            new RpcMethod<>(404, "find_split_key", FindSplitKeyRequest.parser(), FindSplitKeyResponse.parser());
+
+    /** Any store. Returns the status now, whereas a heartbeat can be old. */
+    public static final RpcMethod<ReplicaRequest, StoreReplicaStatus> GET_REPLICA_STATUS =
+            new RpcMethod<>(405, "get_replica_status", ReplicaRequest.parser(), StoreReplicaStatus.parser());
+
+    /** Any store. Returns when the compaction has finished. */
+    public static final RpcMethod<ReplicaRequest, Empty> COMPACT_REPLICA =
+            new RpcMethod<>(406, "compact_replica", ReplicaRequest.parser(), Empty.parser());
+
+    private StoreMethods() {}
+}

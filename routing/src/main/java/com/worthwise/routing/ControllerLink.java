@@ -1,0 +1,132 @@
+package com.worthwise.routing;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.worthwise.protocol.ControlMethods;
+import com.worthwise.protocol.message.HeartbeatRequest;
+import com.worthwise.protocol.message.HeartbeatResponse;
+import com.worthwise.protocol.message.NodeDescriptor;
+import com.worthwise.protocol.message.StringList;
+import com.worthwise.runtime.EventLoop;
+import com.worthwise.runtime.Futures;
+import com.worthwise.runtime.NodeEnvironment;
+import com.worthwise.runtime.disk.DiskException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Sends the heartbeats of a node to the controller and hands each response to the node's roles. */
+public final class ControllerLink {
+    public static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(250);
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(ControllerLink.class);
+    private static final Duration ATTEMPT_TIMEOUT = Duration.ofMillis(700);
+    private static final Duration TIMEOUT = Duration.ofSeconds(3);
+    private static final String ADDRESSES_PATH = "controller-addresses";
+
+    private final NodeEnvironment environment;
+    private final NodeDescriptor node;
+    private final List<String> seedAddresses;
+    private final EventLoop loop;
+    private final ReplicaGroupClient controller;
+    private final List<Participant> participants = new ArrayList<>();
+    private List<String> controllerAddresses;
+
+    /** A role that reports to the controller. It is called on the link's loop and must not block. */
+    public interface Participant {
+        default void addToHeartbeat(HeartbeatRequest.Builder heartbeat) {}
+
+        default void handleHeartbeatResponse(HeartbeatResponse response) {}
+    }
+
+    /** {@code seedAddresses} are the first members of the controller group. */
+    public ControllerLink(NodeEnvironment environment, NodeDescriptor node, List<String> seedAddresses) {
+        this.environment = environment;
+        this.node = node;
+        this.seedAddresses = List.copyOf(seedAddresses);
+        loop = environment.createEventLoop("heartbeat");
+        controllerAddresses = loadControllerAddresses();
+        controller = new ReplicaGroupClient(environment, listCandidateAddresses(), () -> {});
+    }
+
+    public NodeDescriptor getNode() {
+        return node;
+    }
+
+    public List<String> getSeedAddresses() {
+        return seedAddresses;
+    }
+
+    public ReplicaGroupClient getController() {
+        return controller;
+    }
+
+    public void addParticipant(Participant participant) {
+        loop.execute(() -> participants.add(participant));
+    }
+
+    /** Starts the heartbeats. Call it after every role has opened its replicas, so that the first one is complete. */
+    public void start() {
+        loop.execute(this::sendHeartbeat);
+    }
+
+    public void stop() {
+        loop.close();
+    }
+
+    private void sendHeartbeat() {
+        HeartbeatRequest.Builder heartbeat = HeartbeatRequest.newBuilder()
+                .setNode(node)
+                .setFreeDiskBytes(environment.getDisk().getFreeBytes())
+                .setTotalDiskBytes(environment.getDisk().getTotalBytes());
+        participants.forEach(participant -> participant.addToHeartbeat(heartbeat));
+        Futures.handleOnLoop(
+                controller.callLeader(ControlMethods.HEARTBEAT, heartbeat.build(), ATTEMPT_TIMEOUT, TIMEOUT),
+                loop,
+                response -> {
+                    updateControllerAddresses(response.getControllerAddressesList());
+                    participants.forEach(participant -> participant.handleHeartbeatResponse(response));
+                    loop.schedule(HEARTBEAT_INTERVAL, this::sendHeartbeat);
+                },
+                _ -> loop.schedule(HEARTBEAT_INTERVAL, this::sendHeartbeat));
+    }
+
+    private void updateControllerAddresses(List<String> addresses) {
+        if (addresses.isEmpty() || addresses.equals(controllerAddresses)) {
+            return;
+        }
+        controllerAddresses = List.copyOf(addresses);
+        controller.updateMembers(listCandidateAddresses());
+        try {
+            environment
+                    .getDisk()
+                    .writeRecord(
+                            ADDRESSES_PATH,
+                            StringList.newBuilder()
+                                    .addAllValues(addresses)
+                                    .build()
+                                    .toByteArray());
+        } catch (DiskException e) {
+            LOGGER.warn("cannot save the controller addresses: {}", e.getMessage());
+        }
+    }
+
+    private List<String> loadControllerAddresses() {
+        try {
+            byte[] record = environment.getDisk().readRecord(ADDRESSES_PATH).orElse(new byte[0]);
+            return StringList.parseFrom(record).getValuesList();
+        } catch (DiskException | InvalidProtocolBufferException e) {
+            LOGGER.warn("using the seeds, because the saved controller addresses are unreadable: {}", e.getMessage());
+            return List.of();
+        }
+    }
+
+    private List<String> listCandidateAddresses() {
+        Set<String> addresses = new LinkedHashSet<>(controllerAddresses);
+        addresses.addAll(seedAddresses);
+        return List.copyOf(addresses);
+    }
+}

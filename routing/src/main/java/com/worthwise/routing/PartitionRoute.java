@@ -1,0 +1,44 @@
+package com.worthwise.routing;
+
+import com.worthwise.protocol.message.KeyRange;
+import com.worthwise.protocol.message.PartitionDescriptor;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** What this node knows of one partition. There is one instance for each partition, which its router updates. */
+public final class PartitionRoute {
+    private final long partitionId;
+    private final ReplicaGroupClient client;
+
+    volatile KeyRange range = KeyRange.getDefaultInstance();
+    volatile @Nullable PartitionDescriptor descriptor;
+
+    // Guarded by the router's lock.
+    long rangeEpoch = -1;
+    long nextLookupMillis = Long.MIN_VALUE;
+
+    @Nullable
+    CompletableFuture<PartitionDescriptor> runningRefresh;
+
+    PartitionRoute(long partitionId, ReplicaGroupClient client) {
+        this.partitionId = partitionId;
+        this.client = client;
+    }
+
+    public long getPartitionId() {
+        return partitionId;
+    }
+
+    public ReplicaGroupClient getClient() {
+        return client;
+    }
+
+    public KeyRange getRange() {
+        return range;
+    }
+
+    /** Returns the newest descriptor that this node has seen, or null if it has seen none. */
+    public @Nullable PartitionDescriptor getDescriptor() {
+        return descriptor;
+    }
+}

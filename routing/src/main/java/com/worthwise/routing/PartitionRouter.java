@@ -1,0 +1,214 @@
+package com.worthwise.routing;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.worthwise.protocol.ControlMethods;
+import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.LogMethods;
+import com.worthwise.protocol.message.Assignment;
+import com.worthwise.protocol.message.GetPartitionRequest;
+import com.worthwise.protocol.message.HeartbeatResponse;
+import com.worthwise.protocol.message.KeyRange;
+import com.worthwise.protocol.message.LocatePartitionRequest;
+import com.worthwise.protocol.message.PartitionDescriptor;
+import com.worthwise.protocol.message.PartitionLocation;
+import com.worthwise.runtime.Futures;
+import com.worthwise.runtime.NodeEnvironment;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Maps keys to partitions for all roles of a node. Thread-safe.
+ *
+ * <p>It learns from heartbeat responses and from the descriptors that partitions return, and asks the controller only
+ * for a key that it cannot route. A partition keeps its start key for life, because a split gives the child the upper
+ * part.
+ */
+public final class PartitionRouter implements ControllerLink.Participant {
+    private static final Duration ATTEMPT_TIMEOUT = Duration.ofMillis(400);
+    private static final Duration LOOKUP_TIMEOUT = Duration.ofMillis(1500);
+    private static final long LOOKUP_INTERVAL_MILLIS = 500;
+    private static final int MAX_REDIRECT_COUNT = 8;
+
+    private final NodeEnvironment environment;
+    private final ReplicaGroupClient controller;
+    private final Map<Long, PartitionRoute> routesById = new ConcurrentHashMap<>();
+    private final ConcurrentNavigableMap<ByteString, PartitionRoute> routesByStartKey =
+            new ConcurrentSkipListMap<>(Keys::compareKeys);
+
+    public PartitionRouter(NodeEnvironment environment, ReplicaGroupClient controller) {
+        this.environment = environment;
+        this.controller = controller;
+    }
+
+    /** Returns the cached route of {@code key}, or null. */
+    public @Nullable PartitionRoute findRoute(ByteString key) {
+        Map.Entry<ByteString, PartitionRoute> entry = routesByStartKey.floorEntry(key);
+        return entry != null && KeyRanges.containsKey(entry.getValue().range, key) ? entry.getValue() : null;
+    }
+
+    /** Returns the route of {@code key}, or fails with UNAVAILABLE if neither the cache nor the controller has one. */
+    public CompletableFuture<PartitionRoute> resolveRoute(ByteString key) {
+        PartitionRoute route = findRoute(key);
+        if (route != null) {
+            return CompletableFuture.completedFuture(route);
+        }
+        return lookUpLocation(key).handle((_, _) -> {
+            PartitionRoute found = findRoute(key);
+            if (found == null) {
+                throw new RpcException(
+                        RpcStatus.UNAVAILABLE, "no partition is known for key " + KeyRanges.formatKey(key));
+            }
+            return found;
+        });
+    }
+
+    /** Runs {@code call} on the route of {@code key}, and again on the new route whenever it fails with MOVED. */
+    public <R> CompletableFuture<R> callWithRoute(ByteString key, Function<PartitionRoute, CompletableFuture<R>> call) {
+        return callWithRoute(key, call, MAX_REDIRECT_COUNT);
+    }
+
+    /** Returns the cached descriptor of {@code route}, or fetches one. */
+    public CompletableFuture<PartitionDescriptor> resolveDescriptor(PartitionRoute route) {
+        PartitionDescriptor descriptor = route.descriptor;
+        return descriptor != null ? CompletableFuture.completedFuture(descriptor) : refreshDescriptor(route);
+    }
+
+    /** Fetches the descriptor from any replica and returns the newest one known. Concurrent callers share one call. */
+    public CompletableFuture<PartitionDescriptor> refreshDescriptor(PartitionRoute route) {
+        CompletableFuture<PartitionDescriptor> refresh = new CompletableFuture<>();
+        synchronized (this) {
+            CompletableFuture<PartitionDescriptor> running = route.runningRefresh;
+            if (running != null && !running.isDone()) {
+                return running;
+            }
+            route.runningRefresh = refresh;
+        }
+        GetPartitionRequest request = GetPartitionRequest.newBuilder()
+                .setPartitionId(route.getPartitionId())
+                .build();
+        PartitionDescriptor previous = route.descriptor;
+        Futures.forwardOutcome(
+                route.getClient()
+                        .callAnyReplica(LogMethods.GET_PARTITION, request, ATTEMPT_TIMEOUT, LOOKUP_TIMEOUT)
+                        .thenApply(response -> {
+                            learnDescriptor(response.getPartition());
+                            PartitionDescriptor newest = route.descriptor;
+                            if (previous == null
+                                    || previous.getEpoch()
+                                            < response.getPartition().getEpoch()) {
+                                route.getClient().updateMembers(response.getMemberAddressesList());
+                            } else {
+                                // The caller expected a change, so this replica may be cut off from its leader.
+                                route.getClient().rotateReplica();
+                            }
+                            if (newest == null) {
+                                throw new RpcException(
+                                        RpcStatus.UNAVAILABLE,
+                                        "partition " + route.getPartitionId() + " is not initialized");
+                            }
+                            return newest;
+                        }),
+                refresh);
+        return refresh;
+    }
+
+    /** Learns the descriptor in a MOVED failure, if it has one, and returns whether {@code failure} is MOVED. */
+    public boolean learnFromFailure(Throwable failure) {
+        RpcException exception = RpcException.fromFailure(failure);
+        if (exception.getStatus() != RpcStatus.MOVED) {
+            return false;
+        }
+        try {
+            learnDescriptor(PartitionDescriptor.parseFrom(exception.getDetails().toByteArray()));
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("details of a MOVED failure are not a partition descriptor", e);
+        }
+        return true;
+    }
+
+    /** Caches {@code descriptor} and the locations of its children, unless a newer one is known. */
+    public synchronized void learnDescriptor(PartitionDescriptor descriptor) {
+        PartitionRoute route = routesById.get(descriptor.getPartitionId());
+        PartitionDescriptor known = route == null ? null : route.descriptor;
+        if (route == null || descriptor.getEpoch() <= (known == null ? 0 : known.getEpoch())) {
+            return;
+        }
+        for (PartitionLocation child : descriptor.getChildrenList()) {
+            if (!routesById.containsKey(child.getPartitionId())) {
+                learnLocation(child);
+            }
+        }
+        route.descriptor = descriptor;
+        updateRange(route, descriptor.getRange(), descriptor.getEpoch());
+    }
+
+    /** Caches {@code location}, which has at least one member, and returns its route. */
+    public synchronized PartitionRoute learnLocation(PartitionLocation location) {
+        PartitionRoute route = routesById.computeIfAbsent(
+                location.getPartitionId(),
+                partitionId -> new PartitionRoute(
+                        partitionId,
+                        new ReplicaGroupClient(
+                                environment, location.getMemberAddressesList(), () -> refreshLocation(partitionId))));
+        route.getClient().updateMembers(location.getMemberAddressesList());
+        // A redirect is more recent than the controller's view, so the hint only replaces a missing or removed leader.
+        if (!location.getMemberAddressesList().contains(route.getClient().getLeaderAddress())) {
+            route.getClient().updateLeader(location.getLeaderAddress());
+        }
+        updateRange(route, location.getRange(), location.getEpoch());
+        return route;
+    }
+
+    @Override
+    public void handleHeartbeatResponse(HeartbeatResponse response) {
+        response.getAssignmentsList().stream().map(Assignment::getLocation).forEach(this::learnLocation);
+        response.getDirectory().getPartitionsList().forEach(this::learnLocation);
+    }
+
+    private <R> CompletableFuture<R> callWithRoute(
+            ByteString key, Function<PartitionRoute, CompletableFuture<R>> call, int remainingRedirectCount) {
+        return resolveRoute(key)
+                .thenCompose(call)
+                .exceptionallyCompose(failure -> learnFromFailure(failure) && remainingRedirectCount > 0
+                        ? callWithRoute(key, call, remainingRedirectCount - 1)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    private void updateRange(PartitionRoute route, KeyRange range, long epoch) {
+        if (epoch > route.rangeEpoch) {
+            route.rangeEpoch = epoch;
+            route.range = range;
+            routesByStartKey.put(range.getStartKey(), route);
+        }
+    }
+
+    private void refreshLocation(long partitionId) {
+        PartitionRoute route = routesById.get(partitionId);
+        long nowMillis = environment.getClock().getMonotonicMillis();
+        synchronized (this) {
+            if (route == null || nowMillis < route.nextLookupMillis) {
+                return;
+            }
+            route.nextLookupMillis = nowMillis + LOOKUP_INTERVAL_MILLIS;
+        }
+        lookUpLocation(route.range.getStartKey());
+    }
+
+    private CompletableFuture<PartitionRoute> lookUpLocation(ByteString key) {
+        LocatePartitionRequest request =
+                LocatePartitionRequest.newBuilder().setKey(key).build();
+        return controller
+                .callAnyReplica(ControlMethods.LOCATE_PARTITION, request, ATTEMPT_TIMEOUT, LOOKUP_TIMEOUT)
+                .thenApply(this::learnLocation);
+    }
+}

@@ -1,0 +1,180 @@
+package com.worthwise.routing;
+
+import com.google.protobuf.MessageLite;
+import com.worthwise.runtime.NodeEnvironment;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcMethod;
+import com.worthwise.runtime.rpc.RpcStatus;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Calls the members of one Raft group, following redirects and remembering who answered. Thread-safe. */
+public final class ReplicaGroupClient {
+    private static final Duration RETRY_DELAY = Duration.ofMillis(20);
+    private static final long MAX_RETRY_DELAY_MILLIS = 200;
+
+    private final NodeEnvironment environment;
+    private final Runnable onUnreachable;
+    private volatile List<String> memberAddresses;
+    private volatile String leaderAddress = "";
+    private volatile String replicaAddress = "";
+
+    /** {@code onUnreachable} runs after each round of attempts in which no member answered. */
+    ReplicaGroupClient(NodeEnvironment environment, List<String> memberAddresses, Runnable onUnreachable) {
+        this.environment = environment;
+        this.memberAddresses = List.copyOf(memberAddresses);
+        this.onUnreachable = onUnreachable;
+    }
+
+    public List<String> getMemberAddresses() {
+        return memberAddresses;
+    }
+
+    /** Returns the member that last answered as the leader or was named as it, or an empty string. */
+    public String getLeaderAddress() {
+        return leaderAddress;
+    }
+
+    /** Replaces the member list, unless {@code addresses} is empty. */
+    public void updateMembers(List<String> addresses) {
+        if (!addresses.isEmpty() && !addresses.equals(memberAddresses)) {
+            memberAddresses = List.copyOf(addresses);
+        }
+    }
+
+    void updateLeader(String address) {
+        if (!address.isEmpty()) {
+            leaderAddress = address;
+        }
+    }
+
+    /**
+     * Calls the leader with a request that must not be applied twice. It is sent again only after a definite refusal, so
+     * the status of a failure tells whether it can have taken effect.
+     */
+    public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callLeaderOnce(
+            RpcMethod<Q, R> method, Q request, Duration timeout) {
+        return new Call<>(method, request, Mode.LEADER_ONCE, timeout, timeout).start();
+    }
+
+    /** Calls the leader with an idempotent request, and tries another member after each {@code attemptTimeout}. */
+    public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callLeader(
+            RpcMethod<Q, R> method, Q request, Duration attemptTimeout, Duration timeout) {
+        return new Call<>(method, request, Mode.LEADER, attemptTimeout, timeout).start();
+    }
+
+    /** Calls any member with an idempotent request: the one that last answered, at first this node or the leader. */
+    public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callAnyReplica(
+            RpcMethod<Q, R> method, Q request, Duration attemptTimeout, Duration timeout) {
+        return new Call<>(method, request, Mode.ANY_REPLICA, attemptTimeout, timeout).start();
+    }
+
+    /** Makes the next {@link #callAnyReplica} start at another member, for a caller that suspects this one of lagging. */
+    public void rotateReplica() {
+        replicaAddress = getNextMember(replicaAddress);
+    }
+
+    private String getNextMember(String address) {
+        List<String> members = memberAddresses;
+        return members.get((members.indexOf(address) + 1) % members.size());
+    }
+
+    private enum Mode {
+        LEADER_ONCE,
+        LEADER,
+        ANY_REPLICA
+    }
+
+    /** The attempts of one request. MOVED, REJECTED and OVERLOADED end it. */
+    private final class Call<Q extends MessageLite, R extends MessageLite> {
+        private final CompletableFuture<R> result = new CompletableFuture<>();
+        private final RpcMethod<Q, R> method;
+        private final Q request;
+        private final Mode mode;
+        private final long attemptTimeoutNanos;
+        private final long deadlineNanos;
+        private int attemptCount;
+
+        Call(RpcMethod<Q, R> method, Q request, Mode mode, Duration attemptTimeout, Duration timeout) {
+            this.method = method;
+            this.request = request;
+            this.mode = mode;
+            attemptTimeoutNanos = attemptTimeout.toNanos();
+            deadlineNanos = environment.getClock().getMonotonicNanos() + timeout.toNanos();
+        }
+
+        CompletableFuture<R> start() {
+            sendAttempt(chooseFirstAddress());
+            return result;
+        }
+
+        private String chooseFirstAddress() {
+            if (mode == Mode.ANY_REPLICA) {
+                if (memberAddresses.contains(replicaAddress)) {
+                    return replicaAddress;
+                }
+                if (memberAddresses.contains(environment.getAddress())) {
+                    return environment.getAddress();
+                }
+            }
+            String leader = leaderAddress;
+            return leader.isEmpty() ? memberAddresses.getFirst() : leader;
+        }
+
+        private void sendAttempt(String address) {
+            attemptCount++;
+            Duration timeout = Duration.ofNanos(Math.max(1, Math.min(attemptTimeoutNanos, getRemainingNanos())));
+            environment.getTransport().call(address, method, request, timeout).whenComplete((response, failure) -> {
+                if (failure != null) {
+                    handleFailure(address, RpcException.fromFailure(failure));
+                    return;
+                }
+                if (mode == Mode.ANY_REPLICA) {
+                    replicaAddress = address;
+                } else {
+                    leaderAddress = address;
+                }
+                result.complete(response);
+            });
+        }
+
+        private void handleFailure(String address, RpcException failure) {
+            RpcStatus status = failure.getStatus();
+            if (status == RpcStatus.MOVED || status == RpcStatus.REJECTED || status == RpcStatus.OVERLOADED) {
+                result.completeExceptionally(failure);
+                return;
+            }
+            boolean redirected =
+                    status == RpcStatus.NOT_LEADER && !failure.getDetails().isEmpty();
+            String nextAddress = redirected ? failure.getDetails().toStringUtf8() : getNextMember(address);
+            if (mode == Mode.ANY_REPLICA) {
+                replicaAddress = nextAddress;
+            } else if (redirected || address.equals(leaderAddress)) {
+                leaderAddress = nextAddress;
+            }
+            int roundLength = memberAddresses.size() + 1;
+            boolean roundEnded = attemptCount % roundLength == 0;
+            long delayMillis = roundEnded
+                    ? Math.min(MAX_RETRY_DELAY_MILLIS, RETRY_DELAY.toMillis() * (attemptCount / roundLength))
+                    : 0;
+            if (roundEnded) {
+                onUnreachable.run();
+            }
+            // An attempt with almost no time left would turn a definite refusal into an unknown outcome.
+            boolean outOfTime =
+                    getRemainingNanos() <= RETRY_DELAY.plusMillis(delayMillis).toNanos();
+            if (outOfTime || (mode == Mode.LEADER_ONCE && !status.isDefiniteRefusal())) {
+                result.completeExceptionally(failure);
+            } else if (roundEnded) {
+                environment.getTimer().schedule(Duration.ofMillis(delayMillis), () -> sendAttempt(nextAddress));
+            } else {
+                sendAttempt(nextAddress);
+            }
+        }
+
+        private long getRemainingNanos() {
+            return deadlineNanos - environment.getClock().getMonotonicNanos();
+        }
+    }
+}

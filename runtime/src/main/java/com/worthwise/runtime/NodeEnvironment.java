@@ -1,0 +1,48 @@
+package com.worthwise.runtime;
+
+import com.worthwise.runtime.disk.Disk;
+import com.worthwise.runtime.http.HttpClient;
+import com.worthwise.runtime.rpc.Transport;
+import com.worthwise.runtime.settings.Settings;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.net.URI;
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** The resources of one node process. Thread-safe. An exception that escapes a task of any executor halts the node. */
+public interface NodeEnvironment {
+    /** Returns the advertised {@code host:port}, which identifies this node in the cluster. */
+    String getAddress();
+
+    Settings getSettings();
+
+    Clock getClock();
+
+    /** Returns a new generator for use by one thread. Its sequence differs between starts of a node. */
+    RandomGenerator createRandom();
+
+    /** Returns a new serial executor with its own thread. A task that blocks on the disk delays that loop only. */
+    EventLoop createEventLoop(String name);
+
+    /** Returns the pool, one thread for each core, for reads and scans that a request waits for. */
+    Executor getWorkerExecutor();
+
+    /** Returns the pool for long or blocking work, such as flushes, compactions and index builds. */
+    Executor getBackgroundExecutor();
+
+    /** Returns the shared loop for timeouts and retry delays. Its tasks must not block. */
+    EventLoop getTimer();
+
+    Transport getTransport();
+
+    /** Returns a client for the scheme, host and port of {@code origin}. */
+    HttpClient createHttpClient(URI origin);
+
+    Disk getDisk();
+
+    MeterRegistry getMeterRegistry();
+
+    /** Stops the process at once, after a violated invariant or a failed fsync. The call does not return. */
+    void halt(String reason, @Nullable Throwable cause);
+}

@@ -1,0 +1,45 @@
+package com.worthwise.runtime.disk;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An ordered key-value store without a write-ahead log. Thread-safe. A write is visible at once and durable after the
+ * next flush, which covers all tables atomically. The database also flushes by itself when its buffers fill.
+ */
+public interface Database extends DatabaseReader, AutoCloseable {
+    /** Applies {@code batch} atomically. */
+    void write(WriteBatch batch);
+
+    /** Blocks until all earlier writes are durable. */
+    void flush();
+
+    /** Returns the value of {@code key} that would survive a crash now. */
+    byte @Nullable [] getDurableValue(Table table, byte[] key);
+
+    Snapshot createSnapshot();
+
+    /** Flushes, then creates a durable, independent copy at {@code path} from hard links. */
+    void createCheckpoint(String path);
+
+    /** Blocks while the range is compacted, which releases the space of deleted rows. Empty keys are unbounded. */
+    void compactRange(Table table, byte[] startKey, byte[] endKey);
+
+    /** Returns the approximate bytes of the range, blob files excluded. An empty {@code endKey} is unbounded. */
+    long estimateRangeBytes(Table table, byte[] startKey, byte[] endKey);
+
+    /** Returns the bytes of all files of the database. */
+    long getSizeBytes();
+
+    /** Reads every file and checks its checksums. */
+    void verifyChecksums();
+
+    /** Closes without flushing. Later calls, also on open cursors and snapshots, fail with {@code CLOSED}. */
+    @Override
+    void close();
+
+    /** An immutable view of the database. */
+    interface Snapshot extends DatabaseReader, AutoCloseable {
+        @Override
+        void close();
+    }
+}

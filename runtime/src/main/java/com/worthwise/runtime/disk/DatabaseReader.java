@@ -1,0 +1,34 @@
+package com.worthwise.runtime.disk;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Read access to a {@link Database} or to one snapshot of it. */
+public interface DatabaseReader {
+    byte @Nullable [] getValue(Table table, byte[] key);
+
+    /** Returns the values of {@code keys} in order, with null for an absent key. */
+    List<byte @Nullable []> getValues(Table table, List<byte[]> keys);
+
+    /** Opens a consistent view of the keys in [{@code startKey}, {@code endKey}). An empty end key is unbounded. */
+    Cursor openCursor(Table table, byte[] startKey, byte[] endKey);
+
+    /** Iterates in ascending key order, starting before the first row. For use by one thread at a time. */
+    interface Cursor extends AutoCloseable {
+        /** Moves to the next row, and returns false if there is none. */
+        boolean advance();
+
+        /** Makes the next {@link #advance} move to the first row at or after {@code key}. */
+        void seek(byte[] key);
+
+        byte[] getKey();
+
+        byte[] getValue();
+
+        /** Copies as much of the value as fits into {@code buffer}, and returns the value's full length. */
+        int readValue(byte[] buffer);
+
+        @Override
+        void close();
+    }
+}

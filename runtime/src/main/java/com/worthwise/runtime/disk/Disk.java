@@ -1,0 +1,35 @@
+package com.worthwise.runtime.disk;
+
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The data directory of a node. Thread-safe. Paths are relative and use {@code /}; parent directories are created as
+ * needed. Every method can block, and throws {@link DiskException} on failure.
+ */
+public interface Disk {
+    /** Opens or creates a file. Its directory entry is durable on return. */
+    DiskFile openFile(String path);
+
+    /** Replaces a small file atomically and durably, with a format version and a checksum around {@code content}. */
+    void writeRecord(String path, byte[] content);
+
+    /** Returns the content that {@link #writeRecord} stored, or empty if the file does not exist. */
+    Optional<byte[]> readRecord(String path);
+
+    /** Opens or creates a database. After a crash it holds the writes up to some flush, as whole batches. */
+    Database openDatabase(String path, List<Table> tables);
+
+    /** Returns the sorted names of the entries in {@code directory}, or none if it does not exist. */
+    List<String> listDirectory(String directory);
+
+    /** Atomically and durably renames a file or directory, replacing a file at {@code targetPath}. */
+    void renamePath(String sourcePath, String targetPath);
+
+    /** Deletes a file, a closed database or a directory tree, if it exists. */
+    void deletePath(String path);
+
+    long getFreeBytes();
+
+    long getTotalBytes();
+}

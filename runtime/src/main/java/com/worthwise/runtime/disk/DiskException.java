@@ -1,0 +1,29 @@
+package com.worthwise.runtime.disk;
+
+import org.jspecify.annotations.Nullable;
+
+/** The failure of a file or database operation. */
+public final class DiskException extends RuntimeException {
+    /** The classes of failure that callers handle differently. */
+    public enum Kind {
+        /** A checksum does not match or a file is missing: rebuild the replica from the others. */
+        CORRUPT,
+        /** The database was closed concurrently. */
+        CLOSED,
+        /** The data has a format version that this release cannot read: never delete it. */
+        UNSUPPORTED_FORMAT,
+        /** A read, write or fsync failed, or the disk is full. */
+        IO_ERROR
+    }
+
+    private final Kind kind;
+
+    public DiskException(Kind kind, String message, @Nullable Throwable cause) {
+        super(message, cause);
+        this.kind = kind;
+    }
+
+    public Kind getKind() {
+        return kind;
+    }
+}

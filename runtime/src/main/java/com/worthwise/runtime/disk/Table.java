@@ -1,0 +1,16 @@
+package com.worthwise.runtime.disk;
+
+/** A named key space of a {@link Database} (a RocksDB column family), with keys in unsigned byte order. */
+public record Table(String name, Layout layout) {
+    /** The access pattern that a table is tuned for. */
+    public enum Layout {
+        /** Small values that are read by key or scanned. */
+        SMALL_VALUES,
+        /** Values of kilobytes that are already compressed and read by key. They are stored in blob files. */
+        LARGE_VALUES,
+        /** Incompressible values that are mostly scanned by key range. */
+        SCANNED_VALUES,
+        /** Short-lived rows that are inserted, scanned and deleted. */
+        QUEUE
+    }
+}

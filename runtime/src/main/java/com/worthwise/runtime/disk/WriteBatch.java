@@ -1,0 +1,38 @@
+package com.worthwise.runtime.disk;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** Mutations that a {@link Database} applies in order, atomically. It retains the arrays that it is given. */
+public final class WriteBatch {
+    /** One element of a batch. */
+    public sealed interface Mutation {}
+
+    public record Put(Table table, byte[] key, byte[] value) implements Mutation {}
+
+    public record Delete(Table table, byte[] key) implements Mutation {}
+
+    public record DeleteRange(Table table, byte[] startKey, byte[] endKey) implements Mutation {}
+
+    private final List<Mutation> mutations = new ArrayList<>();
+
+    public void put(Table table, byte[] key, byte[] value) {
+        mutations.add(new Put(table, key, value));
+    }
+
+    public void delete(Table table, byte[] key) {
+        mutations.add(new Delete(table, key));
+    }
+
+    /**
+     * Deletes the keys in [{@code startKey}, {@code endKey}); an empty end key is unbounded. Each range tombstone slows
+     * reads until it is flushed, so delete a few rows by key instead.
+     */
+    public void deleteRange(Table table, byte[] startKey, byte[] endKey) {
+        mutations.add(new DeleteRange(table, startKey, endKey));
+    }
+
+    public List<Mutation> getMutations() {
+        return mutations;
+    }
+}

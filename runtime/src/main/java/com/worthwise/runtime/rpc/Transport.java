@@ -1,0 +1,34 @@
+package com.worthwise.runtime.rpc;
+
+import com.google.protobuf.MessageLite;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * Sends messages to nodes, this one included, by advertised address. Thread-safe.
+ *
+ * <p>Messages can be lost, delayed and reordered, and one-way messages can be duplicated. A call reaches its handler at
+ * most once. Futures complete on a network thread. A message has at most {@link #MAX_MESSAGE_BYTES}, and the {@code
+ * bytes} fields of a received message share its buffer, so copy a small field before retaining it.
+ */
+public interface Transport {
+    int MAX_MESSAGE_BYTES = 64 << 20;
+
+    /** Returns the response, or fails with an {@link RpcException} within {@code timeout}. */
+    <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
+            String address, RpcMethod<Q, R> method, Q request, Duration timeout);
+
+    /** Sends {@code message} without a response. It is dropped if the peer is unreachable or its queue is full. */
+    <Q extends MessageLite> void send(String address, RpcMethod<Q, ?> method, Q message);
+
+    /** Registers the only handler of {@code method}. Until then, callers get {@link RpcStatus#UNAVAILABLE}. */
+    <Q extends MessageLite, R extends MessageLite> void registerHandler(
+            RpcMethod<Q, R> method, RpcHandler<Q, R> handler);
+
+    /**
+     * Registers a listener for the address of a peer whose connection was closed or refused. This is a hint for fast
+     * failure detection: a paused or partitioned peer produces none.
+     */
+    void addDisconnectListener(Consumer<String> listener);
+}

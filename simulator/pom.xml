@@ -1,0 +1,18 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>com.worthwise</groupId>
+    <artifactId>worthwise</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>worthwise-simulator</artifactId>
+  <description>Deterministic implementation of the runtime interfaces, for tests</description>
+  <dependencies>
+    <dependency>
+      <groupId>com.worthwise</groupId>
+      <artifactId>worthwise-runtime</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>
