@@ -1,0 +1,40 @@
+package com.worthwise.store;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.protocol.message.Change;
+import com.worthwise.protocol.message.Freshness;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The net effect of one feed batch that passed the guards: first the workspace deletions, then the changes. Its byte
+ * strings share the buffer of the whole response, so copy one before retaining it.
+ *
+ * @param changes at most one for each document, in version order
+ * @param previousFreshness the freshness of the replica before this batch
+ * @param catchingUp true if a change may replace earlier versions that this replica never saw, in which case work that
+ *     it leaves pending counts from {@code previousFreshness}
+ */
+public record ChangeBatch(
+        List<ByteString> deletedWorkspaceKeys,
+        List<DocumentChange> changes,
+        Freshness previousFreshness,
+        boolean catchingUp) {
+
+    /**
+     * A document or tombstone whose version is above the stored one.
+     *
+     * @param key the document key, as an array that may be retained and must not be modified
+     * @param previousRow the value in the document table, which a tombstone always has. If it is null the document has
+     *     no rows, although the database still returns those of a workspace that this batch deletes.
+     * @param firstVersion the version of the document's first change in this batch, which {@code change} may replace
+     * @param firstLogTimeMillis the log time of that first change
+     */
+    @SuppressWarnings("ArrayRecordComponent") // The arrays are those that the database takes and returns.
+    public record DocumentChange(
+            Change change, byte[] key, byte @Nullable [] previousRow, long firstVersion, long firstLogTimeMillis) {
+        public boolean isTombstone() {
+            return change.getKind() == Change.Kind.DOCUMENT_TOMBSTONE;
+        }
+    }
+}

@@ -1,0 +1,18 @@
+package com.worthwise.store;
+
+import com.worthwise.protocol.message.ReadTarget;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Runs the reads of a store's RPC handlers on the worker pool. Thread-safe, and it never blocks. A read fails with
+ * UNAVAILABLE if the node has no such open replica, and with OVERLOADED if too many reads are queued.
+ */
+public interface ReadAdmission {
+    /** Checks the state, epoch and range of the replica, waits as {@code target} asks, and runs {@code operation}. */
+    <S extends Store, R> CompletableFuture<R> submitRead(
+            Class<S> storeClass, ReadTarget target, ReadOperation<S, R> operation);
+
+    /** Runs {@code read} for a peer, on a store in any state: catching up, serving, or retired and still open. */
+    <S extends Store, R> CompletableFuture<R> submitPeerRead(Class<S> storeClass, long replicaId, Function<S, R> read);
+}

@@ -1,0 +1,21 @@
+package com.worthwise.store;
+
+import com.worthwise.protocol.message.Freshness;
+import com.worthwise.protocol.message.KeyRange;
+
+/** One read of a store of class {@code S}, with a response of class {@code R}. */
+public interface ReadOperation<S extends Store, R> {
+    /** Returns false if a replica with {@code range} must answer MOVED. Called on any thread. */
+    boolean isWithinRange(KeyRange range);
+
+    /**
+     * Returns false if the read should go on waiting although the replica's freshness has reached {@code minVersion}.
+     * Called on any thread, and only for a read that may wait.
+     */
+    default boolean reflectsVersion(S store, long minVersion) {
+        return true;
+    }
+
+    /** Reads on a worker thread. {@code freshness} was read just before the call. */
+    R readRows(S store, Freshness freshness);
+}
