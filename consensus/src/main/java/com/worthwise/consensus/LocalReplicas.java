@@ -1,0 +1,59 @@
+package com.worthwise.consensus;
+
+import com.worthwise.protocol.message.Replica;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's replicas of one kind of group, at most one for each group. Thread-safe, and no method blocks. Futures fail
+ * with {@code RpcException}. A replica deletes itself once it learns that a committed membership has removed it.
+ */
+public interface LocalReplicas<S extends StateMachine> {
+    /** Returns the state machine of an open replica, serving or not, or null. */
+    @Nullable
+    S findStateMachine(long groupId);
+
+    /** Returns the state machine of a serving replica, or throws {@code RpcException} with UNAVAILABLE. */
+    S getServingStateMachine(long groupId);
+
+    /** Returns the status of every replica, in the order of group IDs. */
+    List<ReplicaStatus> listStatuses();
+
+    /**
+     * Creates this node's replica of a new group, unless it exists, and returns it once it is durable. Every member must
+     * be given the same {@code initialMembers}, with distinct nonzero replica IDs. The replica follows the restart rule,
+     * so it starts when all of them answer, and it joins the group if that exists already. A node may therefore call
+     * this at each start. Fails with REJECTED if the group has removed this replica.
+     */
+    CompletableFuture<Replica> createInitialReplica(long groupId, List<Replica> initialMembers);
+
+    /**
+     * Recreates this node's replica among {@code members} under the restart rule, after its data was lost or a split
+     * was passed by a copy. Does nothing if the node has a replica of the group, or if that replica was removed.
+     */
+    CompletableFuture<@Nullable Void> recoverReplica(long groupId, List<Replica> members);
+
+    /**
+     * Creates a replica with a new ID for the leader to add as a learner, or returns the one that exists.
+     *
+     * @param memberAddresses the addresses of the current members
+     */
+    CompletableFuture<Replica> createLearner(long groupId, List<String> memberAddresses);
+
+    /**
+     * Asks the other members, and {@code memberAddresses}, whether this node's replica is a member, and deletes it if it
+     * is not: it was removed while unreachable, or it is a learner that was never added. Returns true if no replica
+     * remains. Safe to call on any hint.
+     */
+    CompletableFuture<Boolean> deleteReplicaIfRemoved(long groupId, List<String> memberAddresses);
+
+    /**
+     * Makes this node's replica the only voter of its group, with all entries of its own log committed. This loses the
+     * acknowledged writes that it lacks. Fails with REJECTED if its state is incomplete or the group has a leader.
+     */
+    CompletableFuture<@Nullable Void> forceRecovery(long groupId);
+
+    /** Hands over leadership, flushes and closes every replica. */
+    CompletableFuture<@Nullable Void> stopGracefully();
+}

@@ -1,0 +1,89 @@
+package com.worthwise.consensus;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.protocol.message.ChangeMembershipRequest;
+import com.worthwise.protocol.message.Replica;
+import com.worthwise.runtime.EventLoop;
+import com.worthwise.runtime.disk.Database;
+import com.worthwise.runtime.disk.DiskException;
+import com.worthwise.runtime.rpc.RpcException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A Raft group as one local replica sees it. Thread-safe unless stated otherwise. Futures complete on the group's event
+ * loop (on any thread once the replica is closed), within a bounded time, and fail with {@link RpcException}.
+ */
+public interface RaftGroup {
+    /** The largest command that fits into one message to a follower. */
+    int MAX_COMMAND_BYTES = 56 << 20;
+
+    long getGroupId();
+
+    /** Returns the loop that runs the state machine. It closes with the replica. */
+    EventLoop getEventLoop();
+
+    /** Returns false until the restart rule is satisfied, while state is being copied, and after closing. */
+    boolean isServing();
+
+    /** Returns true between the state machine's leadership callbacks. This is a hint and replaces no read barrier. */
+    boolean isLeader();
+
+    /** Returns the address of the known leader, or an empty string. */
+    String getLeaderAddress();
+
+    /** Returns the NOT_LEADER refusal, with the address of the known leader. */
+    RpcException createNotLeaderException();
+
+    /** Returns the committed membership. */
+    Membership getMembership();
+
+    ReplicaStatus getStatus();
+
+    /**
+     * Appends {@code command} and returns the result of {@link StateMachine#applyCommand}, directly after that call.
+     * Commands that one thread proposes are appended in order. NOT_LEADER, OVERLOADED (too many uncommitted entries or
+     * bytes, a full disk, a leadership transfer) and REJECTED (too large) mean that it was not appended and never
+     * applies. After OUTCOME_UNKNOWN it may still apply.
+     */
+    <R> CompletableFuture<R> proposeCommand(ByteString command, Class<R> resultType);
+
+    /**
+     * Completes once the state machine has applied every command that was committed before this call, as a majority
+     * confirmed after this call (ReadIndex). Concurrent calls share one round trip. Fails with NOT_LEADER or OVERLOADED.
+     */
+    CompletableFuture<@Nullable Void> awaitReadBarrier();
+
+    /**
+     * Changes the membership or transfers leadership, at the leader. Fails with REJECTED unless {@code
+     * expectedMembershipIndex} is the committed {@link Membership#index} and the change is valid: only a caught-up
+     * learner is promoted, and the leader does not remove itself, so transfer leadership first.
+     */
+    CompletableFuture<@Nullable Void> changeMembership(
+            ChangeMembershipRequest.Action action, Replica replica, long expectedMembershipIndex);
+
+    /**
+     * Returns the membership at the command being applied, which is the same on every replica. Call it only from {@link
+     * StateMachine#applyCommand}.
+     */
+    Membership getAppliedMembership();
+
+    /**
+     * Creates the local replica of a split's child, durably. Call it only from {@link StateMachine#applyCommand}, before
+     * the parent writes the split to its own database. It does nothing if {@code members} has none at this node or if
+     * the node has or had a replica of the child, so a replay is harmless.
+     *
+     * @param members the child's voters, with new replica IDs
+     * @param initializer is given a copy of this replica's database, and must turn it into the child's first state,
+     *     with applied index 1
+     */
+    void createChildReplica(long childGroupId, List<Replica> members, Consumer<Database> initializer);
+
+    /**
+     * Reports a failure of the database outside a state machine callback. CORRUPT rebuilds the replica from the others,
+     * CLOSED is ignored, and any other kind halts the node.
+     */
+    void reportDiskFailure(DiskException failure);
+}

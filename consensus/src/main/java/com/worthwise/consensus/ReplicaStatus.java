@@ -1,0 +1,42 @@
+package com.worthwise.consensus;
+
+import com.worthwise.protocol.message.PartitionReplicaStatus;
+import com.worthwise.protocol.message.Replica;
+import java.util.List;
+
+/**
+ * The state of a local replica at one recent time.
+ *
+ * @param membership the committed membership
+ * @param caughtUpMembers at the leader, the members that are within its log and keeping up, itself included
+ * @param waitReason why the replica is not serving, for operators, or an empty string
+ */
+public record ReplicaStatus(
+        long groupId,
+        long replicaId,
+        boolean serving,
+        boolean leader,
+        long term,
+        long commitIndex,
+        Membership membership,
+        List<Replica> caughtUpMembers,
+        String waitReason) {
+
+    /** Returns the heartbeat report, without the fields that only the state machine knows. */
+    public PartitionReplicaStatus.Builder toHeartbeatStatus() {
+        PartitionReplicaStatus.Builder status = PartitionReplicaStatus.newBuilder()
+                .setPartitionId(groupId)
+                .setReplicaId(replicaId)
+                .setServing(serving)
+                .setLeader(leader)
+                .setTerm(term)
+                .setMembershipIndex(membership.index());
+        for (Replica member : membership.listMembers()) {
+            status.addMembersBuilder()
+                    .setReplica(member)
+                    .setLearner(membership.learners().contains(member))
+                    .setCaughtUp(caughtUpMembers.contains(member));
+        }
+        return status;
+    }
+}

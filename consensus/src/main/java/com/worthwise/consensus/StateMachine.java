@@ -1,0 +1,60 @@
+package com.worthwise.consensus;
+
+import com.google.protobuf.ByteString;
+
+/**
+ * The replicated state of one local replica, kept in the database that {@link StateMachineFactory} was given. The host
+ * opens, flushes, closes and deletes that database.
+ *
+ * <p>Methods run on the group's event loop unless stated otherwise. A {@code DiskException} of kind {@code CORRUPT}
+ * rebuilds the replica from the others, with a new state machine. Any other exception halts the node.
+ */
+public interface StateMachine {
+    /**
+     * Returns the index of the last applied command, or 0. Store it in the same write batch as the command's rows. It
+     * may stay behind after a command that changed nothing. The host reads it only while the state is consistent.
+     */
+    long getAppliedIndex();
+
+    /**
+     * Applies a committed command deterministically, and returns the result for {@link RaftGroup#proposeCommand}.
+     * {@code index} is above {@link #getAppliedIndex}. Indexes have gaps, since Raft has entries of its own.
+     */
+    Object applyCommand(long index, ByteString command);
+
+    /**
+     * Returns the request for the next page of a state copy.
+     *
+     * <p>A replica that is behind the leader's log does not serve or apply. The host repeats {@code createCopyRequest}
+     * here, {@link #readCopyPage} at a peer and {@link #applyCopyPage} here, one call at a time, until the state is
+     * consistent and recent enough. The peer can differ for each page. After a restart the host resumes an unfinished
+     * copy, so keep the cursor in the database, in the batch of the page's rows. A copy starts from an empty or an
+     * older consistent state.
+     */
+    ByteString createCopyRequest();
+
+    /**
+     * Answers a peer's {@link #createCopyRequest} with a page of a few MiB at most, unless one row is larger. Runs on a
+     * background thread, concurrently with {@link #applyCommand}, so read from one database snapshot. Throws {@code
+     * RpcException} to make the peer ask another replica, for example if this one is behind the cursor.
+     */
+    ByteString readCopyPage(ByteString request);
+
+    /**
+     * Writes a page. Returns true if the state now equals the source's state at {@link #getAppliedIndex}; in-memory
+     * state must then be reloaded. More rounds can follow.
+     */
+    boolean applyCopyPage(ByteString page);
+
+    /** This replica now leads, and has applied every entry of earlier terms. */
+    default void onLeadershipAcquired(long term) {}
+
+    /** Follows {@link #onLeadershipAcquired}, also before {@link #onClosed}. */
+    default void onLeadershipLost() {}
+
+    /** {@link RaftGroup#isServing} changed. It is false at construction. */
+    default void onServingChanged(boolean serving) {}
+
+    /** The replica was stopped, deleted or found corrupt. Its event loop and database close after this call. */
+    default void onClosed() {}
+}

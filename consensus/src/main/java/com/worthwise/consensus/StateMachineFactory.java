@@ -1,0 +1,17 @@
+package com.worthwise.consensus;
+
+import com.worthwise.runtime.disk.Database;
+import com.worthwise.runtime.disk.Table;
+import java.util.List;
+
+/** Creates the state machines of one kind of group. */
+public interface StateMachineFactory<S extends StateMachine> {
+    /** Returns the tables of each replica's database. */
+    List<Table> getTables();
+
+    /**
+     * Loads a state machine, on the event loop of {@code group}. {@code database} can be empty, consistent, or hold an
+     * unfinished copy.
+     */
+    S createStateMachine(RaftGroup group, Database database);
+}
