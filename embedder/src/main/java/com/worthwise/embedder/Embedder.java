@@ -1,0 +1,26 @@
+package com.worthwise.embedder;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** An embedding model. Thread-safe. It neither queues nor retries: the caller bounds its concurrent calls. */
+public interface Embedder {
+    /**
+     * Embeds {@code texts} in one request. The future may complete on a network thread.
+     *
+     * @param texts 1 to {@link #getMaxBatchInputs} non-empty UTF-8 texts; if there are several, their total size is at
+     *     most {@link #getMaxBatchBytes}
+     * @return one vector for each text, in order, each of {@link #getDimensions} finite values and of unit length, or a
+     *     failure with an {@link EmbeddingException}
+     */
+    CompletableFuture<List<float[]>> embedTexts(List<ByteString> texts);
+
+    String getModel();
+
+    int getDimensions();
+
+    int getMaxBatchInputs();
+
+    int getMaxBatchBytes();
+}

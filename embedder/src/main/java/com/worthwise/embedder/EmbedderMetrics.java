@@ -1,0 +1,43 @@
+package com.worthwise.embedder;
+
+import com.worthwise.embedder.EmbeddingException.Kind;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.TimeUnit;
+
+/** The meters of one embedder client, tagged with its pool: {@code documents} or {@code queries}. */
+final class EmbedderMetrics {
+    private final Counter inputs;
+    private final Timer requests;
+    private final List<Counter> failuresByKind;
+
+    EmbedderMetrics(MeterRegistry registry, String pool) {
+        inputs = Counter.builder("worthwise.embedder.inputs")
+                .description("Texts embedded")
+                .tag("pool", pool)
+                .register(registry);
+        requests = Timer.builder("worthwise.embedder.requests")
+                .description("Latency of successful embedder requests")
+                .tag("pool", pool)
+                .register(registry);
+        failuresByKind = Arrays.stream(Kind.values())
+                .map(kind -> Counter.builder("worthwise.embedder.failures")
+                        .description("Failed embedder requests")
+                        .tags("pool", pool, "kind", kind.name().toLowerCase(Locale.ROOT))
+                        .register(registry))
+                .toList();
+    }
+
+    void recordSuccess(int inputCount, long latencyNanos) {
+        inputs.increment(inputCount);
+        requests.record(latencyNanos, TimeUnit.NANOSECONDS);
+    }
+
+    void recordFailure(Kind kind) {
+        failuresByKind.get(kind.ordinal()).increment();
+    }
+}

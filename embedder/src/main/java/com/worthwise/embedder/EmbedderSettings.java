@@ -1,0 +1,71 @@
+package com.worthwise.embedder;
+
+import com.worthwise.runtime.settings.Setting;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+
+/** Settings of the embedding model and of the client that calls it. */
+public final class EmbedderSettings {
+    public static final int MAX_DIMENSIONS = 3072;
+
+    public static final Setting<String> DOCUMENT_URL = declareUrl(
+            "embedder.document_url",
+            "Endpoint that embeds chunks, such as https://api.openai.com/v1/embeddings. Vector and gateway nodes need it.");
+    public static final Setting<String> QUERY_URL =
+            declareUrl("embedder.query_url", "Endpoint that embeds queries. If empty, embedder.document_url.");
+    public static final Setting<String> MODEL =
+            Setting.ofString("embedder.model", "fake", "Model name, sent in each request and recorded with vectors.");
+    public static final Setting<Integer> DIMENSIONS =
+            Setting.ofInteger("embedder.dimensions", 768, 1, MAX_DIMENSIONS, "Number of values in a vector.");
+    public static final Setting<Boolean> SEND_DIMENSIONS = Setting.ofBoolean(
+            "embedder.send_dimensions",
+            false,
+            "Send embedder.dimensions in each request, to shorten the vectors of a model that supports it."
+                    + " Other models refuse the parameter.");
+    public static final Setting<String> API_KEY_FILE = Setting.ofString(
+            "embedder.api_key_file", "", "File that holds the bearer token of the embedder. If empty, none is sent.");
+    public static final Setting<Integer> MAX_BATCH_INPUTS =
+            Setting.ofInteger("embedder.max_batch_inputs", 32, 1, 2048, "Maximum number of texts in one request.");
+    public static final Setting<Integer> MAX_BATCH_BYTES = Setting.ofInteger(
+            "embedder.max_batch_bytes", 262_144, 8192, 16 << 20, "Maximum total size of the texts in one request.");
+    public static final Setting<Duration> DOCUMENT_TIMEOUT =
+            Setting.ofDuration("embedder.document_timeout", "30s", "Timeout of a request that embeds chunks.");
+    public static final Setting<Duration> QUERY_TIMEOUT =
+            Setting.ofDuration("embedder.query_timeout", "5s", "Timeout of a request that embeds queries.");
+    public static final Setting<String> DOCUMENT_PREFIX = Setting.ofString(
+            "embedder.document_prefix", "", "Text put before each chunk, such as \"passage:\". A space follows it.");
+    public static final Setting<String> QUERY_PREFIX = Setting.ofString(
+            "embedder.query_prefix", "", "Text put before each query, such as \"query:\". A space follows it.");
+
+    public static final List<Setting<?>> ALL = List.of(
+            DOCUMENT_URL,
+            QUERY_URL,
+            MODEL,
+            DIMENSIONS,
+            SEND_DIMENSIONS,
+            API_KEY_FILE,
+            MAX_BATCH_INPUTS,
+            MAX_BATCH_BYTES,
+            DOCUMENT_TIMEOUT,
+            QUERY_TIMEOUT,
+            DOCUMENT_PREFIX,
+            QUERY_PREFIX);
+
+    private EmbedderSettings() {}
+
+    private static Setting<String> declareUrl(String key, String description) {
+        return new Setting<>(key, "", "an http or https URL whose path ends in /embeddings", description, text -> {
+            if (!text.isEmpty() && !isEndpoint(URI.create(text))) {
+                throw new IllegalArgumentException("not the URL of an embeddings endpoint");
+            }
+            return text;
+        });
+    }
+
+    private static boolean isEndpoint(URI url) {
+        return ("http".equals(url.getScheme()) || "https".equals(url.getScheme()))
+                && url.getHost() != null
+                && url.getPath().endsWith("/embeddings");
+    }
+}

@@ -1,0 +1,45 @@
+package com.worthwise.embedder;
+
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** A failed embedding call. The message never contains an input text or a key. */
+public final class EmbeddingException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    /** What the caller should do about a failure. */
+    public enum Kind {
+        /** Overload, a timeout, a connection failure or an incomplete response: repeat the call after a delay. */
+        RETRYABLE,
+        /**
+         * An input may be the cause (status 400, 413, 422, 424 or 500, or a vector that is zero or not finite): bisect
+         * the batch, with backoff. A server that is broken for every input fails in the same way, so an input is at
+         * fault only if other inputs succeed.
+         */
+        INPUT,
+        /** A wrong URL, key, model or dimension count, or an exhausted quota: alert, keep the work and retry slowly. */
+        CONFIGURATION
+    }
+
+    private final Kind kind;
+    private final @Nullable Duration retryDelay;
+
+    public EmbeddingException(Kind kind, String message) {
+        this(kind, message, null);
+    }
+
+    public EmbeddingException(Kind kind, String message, @Nullable Duration retryDelay) {
+        super(message, null, false, false);
+        this.kind = kind;
+        this.retryDelay = retryDelay;
+    }
+
+    public Kind getKind() {
+        return kind;
+    }
+
+    /** Returns the delay that the server requested, or null if it requested none. */
+    public @Nullable Duration getRetryDelay() {
+        return retryDelay;
+    }
+}

@@ -1,0 +1,61 @@
+package com.worthwise.embedder;
+
+import com.worthwise.embedder.EmbeddingException.Kind;
+import com.worthwise.runtime.http.HttpResponse;
+import io.netty.handler.codec.DateFormatter;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Classifies the error responses of embedding servers. A body is never quoted, because it can echo an input or key. */
+final class ErrorResponses {
+    private static final long MAX_RETRY_DELAY_MILLIS = 120_000;
+    private static final int INSPECTED_BODY_BYTES = 4096;
+
+    private ErrorResponses() {}
+
+    static EmbeddingException classifyResponse(HttpResponse response, long wallClockMillis) {
+        int status = response.status();
+        String message = "embedder answered with status " + status;
+        String body = new String(
+                response.body(), 0, Math.min(response.body().length, INSPECTED_BODY_BYTES), StandardCharsets.UTF_8);
+        if (status == 429 && body.contains("insufficient_quota")) {
+            return new EmbeddingException(Kind.CONFIGURATION, message + ": the account's quota is exhausted");
+        }
+        Duration retryDelay = parseRetryDelay(response.headers(), wallClockMillis);
+        return switch (status) {
+            case 400, 413, 422 ->
+                new EmbeddingException(
+                        Kind.INPUT,
+                        message + "; if every batch fails, check " + EmbedderSettings.MODEL.key() + " and "
+                                + EmbedderSettings.MAX_BATCH_INPUTS.key());
+            // Ollama (500) and Text Embeddings Inference (424) report a model failure on one input in this way.
+            case 424, 500 -> new EmbeddingException(Kind.INPUT, message, retryDelay);
+            case 408, 409, 429 -> new EmbeddingException(Kind.RETRYABLE, message, retryDelay);
+            case 401, 403 ->
+                new EmbeddingException(Kind.CONFIGURATION, message + "; check " + EmbedderSettings.API_KEY_FILE.key());
+            default ->
+                status > 500
+                        ? new EmbeddingException(Kind.RETRYABLE, message, retryDelay)
+                        : new EmbeddingException(
+                                Kind.CONFIGURATION, message + "; check its URL and " + EmbedderSettings.MODEL.key());
+        };
+    }
+
+    private static @Nullable Duration parseRetryDelay(Map<String, String> headers, long wallClockMillis) {
+        Optional<String> retryAfter = Optional.ofNullable(headers.get("retry-after"));
+        return Optional.ofNullable(headers.get("retry-after-ms"))
+                .flatMap(ErrorResponses::parseNumber)
+                .or(() -> retryAfter.flatMap(ErrorResponses::parseNumber).map(seconds -> seconds * 1000))
+                .or(() -> retryAfter.map(DateFormatter::parseHttpDate).map(date ->
+                        (double) (date.toInstant().toEpochMilli() - wallClockMillis)))
+                .map(millis -> Duration.ofMillis(Math.clamp(millis.longValue(), 0, MAX_RETRY_DELAY_MILLIS)))
+                .orElse(null);
+    }
+
+    private static Optional<Double> parseNumber(String text) {
+        return text.matches("\\d+(\\.\\d+)?") ? Optional.of(Double.valueOf(text)) : Optional.empty();
+    }
+}

@@ -1,0 +1,156 @@
+package com.worthwise.embedder;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.embedder.EmbeddingException.Kind;
+import com.worthwise.runtime.Clock;
+import com.worthwise.runtime.Futures;
+import com.worthwise.runtime.NodeEnvironment;
+import com.worthwise.runtime.http.HttpClient;
+import com.worthwise.runtime.http.HttpRequest;
+import com.worthwise.runtime.http.HttpResponse;
+import com.worthwise.runtime.settings.Setting;
+import com.worthwise.runtime.settings.Settings;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.HttpHeaders;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A client of the OpenAI embeddings protocol, which vLLM, Text Embeddings Inference and Ollama also serve. The factory
+ * methods throw {@link IllegalArgumentException} if no URL is set or the key file is unusable.
+ */
+public final class OpenAiEmbedder implements Embedder {
+    private final HttpClient httpClient;
+    private final Clock clock;
+    private final EmbedderMetrics metrics;
+    private final EmbeddingRequestEncoder requestEncoder;
+    private final String requestUri;
+    private final @Nullable String authorization;
+    private final Duration timeout;
+    private final String model;
+    private final int dimensions;
+    private final int maxBatchInputs;
+    private final int maxBatchBytes;
+
+    private OpenAiEmbedder(
+            NodeEnvironment environment, String pool, String url, Setting<String> prefix, Setting<Duration> timeout) {
+        if (url.isEmpty()) {
+            throw new IllegalArgumentException("setting " + EmbedderSettings.DOCUMENT_URL.key()
+                    + " is required: expected the URL of an OpenAI-compatible endpoint, ending in /embeddings");
+        }
+        Settings settings = environment.getSettings();
+        URI endpoint = URI.create(url);
+        this.requestUri = endpoint.getRawPath() + (endpoint.getRawQuery() == null ? "" : "?" + endpoint.getRawQuery());
+        this.authorization = readAuthorization(settings.get(EmbedderSettings.API_KEY_FILE));
+        this.timeout = settings.get(timeout);
+        this.model = settings.get(EmbedderSettings.MODEL);
+        this.dimensions = settings.get(EmbedderSettings.DIMENSIONS);
+        this.maxBatchInputs = settings.get(EmbedderSettings.MAX_BATCH_INPUTS);
+        this.maxBatchBytes = settings.get(EmbedderSettings.MAX_BATCH_BYTES);
+        this.requestEncoder = new EmbeddingRequestEncoder(
+                model, settings.get(EmbedderSettings.SEND_DIMENSIONS) ? dimensions : null, settings.get(prefix));
+        this.clock = environment.getClock();
+        this.metrics = new EmbedderMetrics(environment.getMeterRegistry(), pool);
+        this.httpClient = environment.createHttpClient(endpoint);
+    }
+
+    public static OpenAiEmbedder forDocuments(NodeEnvironment environment) {
+        return new OpenAiEmbedder(
+                environment,
+                "documents",
+                environment.getSettings().get(EmbedderSettings.DOCUMENT_URL),
+                EmbedderSettings.DOCUMENT_PREFIX,
+                EmbedderSettings.DOCUMENT_TIMEOUT);
+    }
+
+    public static OpenAiEmbedder forQueries(NodeEnvironment environment) {
+        String queryUrl = environment.getSettings().get(EmbedderSettings.QUERY_URL);
+        return new OpenAiEmbedder(
+                environment,
+                "queries",
+                queryUrl.isEmpty() ? environment.getSettings().get(EmbedderSettings.DOCUMENT_URL) : queryUrl,
+                EmbedderSettings.QUERY_PREFIX,
+                EmbedderSettings.QUERY_TIMEOUT);
+    }
+
+    @Override
+    public CompletableFuture<List<float[]>> embedTexts(List<ByteString> texts) {
+        int inputCount = texts.size();
+        if (inputCount < 1 || inputCount > maxBatchInputs) {
+            throw new IllegalArgumentException("inputCount=" + inputCount + " is outside 1.." + maxBatchInputs);
+        }
+        HttpHeaders headers = new DefaultHttpHeaders().add("content-type", "application/json");
+        if (authorization != null) {
+            headers.add("authorization", authorization);
+        }
+        HttpRequest request = new HttpRequest("POST", requestUri, headers, requestEncoder.encodeRequest(texts));
+        long startNanos = clock.getMonotonicNanos();
+        CompletableFuture<List<float[]>> result = new CompletableFuture<>();
+        httpClient.sendRequest(request, timeout).whenComplete((response, failure) -> {
+            try {
+                if (failure != null) {
+                    throw new EmbeddingException(
+                            Kind.RETRYABLE,
+                            "embedder request failed: "
+                                    + Futures.unwrapFailure(failure).getMessage());
+                }
+                List<float[]> vectors = readVectors(response, inputCount);
+                metrics.recordSuccess(inputCount, clock.getMonotonicNanos() - startNanos);
+                result.complete(vectors);
+            } catch (EmbeddingException e) {
+                metrics.recordFailure(e.getKind());
+                result.completeExceptionally(e);
+            }
+        });
+        return result;
+    }
+
+    @Override
+    public String getModel() {
+        return model;
+    }
+
+    @Override
+    public int getDimensions() {
+        return dimensions;
+    }
+
+    @Override
+    public int getMaxBatchInputs() {
+        return maxBatchInputs;
+    }
+
+    @Override
+    public int getMaxBatchBytes() {
+        return maxBatchBytes;
+    }
+
+    private List<float[]> readVectors(HttpResponse response, int inputCount) {
+        if (response.status() != 200) {
+            throw ErrorResponses.classifyResponse(response, clock.getWallClockMillis());
+        }
+        return EmbeddingResponseDecoder.decodeVectors(response.body(), inputCount, dimensions);
+    }
+
+    private static @Nullable String readAuthorization(String keyFile) {
+        if (keyFile.isEmpty()) {
+            return null;
+        }
+        String description = EmbedderSettings.API_KEY_FILE.key() + "=" + keyFile;
+        try {
+            String key = Files.readString(Path.of(keyFile)).strip();
+            if (!key.matches("\\p{Graph}+")) {
+                throw new IllegalArgumentException(description + " must hold one line of printable ASCII");
+            }
+            return "Bearer " + key;
+        } catch (IOException e) {
+            throw new IllegalArgumentException("cannot read " + description + ": " + e, e);
+        }
+    }
+}
