@@ -1,0 +1,154 @@
+package com.worthwise.testkit.workload;
+
+import static com.worthwise.embedder.fake.FakeEmbedding.mixBits;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+
+/**
+ * Generates ASCII paragraphs whose fake embeddings cluster like those of a real model. Pure and thread-safe.
+ *
+ * <p>There are 4 domains of 80 topics. 35% of the words are short stop words. Of the rest, 20% come from the page's
+ * domain, 55% from three of its topics (two for each page, one for each paragraph), 15% are specific to the page, and
+ * 10% come from a Zipf vocabulary of 50,000. Each domain, topic and page has 25 words with Zipf frequencies.
+ */
+public final class TextGenerator {
+    /** The mean length of a word and the separator after it. */
+    public static final double MEAN_WORD_BYTES = 6.6;
+    /** The space that {@link #writeParagraph} needs for each word, padding included. */
+    public static final int MAX_WORD_BYTES = 16;
+
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final long GOLDEN_GAMMA = 0x9E3779B97F4A7C15L;
+    private static final int DOMAIN_COUNT = 4;
+    private static final int TOPICS_PER_DOMAIN = 80;
+    private static final int WORDS_PER_SOURCE = 25;
+    private static final double LOG_VOCABULARY_SIZE = Math.log(50_000);
+    private static final int CHANGED_WORD_COUNT = 3;
+    private static final int TABLE_SIZE = 4096;
+    private static final int TABLE_MASK = TABLE_SIZE - 1;
+
+    private static final int DOMAIN = 0;
+    private static final int FIRST_PAGE_TOPIC = 1;
+    private static final int SECOND_PAGE_TOPIC = 2;
+    private static final int PARAGRAPH_TOPIC = 3;
+    private static final int PAGE = 4;
+    private static final int VOCABULARY = 5;
+    private static final int STOP_WORD = 6;
+    private static final byte[] SOURCES = createSamplingTable(
+            0.65 * 0.20, 0.65 * 0.55 / 3, 0.65 * 0.55 / 3, 0.65 * 0.55 / 3, 0.65 * 0.15, 0.65 * 0.10, 0.35);
+    private static final byte[] RANKS = createSamplingTable(LongStream.rangeClosed(1, WORDS_PER_SOURCE)
+            .mapToDouble(rank -> 1.0 / rank)
+            .toArray());
+
+    // Up to 7 characters in the low bytes, and their count in the highest byte. A word is two fragments.
+    private static final long[] STOP_WORDS = Arrays.stream(
+                    "the of and to a in is for it on as be at by or we an are not if but all can you has"
+                            .split(" ", -1))
+            .mapToLong(TextGenerator::packFragment)
+            .toArray();
+    private static final long[] FRAGMENTS = createFragments();
+
+    private TextGenerator() {}
+
+    /** Returns a paragraph of about {@code sizeBytes}, as the first revision that {@link #writeParagraph} gives. */
+    public static byte[] createParagraph(long pageSeed, int paragraphId, int sizeBytes) {
+        int wordCount = Math.max(1, (int) Math.round(sizeBytes / MEAN_WORD_BYTES));
+        byte[] text = new byte[wordCount * MAX_WORD_BYTES];
+        return Arrays.copyOf(text, writeParagraph(pageSeed, paragraphId, 0, wordCount, text, 0));
+    }
+
+    /**
+     * Writes a paragraph at {@code offset} and returns its end. A {@code revision} above 0 replaces three adjacent
+     * words, the first with a word that is specific to the revision.
+     */
+    public static int writeParagraph(
+            long pageSeed, int paragraphId, int revision, int wordCount, byte[] output, int offset) {
+        long pageHash = mixBits(pageSeed + GOLDEN_GAMMA);
+        long paragraphSeed = mixBits(pageHash + (paragraphId + 1) * GOLDEN_GAMMA);
+        long revisionSeed = mixBits(paragraphSeed ^ revision);
+        int domain = Math.floorMod(pageHash, DOMAIN_COUNT);
+        long[] sourceSeeds = new long[PAGE + 1];
+        sourceSeeds[DOMAIN] = mixBits(-1L - domain);
+        sourceSeeds[FIRST_PAGE_TOPIC] = selectTopic(domain, pageHash >>> 8);
+        sourceSeeds[SECOND_PAGE_TOPIC] = selectTopic(domain, pageHash >>> 32);
+        sourceSeeds[PARAGRAPH_TOPIC] = selectTopic(domain, paragraphSeed >>> 8);
+        sourceSeeds[PAGE] = mixBits(pageHash);
+        int firstChanged = revision == 0 ? wordCount : Math.floorMod(revisionSeed, wordCount);
+        int position = offset;
+        for (int i = 0; i < wordCount; i++) {
+            boolean isChanged = i >= firstChanged && i < firstChanged + CHANGED_WORD_COUNT;
+            long bits = mixBits((isChanged ? revisionSeed : paragraphSeed) + (i + 1) * GOLDEN_GAMMA);
+            int source = SOURCES[(int) bits & TABLE_MASK];
+            int rank = RANKS[(int) (bits >>> 12) & TABLE_MASK];
+            if (i == firstChanged) {
+                position = writeWord(revisionSeed, output, position);
+            } else if (source == STOP_WORD) {
+                position = writeFragment(STOP_WORDS[rank], output, position);
+            } else if (source == VOCABULARY) {
+                position = writeWord((long) Math.exp((bits >>> 32) * 0x1p-32 * LOG_VOCABULARY_SIZE), output, position);
+            } else {
+                position = writeWord(sourceSeeds[source] + rank, output, position);
+            }
+            // One word in 16, and the last, ends a sentence.
+            output[position] = '.';
+            position += ((bits >>> 24) & 15) == 0 || i == wordCount - 1 ? 1 : 0;
+            output[position++] = ' ';
+        }
+        return position - 1;
+    }
+
+    private static long selectTopic(int domain, long bits) {
+        return mixBits(1L + (long) domain * TOPICS_PER_DOMAIN + bits % TOPICS_PER_DOMAIN);
+    }
+
+    private static int writeWord(long wordId, byte[] output, int offset) {
+        long bits = mixBits(wordId + GOLDEN_GAMMA);
+        int middle = writeFragment(FRAGMENTS[(int) bits & TABLE_MASK], output, offset);
+        return writeFragment(FRAGMENTS[(int) (bits >>> 12) & TABLE_MASK], output, middle);
+    }
+
+    private static int writeFragment(long fragment, byte[] output, int offset) {
+        LONGS.set(output, offset, fragment);
+        return offset + (int) (fragment >>> 56);
+    }
+
+    private static long packFragment(String text) {
+        long fragment = (long) text.length() << 56;
+        for (int i = 0; i < text.length(); i++) {
+            fragment |= (long) text.charAt(i) << (8 * i);
+        }
+        return fragment;
+    }
+
+    private static long[] createFragments() {
+        SplittableRandom random = new SplittableRandom(0);
+        return LongStream.generate(() -> {
+                    StringBuilder text = new StringBuilder();
+                    for (int i = random.nextInt(3, 5); i > 0; i--) {
+                        String letters = text.length() % 2 == 0 ? "bcdfghjklmnprstvwz" : "aeiouy";
+                        text.append(letters.charAt(random.nextInt(letters.length())));
+                    }
+                    return packFragment(text.toString());
+                })
+                .distinct()
+                .limit(TABLE_SIZE)
+                .toArray();
+    }
+
+    /** Returns a table in which the share of entries with value {@code i} is proportional to {@code weights[i]}. */
+    private static byte[] createSamplingTable(double... weights) {
+        double totalWeight = Arrays.stream(weights).sum();
+        byte[] table = new byte[TABLE_SIZE];
+        double cumulativeWeight = 0;
+        for (int i = 0; i < weights.length; i++) {
+            Arrays.fill(table, (int) Math.round(cumulativeWeight / totalWeight * TABLE_SIZE), TABLE_SIZE, (byte) i);
+            cumulativeWeight += weights[i];
+        }
+        return table;
+    }
+}
