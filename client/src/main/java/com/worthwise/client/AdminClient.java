@@ -1,0 +1,109 @@
+package com.worthwise.client;
+
+import static com.worthwise.client.ApiRequest.encodeComponent;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.worthwise.client.model.ApiKey;
+import com.worthwise.client.model.ClusterStatus;
+import com.worthwise.client.model.Operation;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The requests that need the admin scope. A null {@code workspaceId} selects the whole cluster. */
+public final class AdminClient {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+
+    record StartedOperation(String operationId) {}
+
+    record ApiKeyList(List<ApiKey> keys) {}
+
+    private final GatewayPool gateways;
+
+    AdminClient(GatewayPool gateways) {
+        this.gateways = gateways;
+    }
+
+    public ClusterStatus getClusterStatus(@Nullable String workspaceId) {
+        return Json.MAPPER.convertValue(getClusterStatusJson(workspaceId), ClusterStatus.class);
+    }
+
+    /** Returns the status with every field that the gateway sent. */
+    public JsonNode getClusterStatusJson(@Nullable String workspaceId) {
+        String query = workspaceId == null ? "" : "?workspace_id=" + encodeComponent(workspaceId);
+        return gateways.sendRequest(ApiRequest.ofRead("/v1/admin/cluster" + query), JsonNode.class);
+    }
+
+    /** Starts to split the workspace's largest shard of {@code store}, and returns the operation ID. */
+    public String startSplit(String store, String workspaceId) {
+        return startOperation("splits", Map.of("store", store, "workspace_id", workspaceId), false);
+    }
+
+    public String startVerification(@Nullable String workspaceId) {
+        return startOperation("verifications", createScope(workspaceId), true);
+    }
+
+    public String startCompaction(@Nullable String workspaceId) {
+        return startOperation("compactions", createScope(workspaceId), true);
+    }
+
+    public String startDrain(String nodeName) {
+        return startOperation("drains", Map.of("node", nodeName), false);
+    }
+
+    public Operation getOperation(String operationId) {
+        return gateways.sendRequest(
+                ApiRequest.ofRead("/v1/admin/operations/" + encodeComponent(operationId)), Operation.class);
+    }
+
+    /** Returns the operation once it has ended, or still running after {@code timeout}. */
+    public Operation waitForOperation(String operationId, Duration timeout) throws InterruptedException {
+        return waitForOperation(operationId, timeout, _ -> {});
+    }
+
+    /** As {@link #waitForOperation(String, Duration)}, and passes each running state to {@code listener}. */
+    public Operation waitForOperation(String operationId, Duration timeout, Consumer<Operation> listener)
+            throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        while (true) {
+            Operation operation = getOperation(operationId);
+            if (!operation.isRunning() || System.nanoTime() - deadlineNanos > 0) {
+                return operation;
+            }
+            listener.accept(operation);
+            Thread.sleep(POLL_INTERVAL);
+        }
+    }
+
+    /** {@code scopes} are {@code read}, {@code write} and {@code admin}. Empty {@code workspaceIds} allow all. */
+    public ApiKey createKey(String name, List<String> scopes, List<String> workspaceIds) {
+        Map<String, Object> body = workspaceIds.isEmpty()
+                ? Map.of("name", name, "scopes", scopes)
+                : Map.of("name", name, "scopes", scopes, "workspace_ids", workspaceIds);
+        return gateways.sendRequest(ApiRequest.ofWrite("POST", "/v1/admin/keys", body, null, false), ApiKey.class);
+    }
+
+    public List<ApiKey> listKeys() {
+        return gateways.sendRequest(ApiRequest.ofRead("/v1/admin/keys"), ApiKeyList.class)
+                .keys();
+    }
+
+    public void revokeKey(String keyId) {
+        gateways.sendRequest(
+                ApiRequest.ofWrite("DELETE", "/v1/admin/keys/" + encodeComponent(keyId), null, null, true),
+                JsonNode.class);
+    }
+
+    private String startOperation(String collection, Map<String, String> body, boolean idempotent) {
+        return gateways.sendRequest(
+                        ApiRequest.ofWrite("POST", "/v1/admin/" + collection, body, null, idempotent),
+                        StartedOperation.class)
+                .operationId();
+    }
+
+    private static Map<String, String> createScope(@Nullable String workspaceId) {
+        return workspaceId == null ? Map.of() : Map.of("workspace_id", workspaceId);
+    }
+}

@@ -1,0 +1,197 @@
+package com.worthwise.client;
+
+import com.worthwise.client.ApiRequest.Effect;
+import com.worthwise.client.model.Problem;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpConnectTimeoutException;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.security.cert.CertificateException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLongArray;
+import javax.net.ssl.SSLHandshakeException;
+import org.jspecify.annotations.Nullable;
+
+/** Sends requests to the gateways in turn, avoids those that failed recently, and applies the retry rules. */
+final class GatewayPool implements AutoCloseable {
+    private static final Duration AVOIDANCE_PERIOD = Duration.ofSeconds(5);
+
+    /** The outcome of one attempt: exactly one of {@code value} and {@code problem} is null. */
+    record Attempt<T>(
+            @Nullable T value,
+            @Nullable Problem problem,
+            Duration retryAfter,
+            @Nullable Exception cause) {
+        static <T> Attempt<T> ofFailure(Problem problem, @Nullable Exception cause) {
+            return new Attempt<>(null, problem, Duration.ZERO, cause);
+        }
+
+        /** Returns whether the failure is one of configuration, which no retry can fix. */
+        boolean isCertificateRejected() {
+            return cause instanceof SSLHandshakeException && hasCertificateCause(cause);
+        }
+
+        private static boolean hasCertificateCause(@Nullable Throwable error) {
+            return error != null && (error instanceof CertificateException || hasCertificateCause(error.getCause()));
+        }
+    }
+
+    private final HttpClient httpClient;
+    private final List<String> gatewayUrls;
+    private final String authorization;
+    private final Duration requestTimeout;
+    private final Duration retryTimeout;
+    private final AtomicInteger nextIndex = new AtomicInteger();
+    private final AtomicLongArray avoidedUntilNanos;
+
+    GatewayPool(
+            HttpClient httpClient,
+            List<String> gatewayUrls,
+            String apiKey,
+            Duration requestTimeout,
+            Duration retryTimeout) {
+        this.httpClient = httpClient;
+        this.gatewayUrls = gatewayUrls;
+        this.authorization = "Bearer " + apiKey;
+        this.requestTimeout = requestTimeout;
+        this.retryTimeout = retryTimeout;
+        avoidedUntilNanos = new AtomicLongArray(gatewayUrls.size());
+        for (int index = 0; index < gatewayUrls.size(); index++) {
+            avoidedUntilNanos.set(index, System.nanoTime());
+        }
+    }
+
+    Backoff createBackoff() {
+        return new Backoff(retryTimeout);
+    }
+
+    /** Sends {@code request} until it succeeds or no retry is permitted. */
+    <T> T sendRequest(ApiRequest request, Class<T> responseType) {
+        Backoff backoff = createBackoff();
+        boolean mayHaveApplied = false;
+        while (true) {
+            Attempt<T> attempt = sendOnce(request, responseType);
+            Problem problem = attempt.problem();
+            if (problem == null) {
+                return Objects.requireNonNull(attempt.value());
+            }
+            boolean retry = !attempt.isCertificateRejected() && isRetrySafe(problem, request.effect());
+            if (!retry || !backoff.sleepBeforeRetry(attempt.retryAfter())) {
+                throw new WorthwiseException(mayHaveApplied ? describeFailedResend(problem) : problem, attempt.cause());
+            }
+            mayHaveApplied |= request.effect() != Effect.READ && problem.isOutcomeUnknown();
+        }
+    }
+
+    static boolean isRetrySafe(Problem problem, Effect effect) {
+        return problem.isRefusal() || (problem.isOutcomeUnknown() && effect != Effect.WRITE);
+    }
+
+    /** A resend's error says nothing about the earlier attempt, so the outcome remains unknown. */
+    static Problem describeFailedResend(Problem problem) {
+        return problem.isOutcomeUnknown()
+                ? problem
+                : Problem.ofUnknownOutcome(
+                        "an earlier attempt may have taken effect; its resend got " + problem.status() + " "
+                                + problem.code() + ": " + problem.detail(),
+                        problem.retryable());
+    }
+
+    /** Delivers {@code request} at most once. Gateways that accept no connection are skipped. */
+    <T> Attempt<T> sendOnce(ApiRequest request, Class<T> responseType) {
+        int index = selectGateway();
+        for (int attemptCount = 1; ; attemptCount++) {
+            String url = gatewayUrls.get(index);
+            try {
+                HttpResponse<byte[]> response =
+                        httpClient.send(buildRequest(url, request), HttpResponse.BodyHandlers.ofByteArray());
+                return decodeResponse(url, request, response, responseType);
+            } catch (ConnectException | HttpConnectTimeoutException | SSLHandshakeException e) {
+                avoidGateway(index);
+                if (attemptCount == gatewayUrls.size()) {
+                    String reason = e.getMessage() == null ? "" : ": " + e.getMessage();
+                    return Attempt.ofFailure(
+                            Problem.ofUnavailable("cannot connect to " + String.join(", ", gatewayUrls) + reason), e);
+                }
+                index = (index + 1) % gatewayUrls.size();
+            } catch (IOException e) {
+                avoidGateway(index);
+                return Attempt.ofFailure(describeLostResponse(request, "no valid response from " + url + ": " + e), e);
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                return Attempt.ofFailure(describeLostResponse(request, "interrupted while waiting for " + url), e);
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        httpClient.shutdownNow();
+    }
+
+    private int selectGateway() {
+        int index = 0;
+        for (int count = 0; count <= gatewayUrls.size(); count++) {
+            index = Math.floorMod(nextIndex.getAndIncrement(), gatewayUrls.size());
+            if (System.nanoTime() - avoidedUntilNanos.get(index) >= 0) {
+                break;
+            }
+        }
+        return index;
+    }
+
+    private void avoidGateway(int index) {
+        avoidedUntilNanos.set(index, System.nanoTime() + AVOIDANCE_PERIOD.toNanos());
+    }
+
+    private HttpRequest buildRequest(String gatewayUrl, ApiRequest request) {
+        HttpRequest.Builder builder = HttpRequest.newBuilder(URI.create(gatewayUrl + request.path()))
+                .timeout(requestTimeout.plus(request.serverWait()))
+                .header("Authorization", authorization);
+        if (request.ifVersion() != null) {
+            builder.header("If-Match", "\"" + request.ifVersion() + "\"");
+        }
+        if (request.body() == null) {
+            return builder.method(request.method(), HttpRequest.BodyPublishers.noBody())
+                    .build();
+        }
+        return builder.header("Content-Type", "application/json")
+                .method(request.method(), HttpRequest.BodyPublishers.ofByteArray(request.body()))
+                .build();
+    }
+
+    private static <T> Attempt<T> decodeResponse(
+            String url, ApiRequest request, HttpResponse<byte[]> response, Class<T> responseType) throws IOException {
+        int status = response.statusCode();
+        if (status / 100 == 2) {
+            byte[] body = status == 204 ? new byte[] {'{', '}'} : response.body();
+            return new Attempt<>(Json.MAPPER.readValue(body, responseType), null, Duration.ZERO, null);
+        }
+        Duration retryAfter = response.headers()
+                .firstValue("Retry-After")
+                .filter(value -> value.matches("\\d{1,6}"))
+                .map(value -> Duration.ofSeconds(Long.parseLong(value)))
+                .orElse(Duration.ZERO);
+        if (response.headers().firstValue("Content-Type").orElse("").startsWith("application/problem+json")) {
+            return new Attempt<>(null, Json.MAPPER.readValue(response.body(), Problem.class), retryAfter, null);
+        }
+        // A proxy can answer 503 after it forwarded the request, so only a gateway's own 503 is a refusal.
+        String detail = url + " answered " + status + " without a problem document";
+        Problem problem = status >= 500
+                ? describeLostResponse(request, detail)
+                : new Problem(status, "unexpected_response", detail, status == 429, null);
+        return new Attempt<>(null, problem, retryAfter, null);
+    }
+
+    private static Problem describeLostResponse(ApiRequest request, String detail) {
+        return request.effect() == Effect.READ
+                ? Problem.ofUnavailable(detail)
+                : Problem.ofUnknownOutcome(detail, request.effect() == Effect.IDEMPOTENT_WRITE);
+    }
+}

@@ -1,0 +1,209 @@
+package com.worthwise.client;
+
+import static com.worthwise.client.ApiRequest.encodeComponent;
+
+import com.worthwise.client.model.BatchResult;
+import com.worthwise.client.model.Document;
+import com.worthwise.client.model.DocumentPage;
+import com.worthwise.client.model.DocumentWrite;
+import com.worthwise.client.model.SearchRequest;
+import com.worthwise.client.model.SearchResponse;
+import com.worthwise.client.model.Workspace;
+import com.worthwise.client.model.WriteOperation;
+import com.worthwise.client.model.WriteResult;
+import java.net.http.HttpClient;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** A blocking, thread-safe client. Failed requests throw {@link WorthwiseException}. */
+public final class WorthwiseClient implements AutoCloseable {
+    private final GatewayPool gateways;
+
+    private WorthwiseClient(GatewayPool gateways) {
+        this.gateways = gateways;
+    }
+
+    public static Builder builder() {
+        return new Builder();
+    }
+
+    public AdminClient getAdmin() {
+        return new AdminClient(gateways);
+    }
+
+    public WriteResult putDocument(String workspaceId, String documentId, DocumentWrite fields) {
+        return writeDocument(WriteOperation.put(workspaceId, documentId, fields));
+    }
+
+    public WriteResult patchDocument(String workspaceId, String documentId, DocumentWrite fields) {
+        return writeDocument(WriteOperation.patch(workspaceId, documentId, fields));
+    }
+
+    public WriteResult deleteDocument(String workspaceId, String documentId) {
+        return writeDocument(WriteOperation.delete(workspaceId, documentId));
+    }
+
+    /** Sends a put, patch or delete, with its conditions. The change is durable on return. */
+    public WriteResult writeDocument(WriteOperation operation) {
+        String path = formatDocumentPath(operation.workspaceId(), operation.documentId());
+        boolean delete = operation.op().equals("delete");
+        if (delete && operation.fields().sourceVersion() != null) {
+            path += "?source_version=" + operation.fields().sourceVersion();
+        }
+        return gateways.sendRequest(
+                ApiRequest.ofWrite(
+                        operation.op().toUpperCase(Locale.ROOT),
+                        path,
+                        delete ? null : operation.fields(),
+                        operation.ifVersion(),
+                        operation.isIdempotent()),
+                WriteResult.class);
+    }
+
+    /**
+     * Sends any number of operations, in as many requests as needed, and returns one result for each, in order. Failures,
+     * those of a whole request included, are results and not exceptions. Retries never reorder a document's operations.
+     */
+    public List<BatchResult> writeBatch(List<WriteOperation> operations) {
+        return new BatchWriter(gateways).writeOperations(operations);
+    }
+
+    /** Returns the document, or nothing if it is absent. Throws with status 410 in a deleted workspace. */
+    public Optional<Document> getDocument(String workspaceId, String documentId) {
+        return readIfPresent(formatDocumentPath(workspaceId, documentId), Document.class);
+    }
+
+    /** Returns up to {@code limit} (1 to 1,000) documents after {@code cursor}, which is null for the first page. */
+    public DocumentPage listDocuments(String workspaceId, int limit, @Nullable String cursor) {
+        String query = "?limit=" + limit + (cursor == null ? "" : "&cursor=" + encodeComponent(cursor));
+        return gateways.sendRequest(
+                ApiRequest.ofRead(formatWorkspacePath(workspaceId) + "/documents" + query), DocumentPage.class);
+    }
+
+    /** Returns the workspace, or nothing if it was never written. Throws with status 410 if it is deleted. */
+    public Optional<Workspace> getWorkspace(String workspaceId) {
+        return readIfPresent(formatWorkspacePath(workspaceId), Workspace.class);
+    }
+
+    public WriteResult createWorkspace(String workspaceId) {
+        return gateways.sendRequest(
+                ApiRequest.ofWrite("PUT", formatWorkspacePath(workspaceId), null, null, true), WriteResult.class);
+    }
+
+    /** Reopens, empty, the workspace that was deleted at {@code deletedVersion}. */
+    public WriteResult reopenWorkspace(String workspaceId, long deletedVersion) {
+        return gateways.sendRequest(
+                ApiRequest.ofWrite("PUT", formatWorkspacePath(workspaceId), null, deletedVersion, true),
+                WriteResult.class);
+    }
+
+    /** Not resent after an unknown outcome, because another client may have reopened the workspace. */
+    public WriteResult deleteWorkspace(String workspaceId) {
+        return gateways.sendRequest(
+                ApiRequest.ofWrite("DELETE", formatWorkspacePath(workspaceId), null, null, false), WriteResult.class);
+    }
+
+    public SearchResponse searchWorkspace(String workspaceId, SearchRequest request) {
+        Duration serverWait = Duration.ofMillis(request.timeoutMs() == null ? 0 : Math.max(0, request.timeoutMs()));
+        return gateways.sendRequest(
+                new ApiRequest(
+                        "POST",
+                        formatWorkspacePath(workspaceId) + "/search",
+                        Json.encodeValue(request),
+                        null,
+                        ApiRequest.Effect.READ,
+                        serverWait),
+                SearchResponse.class);
+    }
+
+    /** Closes the connections. Requests in flight fail. */
+    @Override
+    public void close() {
+        gateways.close();
+    }
+
+    private <T> Optional<T> readIfPresent(String path, Class<T> type) {
+        try {
+            return Optional.of(gateways.sendRequest(ApiRequest.ofRead(path), type));
+        } catch (WorthwiseException e) {
+            if (e.getProblem().code().equals("not_found")) {
+                return Optional.empty();
+            }
+            throw e;
+        }
+    }
+
+    private static String formatWorkspacePath(String workspaceId) {
+        return "/v1/workspaces/" + encodeComponent(workspaceId);
+    }
+
+    private static String formatDocumentPath(String workspaceId, String documentId) {
+        return formatWorkspacePath(workspaceId) + "/documents/" + encodeComponent(documentId);
+    }
+
+    /** The gateways and the API key are required. */
+    public static final class Builder {
+        private List<String> gatewayUrls = List.of();
+        private String apiKey = "";
+        private @Nullable Path caFile;
+        private Duration requestTimeout = Duration.ofSeconds(30);
+        private Duration retryTimeout = Duration.ofSeconds(30);
+
+        private Builder() {}
+
+        /** Sets base URLs such as {@code https://search-1.example.com:7400}. */
+        public Builder setGateways(List<String> urls) {
+            for (String url : urls) {
+                if (!url.matches("https?://[^/?#\\s]+(/[^?#\\s]*)?")) {
+                    throw new IllegalArgumentException(
+                            "invalid gateway URL \"" + url + "\": expected http://HOST:PORT or https://HOST:PORT");
+                }
+            }
+            gatewayUrls = urls.stream().map(url -> url.replaceFirst("/+$", "")).toList();
+            return this;
+        }
+
+        public Builder setApiKey(String apiKey) {
+            this.apiKey = apiKey.strip();
+            return this;
+        }
+
+        /** Trusts the PEM certificates in {@code caFile} instead of the JDK's. Null selects the JDK's. */
+        public Builder setCaFile(@Nullable Path caFile) {
+            this.caFile = caFile;
+            return this;
+        }
+
+        /** Sets the timeout of one attempt. The default is 30 s. */
+        public Builder setRequestTimeout(Duration requestTimeout) {
+            this.requestTimeout = requestTimeout;
+            return this;
+        }
+
+        /** Sets the time after which no retry begins. The default is 30 s, and zero disables retries. */
+        public Builder setRetryTimeout(Duration retryTimeout) {
+            this.retryTimeout = retryTimeout;
+            return this;
+        }
+
+        public WorthwiseClient build() {
+            if (gatewayUrls.isEmpty()) {
+                throw new IllegalArgumentException("at least one gateway URL is required");
+            }
+            if (!apiKey.matches("[!-~]+")) {
+                throw new IllegalArgumentException("an API key of printable ASCII characters is required");
+            }
+            HttpClient.Builder http =
+                    HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(Duration.ofSeconds(3));
+            if (caFile != null) {
+                http.sslContext(TrustedCertificates.createSslContext(caFile));
+            }
+            return new WorthwiseClient(
+                    new GatewayPool(http.build(), gatewayUrls, apiKey, requestTimeout, retryTimeout));
+        }
+    }
+}

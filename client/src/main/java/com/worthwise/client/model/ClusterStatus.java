@@ -1,0 +1,50 @@
+package com.worthwise.client.model;
+
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The nodes, the shards (log partitions included) and the running operations. */
+public record ClusterStatus(List<Node> nodes, List<Shard> shards, List<Operation> operations) {
+    public ClusterStatus {
+        operations = operations == null ? List.of() : operations;
+    }
+
+    public record Node(
+            String name,
+            List<String> roles,
+            String state,
+            @Nullable String address) {}
+
+    /** {@code leader} is a node name, or null where the store has none. */
+    public record Shard(
+            String store,
+            String shardId,
+            long epoch,
+            @Nullable String startKey,
+            @Nullable String endKey,
+            @Nullable String leader,
+            List<Replica> replicas) {}
+
+    public record Replica(
+            String node,
+            String state,
+            long appliedVersion,
+            long sizeBytes,
+            long chunkCount,
+            long pendingCount,
+            long lagMs) {
+        @JsonIgnore
+        public boolean isServing() {
+            return state.equals("serving");
+        }
+    }
+
+    /** Returns whether there are shards, every node is up and every replica serves. */
+    @JsonIgnore
+    public boolean isHealthy() {
+        return !shards.isEmpty()
+                && nodes.stream().allMatch(node -> node.state().equals("up"))
+                && shards.stream().flatMap(shard -> shard.replicas().stream()).allMatch(Replica::isServing);
+    }
+}

@@ -1,0 +1,36 @@
+package com.worthwise.client.model;
+
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import org.jspecify.annotations.Nullable;
+
+/** An error of the API. {@code deletedVersion} accompanies status 410. */
+@JsonInclude(JsonInclude.Include.NON_NULL)
+public record Problem(
+        int status,
+        String code,
+        String detail,
+        boolean retryable,
+        @Nullable Long deletedVersion) {
+    public static final String OUTCOME_UNKNOWN = "outcome_unknown";
+
+    public static Problem ofUnknownOutcome(String detail, boolean retryable) {
+        return new Problem(504, OUTCOME_UNKNOWN, detail, retryable, null);
+    }
+
+    public static Problem ofUnavailable(String detail) {
+        return new Problem(503, "unavailable", detail, true, null);
+    }
+
+    /** Returns whether the request had no effect and can be sent again later. */
+    @JsonIgnore
+    public boolean isRefusal() {
+        return status == 429 || status == 503;
+    }
+
+    /** Returns whether a write may have taken effect, or may still do so. */
+    @JsonIgnore
+    public boolean isOutcomeUnknown() {
+        return status >= 500 && status != 503;
+    }
+}

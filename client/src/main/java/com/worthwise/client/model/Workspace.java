@@ -1,0 +1,3 @@
+package com.worthwise.client.model;
+
+public record Workspace(long documentCount, long chunkCount, Freshness freshness) {}

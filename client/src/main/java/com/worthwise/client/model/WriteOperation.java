@@ -1,0 +1,42 @@
+package com.worthwise.client.model;
+
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import org.jspecify.annotations.Nullable;
+
+/** One change of a document, sent alone or in a batch. {@code op} is {@code put}, {@code patch} or {@code delete}. */
+@JsonInclude(JsonInclude.Include.NON_NULL)
+public record WriteOperation(
+        String op,
+        String workspaceId,
+        String documentId,
+        @Nullable Long ifVersion,
+        @JsonUnwrapped DocumentWrite fields) {
+    public static WriteOperation put(String workspaceId, String documentId, DocumentWrite fields) {
+        return new WriteOperation("put", workspaceId, documentId, null, fields);
+    }
+
+    public static WriteOperation patch(String workspaceId, String documentId, DocumentWrite fields) {
+        return new WriteOperation("patch", workspaceId, documentId, null, fields);
+    }
+
+    public static WriteOperation delete(String workspaceId, String documentId) {
+        return new WriteOperation("delete", workspaceId, documentId, null, DocumentWrite.EMPTY);
+    }
+
+    /** Returns a copy that fails with 412 unless the document is live at {@code version}. */
+    public WriteOperation withIfVersion(long version) {
+        return new WriteOperation(op, workspaceId, documentId, version, fields);
+    }
+
+    public WriteOperation withSourceVersion(long sourceVersion) {
+        return new WriteOperation(op, workspaceId, documentId, ifVersion, fields.withSourceVersion(sourceVersion));
+    }
+
+    /** Returns whether a resend after an unknown outcome cannot apply the change twice. */
+    @JsonIgnore
+    public boolean isIdempotent() {
+        return ifVersion != null || fields.sourceVersion() != null;
+    }
+}
