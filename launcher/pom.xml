@@ -14,5 +14,21 @@
       <artifactId>worthwise-client</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>com.worthwise</groupId>
+      <artifactId>worthwise-runtime</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
+  <build>
+    <resources>
+      <resource>
+        <directory>../bin</directory>
+        <targetPath>com/worthwise/launcher</targetPath>
+        <includes>
+          <include>node-jvm.options</include>
+        </includes>
+      </resource>
+    </resources>
+  </build>
 </project>

@@ -1,0 +1,105 @@
+package com.worthwise.launcher;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Properties;
+import java.util.stream.Collectors;
+
+/** Derives the command line and the configuration file of each process from the layout. */
+final class ProcessCommands {
+    private static final String NODE_MAIN_CLASS = "com.worthwise.cli.WorthwiseMain";
+    private static final String EMBEDDER_MAIN_CLASS = "com.worthwise.embedder.fake.FakeEmbedderMain";
+    private static final String SECRET_FILE_KEY = "security.secret_file";
+
+    record Command(List<String> javaOptions, String mainClass, List<String> arguments) {}
+
+    private final Path directory;
+    private final ClusterLayout layout;
+    private final NodeResources resources;
+
+    ProcessCommands(Path directory, ClusterLayout layout) {
+        this.directory = directory;
+        this.layout = layout;
+        resources = NodeResources.measureMachine(layout.listActiveNodes().size());
+    }
+
+    static Path resolveDataDirectory(Path directory, String name) {
+        return directory.resolve("nodes").resolve(name);
+    }
+
+    static Path resolveSecretFile(Path directory, ClusterLayout layout) {
+        return directory.resolve(layout.settings().getOrDefault(SECRET_FILE_KEY, "cluster.secret"));
+    }
+
+    /** Returns this JVM's class path with absolute entries. */
+    static String resolveClassPath() {
+        return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
+                .map(entry -> Path.of(entry).toAbsolutePath().toString())
+                .collect(Collectors.joining(File.pathSeparator));
+    }
+
+    /** Returns the command of the named process, after writing its configuration file. */
+    Command prepareCommand(String name) {
+        List<String> javaOptions = resources.computeJavaOptions();
+        if (name.equals(LocalCluster.EMBEDDER_NAME)) {
+            // One embedder serves every node, so it gets more than a node's share.
+            return new Command(
+                    NodeResources.measureMachine(4).computeJavaOptions(),
+                    EMBEDDER_MAIN_CLASS,
+                    List.of(
+                            "--listen",
+                            PortRange.HOST + ":" + layout.computeEmbedderPort(),
+                            "--dimensions",
+                            layout.settings()
+                                    .getOrDefault("embedder.dimensions", "768")
+                                    .strip()));
+        }
+        javaOptions.addAll(layout.javaOptions());
+        Arrays.stream(Objects.requireNonNullElse(System.getenv("WORTHWISE_JAVA_OPTIONS"), "")
+                        .split("\\s+"))
+                .filter(option -> !option.isEmpty())
+                .forEach(javaOptions::add);
+        // Settings can hold keys, which a command line would show to every user of the machine.
+        Path configFile = directory.resolve("config").resolve(name + ".properties");
+        StateFiles.writeText(configFile, formatSettings());
+        ClusterLayout.Node node = layout.findNode(name);
+        List<String> arguments = new ArrayList<>(List.of("node", "--name", name, "--failure-domain", name));
+        arguments.addAll(List.of("--roles", String.join(",", node.roles())));
+        arguments.addAll(
+                List.of("--data-dir", resolveDataDirectory(directory, name).toString()));
+        arguments.addAll(
+                List.of("--listen", node.formatListenAddress(), "--advertise", node.resolveAdvertisedAddress()));
+        arguments.addAll(
+                List.of("--seeds", String.join(",", layout.listSeedAddresses()), "--config", configFile.toString()));
+        return new Command(javaOptions, NODE_MAIN_CLASS, arguments);
+    }
+
+    private String formatSettings() {
+        Properties settings = new Properties();
+        settings.setProperty("cluster.expected_node_count", Integer.toString(layout.initialNodeCount()));
+        settings.setProperty("storage.memory", resources.computeStorageMemory());
+        // A given document URL is also the default for queries: both must come from one model.
+        if (!layout.settings().containsKey("embedder.document_url")) {
+            settings.setProperty("embedder.document_url", layout.formatEmbedderUrl() + "/documents/v1/embeddings");
+            settings.setProperty("embedder.query_url", layout.formatEmbedderUrl() + "/queries/v1/embeddings");
+        }
+        settings.putAll(layout.settings());
+        settings.setProperty(
+                SECRET_FILE_KEY, resolveSecretFile(directory, layout).toString());
+        StringWriter text = new StringWriter();
+        try {
+            settings.store(
+                    text, "Rewritten at each start. To change a setting, use: worthwise cluster start --set KEY=VALUE");
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return text.toString();
+    }
+}
