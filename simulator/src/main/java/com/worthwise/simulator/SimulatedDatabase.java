@@ -1,0 +1,210 @@
+package com.worthwise.simulator;
+
+import com.worthwise.runtime.disk.Database;
+import com.worthwise.runtime.disk.DiskException;
+import com.worthwise.runtime.disk.Table;
+import com.worthwise.runtime.disk.WriteBatch;
+import com.worthwise.simulator.DatabaseContents.Rows;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.pcollections.TreePMap;
+
+/** An open in-memory database, which also flushes by itself at random. */
+final class SimulatedDatabase implements Database {
+    private static final int MEAN_WRITES_PER_FLUSH = 100;
+
+    private final MountedDisk disk;
+    private final DatabaseContents contents;
+    private final RandomGenerator random;
+    private Rows rows;
+    private boolean dirty;
+    private boolean closed;
+
+    SimulatedDatabase(MountedDisk disk, DatabaseContents contents, RandomGenerator random) {
+        this.disk = disk;
+        this.contents = contents;
+        this.random = random;
+        rows = contents.flushedRows;
+        checkReadable();
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    @Override
+    public void write(WriteBatch batch) {
+        checkOpen();
+        disk.beginOperation(0);
+        dirty = true;
+        for (WriteBatch.Mutation mutation : batch.getMutations()) {
+            rows = rows.applyMutation(mutation);
+        }
+        if (random.nextInt(MEAN_WRITES_PER_FLUSH) == 0) {
+            flush();
+        }
+    }
+
+    @Override
+    public void flush() {
+        checkOpen();
+        if (dirty) {
+            disk.beginDurableOperation(Math.max(1, rows.sizeBytes() - contents.getSizeBytes()));
+            contents.flushedRows = rows;
+            dirty = false;
+        }
+    }
+
+    @Override
+    public byte @Nullable [] getValue(Table table, byte[] key) {
+        return new View(rows).getValue(table, key);
+    }
+
+    @Override
+    public List<byte @Nullable []> getValues(Table table, List<byte[]> keys) {
+        return new View(rows).getValues(table, keys);
+    }
+
+    @Override
+    public Cursor openCursor(Table table, byte[] startKey, byte[] endKey) {
+        return new View(rows).openCursor(table, startKey, endKey);
+    }
+
+    @Override
+    public byte @Nullable [] getDurableValue(Table table, byte[] key) {
+        return new View(contents.flushedRows).getValue(table, key);
+    }
+
+    @Override
+    public Snapshot createSnapshot() {
+        checkOpen();
+        return new View(rows);
+    }
+
+    @Override
+    public void createCheckpoint(String path) {
+        flush();
+        disk.addCheckpoint(path, contents.createCopy());
+    }
+
+    @Override
+    public void compactRange(Table table, byte[] startKey, byte[] endKey) {
+        checkReadable();
+        flush();
+    }
+
+    @Override
+    public long estimateRangeBytes(Table table, byte[] startKey, byte[] endKey) {
+        checkOpen();
+        return rows.getRange(table, startKey, endKey).entrySet().stream()
+                .mapToLong(row -> row.getKey().length + row.getValue().length)
+                .sum();
+    }
+
+    @Override
+    public long getSizeBytes() {
+        checkOpen();
+        return rows.sizeBytes();
+    }
+
+    @Override
+    public void verifyChecksums() {
+        checkReadable();
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+    }
+
+    private void checkOpen() {
+        if (closed) {
+            throw new DiskException(DiskException.Kind.CLOSED, "the database is closed", null);
+        }
+    }
+
+    private void checkReadable() {
+        checkOpen();
+        if (contents.corrupt) {
+            throw new DiskException(DiskException.Kind.CORRUPT, "block checksum mismatch", null);
+        }
+    }
+
+    private final class View implements Snapshot {
+        private final Rows viewRows;
+
+        View(Rows viewRows) {
+            this.viewRows = viewRows;
+        }
+
+        @Override
+        public byte @Nullable [] getValue(Table table, byte[] key) {
+            checkReadable();
+            byte[] value = viewRows.getTable(table).get(key);
+            return value == null ? null : value.clone();
+        }
+
+        @Override
+        public List<byte @Nullable []> getValues(Table table, List<byte[]> keys) {
+            List<byte @Nullable []> values = new ArrayList<>();
+            keys.forEach(key -> values.add(getValue(table, key)));
+            return values;
+        }
+
+        @Override
+        public Cursor openCursor(Table table, byte[] startKey, byte[] endKey) {
+            return new RangeCursor(viewRows.getRange(table, startKey, endKey));
+        }
+
+        @Override
+        public void close() {}
+    }
+
+    private final class RangeCursor implements Cursor {
+        private final TreePMap<byte[], byte[]> range;
+        private Map.@Nullable Entry<byte[], byte[]> currentRow;
+        private Map.@Nullable Entry<byte[], byte[]> nextRow;
+
+        RangeCursor(TreePMap<byte[], byte[]> range) {
+            this.range = range;
+            nextRow = range.firstEntry();
+        }
+
+        @Override
+        public boolean advance() {
+            checkReadable();
+            currentRow = nextRow;
+            nextRow = currentRow == null ? null : range.higherEntry(currentRow.getKey());
+            return currentRow != null;
+        }
+
+        @Override
+        public void seek(byte[] key) {
+            nextRow = range.ceilingEntry(key);
+        }
+
+        @Override
+        public byte[] getKey() {
+            return Objects.requireNonNull(currentRow).getKey().clone();
+        }
+
+        @Override
+        public byte[] getValue() {
+            return Objects.requireNonNull(currentRow).getValue().clone();
+        }
+
+        @Override
+        public int readValue(byte[] buffer) {
+            byte[] value = getValue();
+            System.arraycopy(value, 0, buffer, 0, Math.min(value.length, buffer.length));
+            return value.length;
+        }
+
+        @Override
+        public void close() {}
+    }
+}
