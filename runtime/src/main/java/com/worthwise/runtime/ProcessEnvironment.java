@@ -1,0 +1,157 @@
+package com.worthwise.runtime;
+
+import com.worthwise.runtime.disk.LocalDisk;
+import com.worthwise.runtime.http.HttpClient;
+import com.worthwise.runtime.http.HttpHandler;
+import com.worthwise.runtime.http.NettyHttpClient;
+import com.worthwise.runtime.network.NetworkThreads;
+import com.worthwise.runtime.network.TlsContexts;
+import com.worthwise.runtime.rpc.NettyTransport;
+import com.worthwise.runtime.rpc.Transport;
+import com.worthwise.runtime.server.NodeServer;
+import com.worthwise.runtime.settings.Settings;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ForkJoinPool;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The environment of a real node: system clocks, threads, TCP and the local file system. */
+public final class ProcessEnvironment implements NodeEnvironment {
+    /** The exit status after {@link #halt}. */
+    public static final int HALT_STATUS = 70;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(ProcessEnvironment.class);
+    private static final int MAX_HTTP_CONNECTION_COUNT = 512;
+
+    private final String address;
+    private final Settings settings;
+    private final Clock clock = new SystemClock();
+    private final SecureRandom seedSource = new SecureRandom();
+    private final PrometheusMeterRegistry meterRegistry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    private final NetworkThreads networkThreads;
+    private final @Nullable SslContext serverTls;
+    private final NettyTransport transport;
+    private final LocalDisk disk;
+    private final EventLoop timer = createEventLoop("timer");
+    private final Executor workerPool;
+    // Callers bound their own number of background tasks, and a limit here would let a compaction delay an fsync.
+    private final Executor backgroundPool = Executors.newCachedThreadPool(new DefaultThreadFactory("background", true));
+
+    public ProcessEnvironment(String address, Settings settings, Path dataDirectory, ClusterSecret nodeSecret) {
+        this.address = address;
+        this.settings = settings;
+        int coreCount = Runtime.getRuntime().availableProcessors();
+        int threadCount = settings.get(RuntimeSettings.NETWORK_THREAD_COUNT);
+        networkThreads = new NetworkThreads(threadCount > 0 ? threadCount : Math.clamp(coreCount / 2, 1, 4));
+        serverTls = TlsContexts.createNodeServerContext(settings);
+        transport =
+                new NettyTransport(address, networkThreads, nodeSecret, TlsContexts.createNodeClientContext(settings));
+        disk = new LocalDisk(dataDirectory, settings.get(RuntimeSettings.STORAGE_MEMORY));
+        // Unlike a ThreadPoolExecutor, it wakes the most recently used thread, whose caches are warm.
+        workerPool =
+                new ForkJoinPool(Math.max(2, coreCount), ForkJoinPool.defaultForkJoinWorkerThreadFactory, null, true);
+    }
+
+    /** Serves RPC and HTTP on {@code listenAddress}. */
+    public NodeServer startServer(InetSocketAddress listenAddress, HttpHandler handler) {
+        boolean loopback =
+                !listenAddress.isUnresolved() && listenAddress.getAddress().isLoopbackAddress();
+        if (serverTls == null && !loopback && !settings.get(RuntimeSettings.ALLOW_PLAINTEXT)) {
+            throw new IllegalArgumentException("listening on " + listenAddress.getHostString()
+                    + " without TLS exposes keys and page text: set " + RuntimeSettings.TLS_CERTIFICATE_FILE.key()
+                    + ", or set " + RuntimeSettings.ALLOW_PLAINTEXT.key() + "=true");
+        }
+        return new NodeServer(listenAddress, networkThreads, serverTls, handler, transport);
+    }
+
+    @Override
+    public String getAddress() {
+        return address;
+    }
+
+    @Override
+    public Settings getSettings() {
+        return settings;
+    }
+
+    @Override
+    public Clock getClock() {
+        return clock;
+    }
+
+    @Override
+    public RandomGenerator createRandom() {
+        return new SplittableRandom(seedSource.nextLong());
+    }
+
+    @Override
+    public EventLoop createEventLoop(String name) {
+        return new ThreadEventLoop(name, failure -> halt("a task of event loop " + name + " failed", failure));
+    }
+
+    @Override
+    public Executor getWorkerExecutor() {
+        return task -> workerPool.execute(() -> runTask(task));
+    }
+
+    @Override
+    public Executor getBackgroundExecutor() {
+        return task -> backgroundPool.execute(() -> runTask(task));
+    }
+
+    @Override
+    public EventLoop getTimer() {
+        return timer;
+    }
+
+    @Override
+    public Transport getTransport() {
+        return transport;
+    }
+
+    @Override
+    public HttpClient createHttpClient(URI origin) {
+        String caFile = settings.get(RuntimeSettings.EMBEDDER_CA_FILE);
+        return new NettyHttpClient(
+                origin, networkThreads, MAX_HTTP_CONNECTION_COUNT, caFile.isEmpty() ? null : Path.of(caFile));
+    }
+
+    @Override
+    public LocalDisk getDisk() {
+        return disk;
+    }
+
+    @Override
+    public PrometheusMeterRegistry getMeterRegistry() {
+        return meterRegistry;
+    }
+
+    @Override
+    public void halt(String reason, @Nullable Throwable cause) {
+        try {
+            LOGGER.error("halting: {}", reason, cause);
+        } finally {
+            Runtime.getRuntime().halt(HALT_STATUS);
+        }
+    }
+
+    private void runTask(Runnable task) {
+        try {
+            task.run();
+        } catch (RuntimeException | Error e) {
+            halt("a task on thread " + Thread.currentThread().getName() + " failed", e);
+        }
+    }
+}

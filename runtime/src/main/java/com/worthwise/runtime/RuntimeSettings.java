@@ -1,0 +1,51 @@
+package com.worthwise.runtime;
+
+import com.worthwise.runtime.settings.Setting;
+import java.util.List;
+
+/** Settings of the node process itself. */
+public final class RuntimeSettings {
+    public static final Setting<String> CLUSTER_NAME = Setting.ofString(
+            "cluster.name",
+            "worthwise",
+            "With the secret, identifies the cluster. Nodes and disks of another cluster are refused.");
+    public static final Setting<String> SECRET_FILE = Setting.ofString(
+            "security.secret_file",
+            "",
+            "File with the secret that all nodes share; created if missing. Empty: .worthwise/cluster-secret in the home directory.");
+    public static final Setting<Boolean> ALLOW_PLAINTEXT = Setting.ofBoolean(
+            "security.allow_plaintext",
+            false,
+            "Allows listening beyond loopback without TLS, which exposes keys and page text to the network.");
+    public static final Setting<String> TLS_CERTIFICATE_FILE = Setting.ofString(
+            "tls.certificate_file",
+            "",
+            "PEM certificate chain of this node. Setting it turns on TLS for clients and between nodes.");
+    public static final Setting<String> TLS_KEY_FILE =
+            Setting.ofString("tls.key_file", "", "PEM (PKCS #8) private key of this node.");
+    public static final Setting<String> TLS_CA_FILE = Setting.ofString(
+            "tls.ca_file", "", "PEM certificate of the authority that signed the certificates of the nodes.");
+    public static final Setting<String> EMBEDDER_CA_FILE = Setting.ofString(
+            "tls.embedder_ca_file",
+            "",
+            "PEM certificates to trust for an https embedder. Empty: the trust store of the JDK.");
+    public static final Setting<Integer> NETWORK_THREAD_COUNT = Setting.ofInteger(
+            "network.thread_count", 0, 0, 256, "Threads that serve connections. 0: half of the cores, at most 4.");
+    public static final Setting<Long> STORAGE_MEMORY = Setting.ofSize(
+            "storage.memory",
+            "1GiB",
+            "Memory outside the Java heap for the write buffers and the block cache of all replicas on the node.");
+
+    public static final List<Setting<?>> ALL = List.of(
+            CLUSTER_NAME,
+            SECRET_FILE,
+            ALLOW_PLAINTEXT,
+            TLS_CERTIFICATE_FILE,
+            TLS_KEY_FILE,
+            TLS_CA_FILE,
+            EMBEDDER_CA_FILE,
+            NETWORK_THREAD_COUNT,
+            STORAGE_MEMORY);
+
+    private RuntimeSettings() {}
+}

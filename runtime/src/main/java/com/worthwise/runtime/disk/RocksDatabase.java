@@ -1,0 +1,248 @@
+package com.worthwise.runtime.disk;
+
+import com.worthwise.runtime.FormatVersion;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.Checkpoint;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.MutableColumnFamilyOptions;
+import org.rocksdb.Range;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.ReadTier;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SizeApproximationFlag;
+import org.rocksdb.Slice;
+
+/** A RocksDB database with one column family for each table. The default column family holds the format version. */
+final class RocksDatabase implements Database {
+    private static final Table FORMAT_TABLE = new Table("default", Table.Layout.SMALL_VALUES);
+    private static final byte[] FORMAT_KEY = "format_version".getBytes(StandardCharsets.UTF_8);
+    private static final double MAX_GARBAGE_RATIO = 0.1;
+    private static final byte[] NO_KEY = {};
+    // IDs are UTF-8, which has no byte 0xFF, so every key is below this one.
+    private static final byte[] MAX_KEY = new byte[64];
+
+    static {
+        Arrays.fill(MAX_KEY, (byte) 0xFF);
+    }
+
+    private final Path root;
+    private final List<Table> tables;
+    private final RocksResources resources;
+    private final RocksHandle handle;
+    private final RocksReader reader;
+
+    private RocksDatabase(Path root, List<Table> tables, RocksResources resources, RocksHandle handle) {
+        this.root = root;
+        this.tables = tables;
+        this.resources = resources;
+        this.handle = handle;
+        reader = new RocksReader(handle, resources.readOptions, null);
+    }
+
+    /** Opens the database in {@code directory}. Checkpoint paths are relative to {@code root}. */
+    static RocksDatabase openDatabase(Path root, Path directory, List<Table> tables, RocksResources resources) {
+        List<Table> allTables = new ArrayList<>(tables);
+        allTables.addFirst(FORMAT_TABLE);
+        List<ColumnFamilyDescriptor> descriptors = allTables.stream()
+                .map(table -> new ColumnFamilyDescriptor(
+                        table.name().getBytes(StandardCharsets.UTF_8), resources.getTableOptions(table.layout())))
+                .toList();
+        List<ColumnFamilyHandle> handles = new ArrayList<>();
+        RocksDB rocks;
+        try {
+            rocks = RocksDB.open(resources.databaseOptions, directory.toString(), descriptors, handles);
+        } catch (RocksDBException e) {
+            throw RocksHandle.translateFailure(directory, e);
+        }
+        Map<String, ColumnFamilyHandle> families = new HashMap<>();
+        for (int index = 0; index < allTables.size(); index++) {
+            families.put(allTables.get(index).name(), handles.get(index));
+        }
+        RocksDatabase database =
+                new RocksDatabase(root, List.copyOf(tables), resources, new RocksHandle(directory, rocks, families));
+        try {
+            database.checkOrStampFormat(directory);
+        } catch (DiskException e) {
+            database.close();
+            throw e;
+        }
+        return database;
+    }
+
+    @Override
+    public byte @Nullable [] getValue(Table table, byte[] key) {
+        return reader.getValue(table, key);
+    }
+
+    @Override
+    public List<byte @Nullable []> getValues(Table table, List<byte[]> keys) {
+        return reader.getValues(table, keys);
+    }
+
+    @Override
+    public Cursor openCursor(Table table, byte[] startKey, byte[] endKey) {
+        return reader.openCursor(table, startKey, endKey);
+    }
+
+    @Override
+    public void write(WriteBatch batch) {
+        handle.runGuarded(database -> {
+            try (org.rocksdb.WriteBatch nativeBatch = new org.rocksdb.WriteBatch()) {
+                for (WriteBatch.Mutation mutation : batch.getMutations()) {
+                    switch (mutation) {
+                        case WriteBatch.Put(Table table, byte[] key, byte[] value) ->
+                            nativeBatch.put(handle.getFamily(table), key, value);
+                        case WriteBatch.Delete(Table table, byte[] key) ->
+                            nativeBatch.delete(handle.getFamily(table), key);
+                        case WriteBatch.DeleteRange(Table table, byte[] startKey, byte[] endKey) ->
+                            nativeBatch.deleteRange(handle.getFamily(table), startKey, getUpperBound(endKey));
+                    }
+                }
+                database.write(resources.writeOptions, nativeBatch);
+            }
+        });
+    }
+
+    @Override
+    public void flush() {
+        handle.runGuarded(database -> {
+            try (FlushOptions options = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
+                database.flush(options, handle.getFamilies());
+            }
+        });
+    }
+
+    @Override
+    public byte @Nullable [] getDurableValue(Table table, byte[] key) {
+        try (ReadOptions options = new ReadOptions().setReadTier(ReadTier.PERSISTED_TIER)) {
+            return new RocksReader(handle, options, null).getValue(table, key);
+        }
+    }
+
+    @Override
+    public Snapshot createSnapshot() {
+        return handle.callGuarded(database -> {
+            org.rocksdb.Snapshot snapshot = database.getSnapshot();
+            return handle.addDependent(new RocksReader(handle, new ReadOptions().setSnapshot(snapshot), snapshot));
+        });
+    }
+
+    @Override
+    public void createCheckpoint(String path) {
+        Path directory = root.resolve(path);
+        flush();
+        try {
+            LocalDisk.createDirectories(LocalDisk.getParent(directory));
+            handle.runGuarded(database -> {
+                try (Checkpoint checkpoint = Checkpoint.create(database)) {
+                    checkpoint.createCheckpoint(directory.toString());
+                }
+            });
+            LocalDisk.syncDirectory(LocalDisk.getParent(directory));
+        } catch (IOException e) {
+            throw LocalDisk.createFailure("create checkpoint", directory, e);
+        }
+    }
+
+    @Override
+    public synchronized void compactRange(Table table, byte[] startKey, byte[] endKey) {
+        flush();
+        handle.runGuarded(database -> {
+            ColumnFamilyHandle family = handle.getFamily(table);
+            try (CompactRangeOptions options = new CompactRangeOptions()
+                    .setExclusiveManualCompaction(false)
+                    .setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForceOptimized)) {
+                database.compactRange(
+                        family, startKey.length == 0 ? null : startKey, endKey.length == 0 ? null : endKey, options);
+                // A blob file mixes all ranges and is deleted only when all its live blobs have been moved.
+                long garbageBytes = database.getLongProperty(family, "rocksdb.live-blob-file-garbage-size");
+                if (garbageBytes
+                        > MAX_GARBAGE_RATIO * database.getLongProperty(family, "rocksdb.live-blob-file-size")) {
+                    setBlobAgeCutoff(database, family, 1);
+                    database.compactRange(family, null, null, options);
+                    setBlobAgeCutoff(database, family, RocksResources.BLOB_AGE_CUTOFF);
+                }
+            }
+        });
+    }
+
+    @Override
+    public long estimateRangeBytes(Table table, byte[] startKey, byte[] endKey) {
+        return handle.callGuarded(database -> {
+            try (Slice start = new Slice(startKey);
+                    Slice end = new Slice(getUpperBound(endKey))) {
+                return database.getApproximateSizes(
+                                handle.getFamily(table),
+                                List.of(new Range(start, end)),
+                                SizeApproximationFlag.INCLUDE_FILES,
+                                SizeApproximationFlag.INCLUDE_MEMTABLES)[0];
+            }
+        });
+    }
+
+    @Override
+    public long getSizeBytes() {
+        return handle.callGuarded(database -> database.getAggregatedLongProperty("rocksdb.live-sst-files-size")
+                + database.getAggregatedLongProperty("rocksdb.live-blob-file-size"));
+    }
+
+    @Override
+    public void verifyChecksums() {
+        // RocksDB.verifyChecksum skips blob files and cannot be interrupted by close, so read every row instead.
+        try (ReadOptions options = new ReadOptions().setFillCache(false)) {
+            for (Table table : tables) {
+                try (Cursor cursor = new RocksReader(handle, options, null).openCursor(table, NO_KEY, NO_KEY)) {
+                    while (cursor.advance()) {
+                        cursor.readValue(NO_KEY);
+                    }
+                }
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        handle.close();
+    }
+
+    private void checkOrStampFormat(Path directory) {
+        byte[] version = getValue(FORMAT_TABLE, FORMAT_KEY);
+        if (version != null) {
+            LocalDisk.checkFormatVersion(directory, ByteBuffer.wrap(version).getInt());
+            return;
+        }
+        // The atomic flush makes the stamp durable together with the first rows.
+        WriteBatch batch = new WriteBatch();
+        batch.put(
+                FORMAT_TABLE,
+                FORMAT_KEY,
+                ByteBuffer.allocate(Integer.BYTES).putInt(FormatVersion.CURRENT).array());
+        write(batch);
+    }
+
+    private static void setBlobAgeCutoff(RocksDB database, ColumnFamilyHandle family, double cutoff)
+            throws RocksDBException {
+        database.setOptions(
+                family,
+                MutableColumnFamilyOptions.builder()
+                        .setBlobGarbageCollectionAgeCutoff(cutoff)
+                        .build());
+    }
+
+    private static byte[] getUpperBound(byte[] endKey) {
+        return endKey.length == 0 ? MAX_KEY : endKey;
+    }
+}

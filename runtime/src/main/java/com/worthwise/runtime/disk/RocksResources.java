@@ -1,0 +1,118 @@
+package com.worthwise.runtime.disk;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.Env;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.Priority;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.WriteBufferManager;
+import org.rocksdb.WriteOptions;
+
+/** The RocksDB options, memory and threads that all databases of a node share. They live as long as the process. */
+final class RocksResources {
+    /** The share of blob files, oldest first, whose live blobs an automatic compaction moves. */
+    static final double BLOB_AGE_CUTOFF = 0.25;
+
+    private static final long MIB = 1 << 20;
+
+    static {
+        loadNativeLibrary();
+    }
+
+    final DBOptions databaseOptions;
+    final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
+    final ReadOptions readOptions = new ReadOptions();
+
+    private final Map<Table.Layout, ColumnFamilyOptions> tableOptions = new EnumMap<>(Table.Layout.class);
+
+    RocksResources(long memoryBytes) {
+        // Write buffers are charged to the cache and take at most half of it.
+        Cache cache = new LRUCache(memoryBytes);
+        int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 6);
+        Env.getDefault()
+                .setBackgroundThreads(threadCount, Priority.LOW)
+                .setBackgroundThreads(threadCount, Priority.HIGH);
+        databaseOptions = new DBOptions()
+                .setCreateIfMissing(true)
+                .setCreateMissingColumnFamilies(true)
+                .setAtomicFlush(true)
+                .setAvoidFlushDuringShutdown(true)
+                .setAllowConcurrentMemtableWrite(false)
+                .setEnableWriteThreadAdaptiveYield(false)
+                .setAvoidUnnecessaryBlockingIO(true)
+                .setWriteBufferManager(new WriteBufferManager(memoryBytes / 2, cache))
+                .setMaxBackgroundJobs(4)
+                .setMaxFileOpeningThreads(2)
+                .setBytesPerSync(MIB)
+                .setAllowFAllocate(false)
+                .setMaxManifestFileSize(4 * MIB)
+                .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+                .setMaxLogFileSize(MIB)
+                .setKeepLogFileNum(2)
+                .setStatsDumpPeriodSec(0)
+                .setStatsPersistPeriodSec(0);
+        for (Table.Layout layout : Table.Layout.values()) {
+            tableOptions.put(layout, createTableOptions(layout, cache));
+        }
+    }
+
+    ColumnFamilyOptions getTableOptions(Table.Layout layout) {
+        return Objects.requireNonNull(tableOptions.get(layout));
+    }
+
+    private static ColumnFamilyOptions createTableOptions(Table.Layout layout, Cache cache) {
+        BlockBasedTableConfig format =
+                new BlockBasedTableConfig().setBlockCache(cache).setFilterPolicy(new BloomFilter(10));
+        // Keys and values are mostly hashes, quantized vectors and compressed text, so compression gains little.
+        ColumnFamilyOptions options = new ColumnFamilyOptions()
+                .setCompressionType(CompressionType.NO_COMPRESSION)
+                .setWriteBufferSize(64 * MIB)
+                .setArenaBlockSize(MIB / 4)
+                .setMaxWriteBufferNumber(4)
+                .setLevel0SlowdownWritesTrigger(30)
+                .setLevel0StopWritesTrigger(50)
+                .setMaxBytesForLevelBase(128 * MIB);
+        switch (layout) {
+            case SMALL_VALUES, QUEUE -> format.setBlockSize(4096);
+            case SCANNED_VALUES -> format.setBlockSize(16_384);
+            case LARGE_VALUES ->
+                options.setEnableBlobFiles(true)
+                        .setMinBlobSize(256)
+                        .setBlobFileSize(64 * MIB)
+                        .setEnableBlobGarbageCollection(true)
+                        .setBlobGarbageCollectionAgeCutoff(BLOB_AGE_CUTOFF)
+                        .setBlobGarbageCollectionForceThreshold(0.3);
+        }
+        return options.setTableFormatConfig(format);
+    }
+
+    /** Deletes the extracted library once it is mapped, so that a killed process leaves no copy behind. */
+    private static void loadNativeLibrary() {
+        try {
+            Path directory = Files.createTempDirectory("worthwise-rocksdb");
+            try {
+                NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
+                RocksDB.loadLibrary();
+            } finally {
+                LocalDisk.deleteTree(directory);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot load the RocksDB library", e);
+        }
+    }
+}

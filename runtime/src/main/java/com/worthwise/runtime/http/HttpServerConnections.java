@@ -1,0 +1,70 @@
+package com.worthwise.runtime.http;
+
+import io.netty.channel.ChannelPipeline;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.timeout.IdleStateHandler;
+import io.netty.util.concurrent.GlobalEventExecutor;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** What the HTTP connections of one server share: the handler, and the memory budget for request bodies. */
+public final class HttpServerConnections {
+    private static final int IDLE_TIMEOUT_SECONDS = 120;
+    private static final int MAX_HEAD_BYTES = 32 << 10;
+
+    private final HttpHandler handler;
+    private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
+    private final long maxBufferedBytes =
+            Math.max(2L * HttpHandler.MAX_BODY_BYTES, Runtime.getRuntime().maxMemory() / 8);
+    private final AtomicLong bufferedBytes = new AtomicLong();
+    private volatile boolean draining;
+
+    public HttpServerConnections(HttpHandler handler) {
+        this.handler = handler;
+    }
+
+    /** Makes {@code pipeline} serve an inbound HTTP connection. */
+    public void addServerHandlers(ChannelPipeline pipeline) {
+        channels.add(pipeline.channel());
+        pipeline.addLast(
+                new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS),
+                new HttpServerCodec(new HttpDecoderConfig()
+                        .setMaxInitialLineLength(MAX_HEAD_BYTES)
+                        .setMaxHeaderSize(MAX_HEAD_BYTES)
+                        .setMaxChunkSize(HttpHandler.MAX_BODY_BYTES)),
+                new HttpServerConnection(this));
+    }
+
+    /**
+     * Closes each connection after its next response, and blocks until none is left or {@code timeout} has passed.
+     * Closing an idle connection at once would race with a request that the client is sending.
+     */
+    public void drainConnections(Duration timeout) {
+        draining = true;
+        channels.newCloseFuture().awaitUninterruptibly(timeout.toMillis());
+        channels.close().awaitUninterruptibly(timeout.toMillis());
+    }
+
+    HttpHandler getHandler() {
+        return handler;
+    }
+
+    boolean isDraining() {
+        return draining;
+    }
+
+    boolean tryReserveBytes(long byteCount) {
+        if (bufferedBytes.addAndGet(byteCount) > maxBufferedBytes) {
+            releaseBytes(byteCount);
+            return false;
+        }
+        return true;
+    }
+
+    void releaseBytes(long byteCount) {
+        bufferedBytes.addAndGet(-byteCount);
+    }
+}

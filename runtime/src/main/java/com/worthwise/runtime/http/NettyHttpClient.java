@@ -1,0 +1,149 @@
+package com.worthwise.runtime.http;
+
+import com.worthwise.runtime.network.NetworkThreads;
+import com.worthwise.runtime.network.TlsContexts;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.ssl.SslContext;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/** An HTTP/1.1 client with a stack of idle connections for each network thread, so that a request needs no lock. */
+public final class NettyHttpClient implements HttpClient {
+    // Below the idle timeout of common servers, so that a request does not race with the server's close.
+    private static final long MAX_IDLE_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+    private final String authority;
+    private final InetSocketAddress address;
+    private final NetworkThreads threads;
+    private final int maxConnectionCount;
+    private final @Nullable SslContext tls;
+    private final AtomicInteger activeCount = new AtomicInteger();
+    private final IdentityHashMap<EventLoop, Deque<HttpClientConnection>> idleConnectionsByLoop =
+            new IdentityHashMap<>();
+    private volatile boolean closed;
+
+    /** {@code caFile} holds the certificates to trust for https, or is null for the trust store of the JDK. */
+    public NettyHttpClient(URI origin, NetworkThreads threads, int maxConnectionCount, @Nullable Path caFile) {
+        boolean secure = "https".equalsIgnoreCase(origin.getScheme());
+        if (origin.getHost() == null || (!secure && !"http".equalsIgnoreCase(origin.getScheme()))) {
+            throw new IllegalArgumentException(
+                    "invalid URL \"" + origin + "\": expected http:// or https:// and a host");
+        }
+        int port = origin.getPort() >= 0 ? origin.getPort() : secure ? 443 : 80;
+        this.authority = origin.getPort() >= 0 ? origin.getHost() + ":" + port : origin.getHost();
+        this.address = InetSocketAddress.createUnresolved(origin.getHost(), port);
+        this.threads = threads;
+        this.maxConnectionCount = maxConnectionCount;
+        this.tls = secure ? TlsContexts.createClientContext(caFile) : null;
+        threads.getGroup().forEach(loop -> idleConnectionsByLoop.put((EventLoop) loop, new ArrayDeque<>()));
+    }
+
+    @Override
+    public CompletableFuture<HttpResponse> sendRequest(HttpRequest request, Duration timeout) {
+        if (activeCount.incrementAndGet() > maxConnectionCount) {
+            activeCount.decrementAndGet();
+            return CompletableFuture.failedFuture(new RpcException(
+                    RpcStatus.OVERLOADED, "all " + maxConnectionCount + " connections to " + authority + " are busy"));
+        }
+        CompletableFuture<HttpResponse> result = new CompletableFuture<>();
+        EventLoop loop = threads.chooseLoop();
+        loop.execute(() -> startRequest(loop, request, timeout, result));
+        return result;
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        idleConnectionsByLoop.forEach((loop, connections) -> {
+            if (!loop.isShuttingDown()) {
+                loop.execute(() -> List.copyOf(connections).forEach(HttpClientConnection::close));
+            }
+        });
+    }
+
+    private void startRequest(
+            EventLoop loop, HttpRequest request, Duration timeout, CompletableFuture<HttpResponse> result) {
+        Deque<HttpClientConnection> idleConnections = idleConnectionsByLoop.getOrDefault(loop, new ArrayDeque<>());
+        while (!idleConnections.isEmpty() && !idleConnections.getLast().isReusable(MAX_IDLE_NANOS)) {
+            idleConnections.removeLast().close();
+        }
+        HttpClientConnection idle = idleConnections.pollFirst();
+        HttpClientConnection connection = idle != null && idle.isReusable(MAX_IDLE_NANOS) ? idle : openConnection(loop);
+        Future<?> timeoutTask =
+                loop.schedule(() -> connection.expireRequest(timeout), timeout.toNanos(), TimeUnit.NANOSECONDS);
+        connection.sendRequest(encodeRequest(request)).whenComplete((response, failure) -> {
+            timeoutTask.cancel(false);
+            activeCount.decrementAndGet();
+            if (closed || !connection.isReusable(MAX_IDLE_NANOS)) {
+                connection.close();
+            } else {
+                idleConnections.addFirst(connection);
+            }
+            if (failure == null) {
+                result.complete(response);
+            } else {
+                result.completeExceptionally(failure);
+            }
+        });
+    }
+
+    private HttpClientConnection openConnection(EventLoop loop) {
+        HttpClientConnection connection = new HttpClientConnection(authority, tls != null);
+        threads.connect(loop, address, new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        if (tls != null) {
+                            channel.pipeline()
+                                    .addLast(tls.newHandler(
+                                            channel.alloc(), address.getHostString(), address.getPort()));
+                        }
+                        HttpDecoderConfig config = new HttpDecoderConfig()
+                                .setMaxChunkSize(Integer.MAX_VALUE)
+                                .setMaxHeaderSize(64 << 10);
+                        channel.pipeline().addLast(new HttpClientCodec(config, false, false), connection);
+                    }
+                })
+                .addListener(connecting -> {
+                    if (!connecting.isSuccess()) {
+                        connection.failRequest(String.valueOf(connecting.cause().getMessage()));
+                    }
+                });
+        return connection;
+    }
+
+    private FullHttpRequest encodeRequest(HttpRequest request) {
+        FullHttpRequest message = new DefaultFullHttpRequest(
+                HttpVersion.HTTP_1_1,
+                HttpMethod.valueOf(request.method()),
+                request.uri(),
+                Unpooled.wrappedBuffer(request.body()));
+        message.headers()
+                .set(request.headers())
+                .set(HttpHeaderNames.HOST, authority)
+                .setInt(HttpHeaderNames.CONTENT_LENGTH, request.body().length);
+        return message;
+    }
+}

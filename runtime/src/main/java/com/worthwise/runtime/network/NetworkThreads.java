@@ -1,0 +1,108 @@
+package com.worthwise.runtime.network;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.RecvByteBufAllocator;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.ResourceLeakDetector;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.Future;
+import io.netty.util.concurrent.Promise;
+import java.net.InetSocketAddress;
+import java.util.concurrent.TimeUnit;
+
+/** The Netty event loops of a process, on epoll where it is available. */
+public final class NetworkThreads implements AutoCloseable {
+    private static final int CONNECT_TIMEOUT_MILLIS = 2000;
+    // Without it, retransmission backs off for minutes during a partition and the link stays dead after it heals.
+    private static final int UNACKNOWLEDGED_DATA_TIMEOUT_MILLIS = 5000;
+    private static final int ACCEPT_BACKLOG = 4096;
+
+    static {
+        ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
+    }
+
+    private final EventLoopGroup group;
+
+    public NetworkThreads(int threadCount) {
+        group = new MultiThreadIoEventLoopGroup(
+                threadCount,
+                new DefaultThreadFactory("network", true),
+                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    }
+
+    public EventLoopGroup getGroup() {
+        return group;
+    }
+
+    /** Returns the loop of the calling thread if it is a network thread, which saves a wake-up, or else the next one. */
+    public EventLoop chooseLoop() {
+        for (EventExecutor loop : group) {
+            if (loop.inEventLoop()) {
+                return (EventLoop) loop;
+            }
+        }
+        return group.next();
+    }
+
+    /** Opens a connection on {@code loop}. The host is resolved on another thread, because that can block. */
+    public Future<Channel> connect(EventLoop loop, InetSocketAddress address, ChannelHandler handler) {
+        Bootstrap bootstrap = new Bootstrap()
+                .group(loop)
+                .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+                .option(ChannelOption.RECVBUF_ALLOCATOR, createReceiveAllocator())
+                .handler(handler);
+        if (Epoll.isAvailable()) {
+            bootstrap.option(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_DATA_TIMEOUT_MILLIS);
+        }
+        Promise<Channel> result = loop.newPromise();
+        Thread.startVirtualThread(() -> {
+            InetSocketAddress resolved = new InetSocketAddress(address.getHostString(), address.getPort());
+            var connecting = bootstrap.disableResolver().connect(resolved);
+            connecting.addListener(_ -> {
+                if (connecting.isSuccess()) {
+                    result.setSuccess(connecting.channel());
+                } else {
+                    result.setFailure(connecting.cause());
+                }
+            });
+        });
+        return result;
+    }
+
+    public ServerBootstrap createServerBootstrap() {
+        return new ServerBootstrap()
+                .group(group)
+                .channel(Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+                .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childOption(ChannelOption.SO_KEEPALIVE, true)
+                .childOption(ChannelOption.RECVBUF_ALLOCATOR, createReceiveAllocator());
+    }
+
+    @Override
+    public void close() {
+        group.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+    }
+
+    /** A buffer that holds a typical page makes a request one read call. */
+    private static RecvByteBufAllocator createReceiveAllocator() {
+        return new AdaptiveRecvByteBufAllocator(32 << 10, 32 << 10, 512 << 10);
+    }
+}

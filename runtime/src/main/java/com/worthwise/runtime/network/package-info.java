@@ -1,0 +1,2 @@
+/** The threads, addresses and TLS contexts that RPC and HTTP share. */
+package com.worthwise.runtime.network;

@@ -1,0 +1,225 @@
+package com.worthwise.runtime.rpc;
+
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.util.collection.LongObjectHashMap;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The outbound connection to one peer, which is opened on demand. Its state belongs to one network thread.
+ *
+ * <p>A call that fails before its frame was handed to the socket fails as UNREACHABLE, which is a definite refusal.
+ */
+final class ClientConnection {
+    private static final long MAX_QUEUED_BYTES = 32 << 20;
+    private static final long RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    private final NettyTransport transport;
+    private final String address;
+    private final EventLoop loop;
+    private final AtomicLong queuedBytes = new AtomicLong();
+    private final Queue<Call<?>> unsentCalls = new ArrayDeque<>();
+    private final LongObjectHashMap<Call<?>> sentCalls = new LongObjectHashMap<>();
+    private @Nullable Channel authenticatedChannel;
+    private boolean connecting;
+    private long lastCallId;
+    private long reconnectAtNanos = System.nanoTime();
+    private String lastFailure = "";
+
+    ClientConnection(NettyTransport transport, String address, EventLoop loop) {
+        this.transport = transport;
+        this.address = address;
+        this.loop = loop;
+    }
+
+    /** Sends a request, or a one-way message if {@code timeout} is null. */
+    <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> sendMessage(
+            RpcMethod<Q, R> method, Q message, @Nullable Duration timeout) {
+        if (queuedBytes.get() > MAX_QUEUED_BYTES) {
+            return CompletableFuture.failedFuture(
+                    new RpcException(RpcStatus.OVERLOADED, "the send queue for " + address + " is full"));
+        }
+        Call<R> call;
+        try {
+            Frame.Type type = timeout == null ? Frame.Type.ONE_WAY : Frame.Type.REQUEST;
+            call = new Call<>(Frame.encodeMessage(type, method.id(), 0, message), method.responseParser());
+        } catch (RpcException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+        queuedBytes.addAndGet(call.sizeBytes);
+        loop.execute(() -> startCall(call, timeout));
+        return call.result;
+    }
+
+    private void startCall(Call<?> call, @Nullable Duration timeout) {
+        if (timeout != null) {
+            call.timeoutTask = loop.schedule(() -> expireCall(call, timeout), timeout.toNanos(), TimeUnit.NANOSECONDS);
+        }
+        if (authenticatedChannel != null) {
+            writeCall(authenticatedChannel, call);
+        } else if (connecting) {
+            unsentCalls.add(call);
+        } else if (System.nanoTime() - reconnectAtNanos < 0) {
+            discardCall(call, lastFailure);
+        } else {
+            unsentCalls.add(call);
+            openConnection();
+        }
+    }
+
+    private void writeCall(Channel channel, Call<?> call) {
+        call.callId = ++lastCallId;
+        if (call.timeoutTask != null) {
+            sentCalls.put(call.callId, call);
+        }
+        Frame.setCallId(call.frame, call.callId);
+        channel.writeAndFlush(call.frame).addListener(_ -> queuedBytes.addAndGet(-call.sizeBytes));
+    }
+
+    private void expireCall(Call<?> call, Duration timeout) {
+        if (sentCalls.remove(call.callId) != null) {
+            call.fail(RpcStatus.TIMEOUT, "no response from " + address + " within " + timeout.toMillis() + " ms");
+        } else if (unsentCalls.remove(call)) {
+            discardCall(call, "no connection within " + timeout.toMillis() + " ms");
+        }
+    }
+
+    private void discardCall(Call<?> call, String reason) {
+        call.frame.release();
+        queuedBytes.addAndGet(-call.sizeBytes);
+        call.fail(RpcStatus.UNREACHABLE, "cannot reach " + address + ": " + reason);
+    }
+
+    private void openConnection() {
+        connecting = true;
+        transport.connect(loop, address, new ResponseHandler()).addListener(result -> {
+            if (!result.isSuccess()) {
+                handleDisconnect(String.valueOf(result.cause().getMessage()));
+            }
+        });
+    }
+
+    private void handleDisconnect(String reason) {
+        authenticatedChannel = null;
+        connecting = false;
+        lastFailure = reason;
+        reconnectAtNanos = System.nanoTime() + RECONNECT_DELAY_NANOS;
+        List<Call<?>> lostCalls = List.copyOf(sentCalls.values());
+        sentCalls.clear();
+        lostCalls.forEach(
+                call -> call.fail(RpcStatus.CONNECTION_LOST, "connection to " + address + " closed: " + reason));
+        while (!unsentCalls.isEmpty()) {
+            discardCall(unsentCalls.remove(), reason);
+        }
+        transport.notifyDisconnect(address);
+    }
+
+    private static final class Call<R> {
+        final CompletableFuture<R> result = new CompletableFuture<>();
+        final ByteBuf frame;
+        final int sizeBytes;
+        final Parser<R> responseParser;
+        long callId;
+
+        @Nullable
+        Future<?> timeoutTask;
+
+        Call(ByteBuf frame, Parser<R> responseParser) {
+            this.frame = frame;
+            this.sizeBytes = frame.readableBytes();
+            this.responseParser = responseParser;
+        }
+
+        void complete(Frame response) {
+            cancelTimeout();
+            if (response.type() == Frame.Type.FAILURE) {
+                result.completeExceptionally(response.parseFailure());
+                return;
+            }
+            try {
+                result.complete(response.parsePayload(responseParser));
+            } catch (RpcException e) {
+                result.completeExceptionally(e);
+            }
+        }
+
+        void fail(RpcStatus status, String message) {
+            cancelTimeout();
+            result.completeExceptionally(new RpcException(status, message));
+        }
+
+        private void cancelTimeout() {
+            if (timeoutTask != null) {
+                timeoutTask.cancel(false);
+            }
+        }
+    }
+
+    /** The client side of one channel. */
+    private final class ResponseHandler extends SimpleChannelInboundHandler<Frame> {
+        private final Handshake handshake = transport.createHandshake();
+        private boolean authenticated;
+        private String closeReason = "closed by the peer";
+
+        @Override
+        public void channelActive(ChannelHandlerContext context) {
+            context.writeAndFlush(
+                    handshake.createHello(transport.getOwnAddress()).encodeFrame());
+            loop.schedule(
+                    () -> {
+                        if (!authenticated) {
+                            closeReason = "handshake timeout";
+                            context.close();
+                        }
+                    },
+                    Handshake.TIMEOUT_SECONDS,
+                    TimeUnit.SECONDS);
+        }
+
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, Frame frame) {
+            if (authenticated) {
+                Call<?> call = sentCalls.remove(frame.callId());
+                if (call != null) {
+                    call.complete(frame);
+                }
+                return;
+            }
+            context.writeAndFlush(handshake.answerChallenge(frame).encodeFrame());
+            authenticated = true;
+            connecting = false;
+            authenticatedChannel = context.channel();
+            while (!unsentCalls.isEmpty()) {
+                writeCall(context.channel(), unsentCalls.remove());
+            }
+        }
+
+        @Override
+        public void channelInactive(ChannelHandlerContext context) {
+            handleDisconnect(closeReason);
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            closeReason = String.valueOf(cause.getMessage());
+            if (!(cause instanceof IOException)) {
+                transport.reportHandshakeFailure(address, closeReason);
+            }
+            context.close();
+        }
+    }
+}

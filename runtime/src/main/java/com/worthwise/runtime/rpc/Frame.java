@@ -1,0 +1,122 @@
+package com.worthwise.runtime.rpc;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import com.google.protobuf.UnsafeByteOperations;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+
+/**
+ * One message on a connection between nodes.
+ *
+ * <pre>
+ * frame = payload length (4 bytes) | type (1 byte) | code (2 bytes) | call ID (8 bytes) | payload
+ * </pre>
+ *
+ * Integers are big-endian. The code is the format version in a handshake, the status in a failure, and otherwise the
+ * method ID. The client numbers its frames, and the server ignores one whose ID is not above all earlier ones.
+ */
+public record Frame(Type type, int code, long callId, byte[] payload) {
+    public static final int HEADER_BYTES = 15;
+
+    private static final int CALL_ID_OFFSET = 7;
+    private static final int MAX_FAILURE_MESSAGE_LENGTH = 2000;
+    private static final Type[] TYPES = Type.values();
+
+    /** The ordinal is the value on the wire. */
+    public enum Type {
+        /** From the client: a nonce, then its advertised address. */
+        HELLO,
+        /** From the server: a nonce, then its proof of the secret. */
+        CHALLENGE,
+        /** From the client: its proof of the secret. */
+        PROOF,
+        REQUEST,
+        ONE_WAY,
+        RESPONSE,
+        /** The length of the message (4 bytes), the message, then the details. */
+        FAILURE
+    }
+
+    /** Consumes one whole frame from {@code input}. */
+    static Frame readFrame(ByteBuf input) {
+        byte[] payload = new byte[input.readInt()];
+        Frame frame = new Frame(TYPES[input.readByte()], input.readUnsignedShort(), input.readLong(), payload);
+        input.readBytes(payload);
+        return frame;
+    }
+
+    /** Serializes {@code message} directly into the buffer that is written to the socket. */
+    static ByteBuf encodeMessage(Type type, int code, long callId, MessageLite message) {
+        int payloadBytes = message.getSerializedSize();
+        if (payloadBytes > Transport.MAX_MESSAGE_BYTES) {
+            throw new RpcException(
+                    RpcStatus.REJECTED,
+                    "message of method " + code + " has " + payloadBytes + " bytes: the limit is "
+                            + Transport.MAX_MESSAGE_BYTES);
+        }
+        ByteBuf buffer = encodeHeader(type, code, callId, payloadBytes);
+        try {
+            CodedOutputStream output = CodedOutputStream.newInstance(buffer.nioBuffer(HEADER_BYTES, payloadBytes));
+            message.writeTo(output);
+            output.flush();
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot serialize a message of method " + code, e);
+        }
+        return buffer.writerIndex(HEADER_BYTES + payloadBytes);
+    }
+
+    static void setCallId(ByteBuf encodedFrame, long callId) {
+        encodedFrame.setLong(CALL_ID_OFFSET, callId);
+    }
+
+    static Frame createFailure(long callId, RpcException failure) {
+        String text = String.valueOf(failure.getMessage());
+        byte[] message = text.substring(0, Math.min(text.length(), MAX_FAILURE_MESSAGE_LENGTH))
+                .getBytes(StandardCharsets.UTF_8);
+        ByteBuffer payload = ByteBuffer.allocate(
+                Integer.BYTES + message.length + failure.getDetails().size());
+        failure.getDetails().copyTo(payload.putInt(message.length).put(message));
+        return new Frame(Type.FAILURE, failure.getStatus().ordinal(), callId, payload.array());
+    }
+
+    public ByteBuf encodeFrame() {
+        return encodeHeader(type, code, callId, payload.length).writeBytes(payload);
+    }
+
+    /** Parses the payload. The {@code bytes} fields of the result share it. */
+    <M> M parsePayload(Parser<M> parser) {
+        CodedInputStream input = UnsafeByteOperations.unsafeWrap(payload).newCodedInput();
+        input.enableAliasing(true);
+        try {
+            return parser.parseFrom(input);
+        } catch (InvalidProtocolBufferException e) {
+            throw new RpcException(RpcStatus.INTERNAL, "malformed message of method " + code + ": " + e.getMessage());
+        }
+    }
+
+    RpcException parseFailure() {
+        int messageBytes = ByteBuffer.wrap(payload).getInt();
+        int detailsStart = Integer.BYTES + messageBytes;
+        return new RpcException(
+                RpcStatus.values()[code],
+                new String(payload, Integer.BYTES, messageBytes, StandardCharsets.UTF_8),
+                UnsafeByteOperations.unsafeWrap(payload, detailsStart, payload.length - detailsStart));
+    }
+
+    private static ByteBuf encodeHeader(Type type, int code, long callId, int payloadBytes) {
+        return ByteBufAllocator.DEFAULT
+                .directBuffer(HEADER_BYTES + payloadBytes)
+                .writeInt(payloadBytes)
+                .writeByte(type.ordinal())
+                .writeShort(code)
+                .writeLong(callId);
+    }
+}

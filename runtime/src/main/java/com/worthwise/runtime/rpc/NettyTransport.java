@@ -1,0 +1,180 @@
+package com.worthwise.runtime.rpc;
+
+import com.google.protobuf.MessageLite;
+import com.worthwise.runtime.ClusterSecret;
+import com.worthwise.runtime.network.Addresses;
+import com.worthwise.runtime.network.NetworkThreads;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelPipeline;
+import io.netty.channel.EventLoop;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.flush.FlushConsolidationHandler;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.Future;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * RPC over TCP. Each block of 100 method IDs has its own connection to a peer, so that a large transfer of one subsystem
+ * does not delay the heartbeats of another. A message to this node is handed over without serialization.
+ */
+public final class NettyTransport implements Transport {
+    private static final Logger LOGGER = LoggerFactory.getLogger(NettyTransport.class);
+    private static final int METHOD_IDS_PER_CONNECTION = 100;
+    private static final WriteBufferWaterMark RESPONSE_QUEUE_BYTES = new WriteBufferWaterMark(8 << 20, 16 << 20);
+
+    private final String ownAddress;
+    private final NetworkThreads threads;
+    private final ClusterSecret secret;
+    private final @Nullable SslContext clientTls;
+    private final HandlerRegistry handlers = new HandlerRegistry();
+    private final Map<ConnectionKey, ClientConnection> connections = new ConcurrentHashMap<>();
+    private final Map<String, String> loggedFailuresByAddress = new ConcurrentHashMap<>();
+    private final List<Consumer<String>> disconnectListeners = new CopyOnWriteArrayList<>();
+
+    private record ConnectionKey(String address, int methodBlock) {}
+
+    /** {@code clientTls} is null without TLS. */
+    public NettyTransport(
+            String ownAddress, NetworkThreads threads, ClusterSecret secret, @Nullable SslContext clientTls) {
+        this.ownAddress = ownAddress;
+        this.threads = threads;
+        this.secret = secret;
+        this.clientTls = clientTls;
+    }
+
+    @Override
+    public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
+            String address, RpcMethod<Q, R> method, Q request, Duration timeout) {
+        return address.equals(ownAddress)
+                ? callLocally(method, request, timeout)
+                : getConnection(address, method).sendMessage(method, request, timeout);
+    }
+
+    @Override
+    public <Q extends MessageLite> void send(String address, RpcMethod<Q, ?> method, Q message) {
+        if (address.equals(ownAddress)) {
+            threads.chooseLoop().execute(() -> dispatchLocally(method, message));
+        } else {
+            getConnection(address, method).sendMessage(method, message, null);
+        }
+    }
+
+    @Override
+    public <Q extends MessageLite, R extends MessageLite> void registerHandler(
+            RpcMethod<Q, R> method, RpcHandler<Q, R> handler) {
+        handlers.registerHandler(method, handler);
+    }
+
+    @Override
+    public void addDisconnectListener(Consumer<String> listener) {
+        disconnectListeners.add(listener);
+    }
+
+    /** Makes {@code pipeline} serve an inbound connection from another node. */
+    public void addServerHandlers(ChannelPipeline pipeline) {
+        FrameDecoder decoder = new FrameDecoder(Handshake.MAX_PAYLOAD_BYTES);
+        pipeline.channel().config().setWriteBufferWaterMark(RESPONSE_QUEUE_BYTES);
+        pipeline.addLast(
+                createFlushConsolidator(), decoder, new ServerConnection(handlers, createHandshake(), decoder));
+    }
+
+    static void logUnexpectedFailure(int methodId, @Nullable Throwable failure) {
+        if (failure != null && HandlerRegistry.isUnexpectedFailure(failure)) {
+            LOGGER.error("the handler of method {} failed", methodId, failure);
+        }
+    }
+
+    String getOwnAddress() {
+        return ownAddress;
+    }
+
+    Handshake createHandshake() {
+        return new Handshake(secret);
+    }
+
+    Future<Channel> connect(EventLoop loop, String address, ChannelHandler responseHandler) {
+        InetSocketAddress peer = Addresses.parseAddress(address);
+        return threads.connect(loop, peer, new ChannelInitializer<>() {
+            @Override
+            protected void initChannel(Channel channel) {
+                if (clientTls != null) {
+                    channel.pipeline()
+                            .addLast(clientTls.newHandler(channel.alloc(), peer.getHostString(), peer.getPort()));
+                }
+                channel.pipeline()
+                        .addLast(createFlushConsolidator(), new FrameDecoder(MAX_MESSAGE_BYTES), responseHandler);
+            }
+        });
+    }
+
+    void notifyDisconnect(String address) {
+        disconnectListeners.forEach(listener -> listener.accept(address));
+    }
+
+    /** Logs a failure that an operator has to correct, once for each peer and reason. */
+    void reportHandshakeFailure(String address, String reason) {
+        if (!reason.equals(loggedFailuresByAddress.put(address, reason))) {
+            LOGGER.warn("cannot connect to {}: {}", address, reason);
+        }
+    }
+
+    private ClientConnection getConnection(String address, RpcMethod<?, ?> method) {
+        ConnectionKey key = new ConnectionKey(address, method.id() / METHOD_IDS_PER_CONNECTION);
+        ClientConnection connection = connections.get(key);
+        return connection != null
+                ? connection
+                : connections.computeIfAbsent(
+                        key,
+                        _ -> new ClientConnection(
+                                this, address, threads.getGroup().next()));
+    }
+
+    private <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callLocally(
+            RpcMethod<Q, R> method, Q request, Duration timeout) {
+        CompletableFuture<R> result = new CompletableFuture<>();
+        EventLoop loop = threads.chooseLoop();
+        loop.execute(() -> {
+            Future<?> timeoutTask = loop.schedule(
+                    () -> result.completeExceptionally(new RpcException(
+                            RpcStatus.TIMEOUT, "no response from this node within " + timeout.toMillis() + " ms")),
+                    timeout.toNanos(),
+                    TimeUnit.NANOSECONDS);
+            dispatchLocally(method, request)
+                    .whenCompleteAsync(
+                            (response, failure) -> {
+                                timeoutTask.cancel(false);
+                                if (failure == null) {
+                                    result.complete(response);
+                                } else {
+                                    result.completeExceptionally(RpcException.fromFailure(failure));
+                                }
+                            },
+                            loop);
+        });
+        return result;
+    }
+
+    private <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> dispatchLocally(
+            RpcMethod<Q, R> method, Q request) {
+        return handlers.dispatchRequest(method, request)
+                .whenComplete((_, failure) -> logUnexpectedFailure(method.id(), failure));
+    }
+
+    /** Turns the frames of one pass of the event loop into one write call. */
+    private static ChannelHandler createFlushConsolidator() {
+        return new FlushConsolidationHandler(FlushConsolidationHandler.DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES, true);
+    }
+}

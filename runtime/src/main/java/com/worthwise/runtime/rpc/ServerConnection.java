@@ -1,0 +1,119 @@
+package com.worthwise.runtime.rpc;
+
+import com.google.protobuf.MessageLite;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Authenticates one inbound connection and serves its requests. */
+final class ServerConnection extends SimpleChannelInboundHandler<Frame> {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ServerConnection.class);
+
+    private final HandlerRegistry handlers;
+    private final Handshake handshake;
+    private final FrameDecoder decoder;
+    private State state = State.EXPECTING_HELLO;
+    private long lastCallId;
+
+    private enum State {
+        EXPECTING_HELLO,
+        EXPECTING_PROOF,
+        AUTHENTICATED,
+        FAILED
+    }
+
+    ServerConnection(HandlerRegistry handlers, Handshake handshake, FrameDecoder decoder) {
+        this.handlers = handlers;
+        this.handshake = handshake;
+        this.decoder = decoder;
+    }
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+        context.executor()
+                .schedule(
+                        () -> {
+                            if (state != State.AUTHENTICATED) {
+                                context.close();
+                            }
+                        },
+                        Handshake.TIMEOUT_SECONDS,
+                        TimeUnit.SECONDS);
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, Frame frame) {
+        switch (state) {
+            case EXPECTING_HELLO -> {
+                context.writeAndFlush(handshake.answerHello(frame).encodeFrame());
+                state = State.EXPECTING_PROOF;
+            }
+            case EXPECTING_PROOF -> {
+                handshake.verifyProof(frame);
+                decoder.allowFullMessages();
+                state = State.AUTHENTICATED;
+            }
+            case AUTHENTICATED -> serveRequest(context, frame);
+            case FAILED -> {}
+        }
+    }
+
+    /** Stops reading requests while the client does not read its responses. */
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        context.channel().config().setAutoRead(context.channel().isWritable());
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        LOGGER.debug("closing the connection from {}: {}", context.channel().remoteAddress(), cause.toString());
+        state = State.FAILED;
+        context.close();
+    }
+
+    private void serveRequest(ChannelHandlerContext context, Frame frame) {
+        long callId = frame.callId();
+        if (callId <= lastCallId) {
+            return;
+        }
+        lastCallId = callId;
+        int methodId = frame.code();
+        boolean expectsResponse = frame.type() == Frame.Type.REQUEST;
+        CompletableFuture<? extends MessageLite> result;
+        try {
+            result = dispatchFrame(handlers.getMethod(methodId), frame);
+        } catch (RpcException e) {
+            result = CompletableFuture.failedFuture(e);
+        }
+        result.whenComplete((response, failure) -> {
+            NettyTransport.logUnexpectedFailure(methodId, failure);
+            if (expectsResponse) {
+                context.writeAndFlush(encodeOutcome(methodId, callId, response, failure), context.voidPromise());
+            }
+        });
+    }
+
+    private <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> dispatchFrame(
+            RpcMethod<Q, R> method, Frame frame) {
+        return handlers.dispatchRequest(method, frame.parsePayload(method.requestParser()));
+    }
+
+    private static ByteBuf encodeOutcome(int methodId, long callId, MessageLite response, @Nullable Throwable failure) {
+        if (failure != null) {
+            return Frame.createFailure(callId, RpcException.fromFailure(failure))
+                    .encodeFrame();
+        }
+        try {
+            return Frame.encodeMessage(Frame.Type.RESPONSE, methodId, callId, response);
+        } catch (RpcException e) {
+            // The request has had its effect, so this must not look like a refusal.
+            return Frame.createFailure(callId, new RpcException(RpcStatus.INTERNAL, String.valueOf(e.getMessage())))
+                    .encodeFrame();
+        }
+    }
+}

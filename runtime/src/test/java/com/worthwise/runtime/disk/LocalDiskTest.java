@@ -1,0 +1,170 @@
+package com.worthwise.runtime.disk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LocalDiskTest {
+    private static final Table ROWS = new Table("rows", Table.Layout.SMALL_VALUES);
+    private static final Table PAGES = new Table("pages", Table.Layout.LARGE_VALUES);
+    private static final List<Table> TABLES = List.of(ROWS, PAGES);
+    private static final byte[] NO_KEY = {};
+
+    @TempDir
+    Path directory;
+
+    private LocalDisk disk;
+
+    @BeforeEach
+    void createDisk() {
+        disk = new LocalDisk(directory, 64 << 20);
+    }
+
+    @Test
+    void keepsFlushedWritesOnly() {
+        try (Database database = disk.openDatabase("a/db", TABLES)) {
+            putRows(database, "flushed");
+            database.flush();
+            putRows(database, "unflushed");
+            assertThat(database.getDurableValue(ROWS, toBytes("flushed"))).isNotNull();
+            assertThat(database.getDurableValue(ROWS, toBytes("unflushed"))).isNull();
+        }
+        try (Database database = disk.openDatabase("a/db", TABLES)) {
+            assertThat(listKeys(database, "", "")).containsExactly("flushed");
+            assertThat(database.getValue(PAGES, toBytes("flushed"))).hasSize(4000);
+            assertThat(database.getSizeBytes()).isGreaterThan(4000);
+        }
+    }
+
+    @Test
+    void isolatesSnapshotsAndCheckpointsFromLaterWrites() {
+        try (Database database = disk.openDatabase("db", TABLES)) {
+            putRows(database, "a", "b", "c");
+            Database.Snapshot snapshot = database.createSnapshot();
+            database.createCheckpoint("copies/db");
+            WriteBatch batch = new WriteBatch();
+            batch.deleteRange(ROWS, toBytes("b"), NO_KEY);
+            database.write(batch);
+            assertThat(listKeys(database, "", "")).containsExactly("a");
+            assertThat(listKeys(snapshot, "b", "c")).containsExactly("b");
+        }
+        try (Database copy = disk.openDatabase("copies/db", TABLES)) {
+            assertThat(listKeys(copy, "", "")).containsExactly("a", "b", "c");
+        }
+    }
+
+    @Test
+    void releasesBlobSpaceOnCompaction() {
+        try (Database database = disk.openDatabase("db", TABLES)) {
+            putRows(
+                    database,
+                    Stream.iterate(0, index -> index + 1)
+                            .limit(500)
+                            .map(String::valueOf)
+                            .toArray(String[]::new));
+            database.flush();
+            WriteBatch batch = new WriteBatch();
+            batch.deleteRange(PAGES, toBytes("1"), NO_KEY);
+            database.write(batch);
+            database.compactRange(PAGES, NO_KEY, NO_KEY);
+            assertThat(database.getSizeBytes()).isLessThan(100_000);
+        }
+    }
+
+    @Test
+    void failsCursorsOfClosedDatabase() {
+        Database database = disk.openDatabase("db", TABLES);
+        putRows(database, "a");
+        DatabaseReader.Cursor cursor = database.openCursor(ROWS, NO_KEY, NO_KEY);
+        database.close();
+        assertFailsWith(DiskException.Kind.CLOSED, cursor::advance);
+        cursor.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".sst", ".blob"})
+    void detectsFlippedBitInDatabaseFile(String suffix) throws IOException {
+        try (Database database = disk.openDatabase("db", TABLES)) {
+            putRows(database, "a");
+            database.flush();
+        }
+        try (Stream<Path> files = Files.list(directory.resolve("db"))) {
+            for (Path file :
+                    files.filter(path -> path.toString().endsWith(suffix)).toList()) {
+                flipBit(file, suffix.equals(".sst") ? 5 : 500);
+            }
+        }
+        assertFailsWith(DiskException.Kind.CORRUPT, () -> {
+            try (Database database = disk.openDatabase("db", TABLES)) {
+                database.verifyChecksums();
+            }
+        });
+        assertFailsWith(DiskException.Kind.CORRUPT, () -> {
+            try (Database database = disk.openDatabase("db", TABLES)) {
+                database.getValues(PAGES, List.of(toBytes("a")));
+            }
+        });
+    }
+
+    @Test
+    void detectsFlippedBitInRecord() throws IOException {
+        disk.writeRecord("a/record", toBytes("content"));
+        assertThat(disk.readRecord("a/record").orElseThrow()).asString(UTF_8).isEqualTo("content");
+        assertThat(disk.listDirectory("a")).containsExactly("record");
+        flipBit(directory.resolve("a/record"), 6);
+        assertFailsWith(DiskException.Kind.CORRUPT, () -> disk.readRecord("a/record"));
+        disk.deletePath("a");
+        assertThat(disk.readRecord("a/record")).isEmpty();
+    }
+
+    private static void assertFailsWith(DiskException.Kind kind, ThrowingCallable action) {
+        assertThatThrownBy(action)
+                .isInstanceOfSatisfying(
+                        DiskException.class, e -> assertThat(e.getKind()).isEqualTo(kind));
+    }
+
+    private static void flipBit(Path file, int offset) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[offset] ^= 1;
+        Files.write(file, bytes);
+    }
+
+    private static void putRows(Database database, String... keys) {
+        WriteBatch batch = new WriteBatch();
+        byte[] page = new byte[4000];
+        new Random(1).nextBytes(page);
+        for (String key : keys) {
+            batch.put(ROWS, toBytes(key), toBytes(key));
+            batch.put(PAGES, toBytes(key), page);
+        }
+        database.write(batch);
+    }
+
+    private static List<String> listKeys(DatabaseReader reader, String startKey, String endKey) {
+        List<String> keys = new ArrayList<>();
+        try (DatabaseReader.Cursor cursor = reader.openCursor(ROWS, toBytes(startKey), toBytes(endKey))) {
+            while (cursor.advance()) {
+                keys.add(new String(cursor.getKey(), UTF_8));
+            }
+        }
+        return keys;
+    }
+
+    private static byte[] toBytes(String text) {
+        return text.getBytes(UTF_8);
+    }
+}

@@ -1,0 +1,140 @@
+package com.worthwise.runtime.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.BytesValue;
+import com.worthwise.runtime.ClusterSecret;
+import com.worthwise.runtime.http.HttpHandler;
+import com.worthwise.runtime.http.HttpRequest;
+import com.worthwise.runtime.http.HttpResponse;
+import com.worthwise.runtime.http.NettyHttpClient;
+import com.worthwise.runtime.network.NetworkThreads;
+import com.worthwise.runtime.rpc.NettyTransport;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcMethod;
+import com.worthwise.runtime.rpc.RpcStatus;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class NodeServerTest {
+    private static final RpcMethod<BytesValue, BytesValue> ECHO = createMethod(1);
+    private static final RpcMethod<BytesValue, BytesValue> REFUSE = createMethod(2);
+    private static final RpcMethod<BytesValue, BytesValue> IGNORE = createMethod(3);
+    private static final BytesValue MESSAGE = BytesValue.of(ByteString.copyFromUtf8("hello"));
+    private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+    private final NetworkThreads threads = new NetworkThreads(2);
+    private final AtomicInteger echoCount = new AtomicInteger();
+    private ClusterSecret secret;
+    private NodeServer server;
+    private String address;
+
+    @BeforeEach
+    void startServer(@TempDir Path directory) {
+        secret = ClusterSecret.loadOrCreate(directory.resolve("secret"));
+        NettyTransport transport = createTransport("one");
+        transport.registerHandler(ECHO, request -> {
+            echoCount.incrementAndGet();
+            return CompletableFuture.completedFuture(request);
+        });
+        transport.registerHandler(REFUSE, request -> {
+            throw new RpcException(RpcStatus.MOVED, "moved", request.getValue());
+        });
+        transport.registerHandler(IGNORE, _ -> new CompletableFuture<>());
+        HttpHandler echo = request -> CompletableFuture.completedFuture(HttpResponse.ofJson(200, request.body()));
+        server = new NodeServer(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), threads, null, echo, transport);
+        address = "127.0.0.1:" + server.getPort();
+    }
+
+    @AfterEach
+    void stopServer() {
+        server.close();
+        threads.close();
+    }
+
+    @Test
+    void returnsResponsesAndTypedFailures() {
+        NettyTransport client = createTransport("one");
+        BytesValue largeMessage = BytesValue.of(ByteString.copyFrom(new byte[40 << 20]));
+        assertThat(client.call(address, ECHO, largeMessage, TIMEOUT).join()).isEqualTo(largeMessage);
+        RpcException refusal = getFailure(client.call(address, REFUSE, MESSAGE, TIMEOUT));
+        assertThat(refusal.getStatus()).isEqualTo(RpcStatus.MOVED);
+        assertThat(refusal.getDetails()).isEqualTo(MESSAGE.getValue());
+        assertThat(getFailure(client.call(address, createMethod(4), MESSAGE, TIMEOUT))
+                        .getStatus())
+                .isEqualTo(RpcStatus.UNAVAILABLE);
+        assertThat(getFailure(client.call(address, IGNORE, MESSAGE, Duration.ofMillis(50)))
+                        .getStatus())
+                .isEqualTo(RpcStatus.TIMEOUT);
+    }
+
+    @Test
+    void reportsClosedPortAsDefiniteRefusal() {
+        server.close();
+        assertThat(getFailure(createTransport("one").call(address, ECHO, MESSAGE, TIMEOUT))
+                        .getStatus())
+                .isEqualTo(RpcStatus.UNREACHABLE);
+    }
+
+    @Test
+    void refusesNodeOfAnotherCluster() {
+        RpcException failure = getFailure(createTransport("two").call(address, ECHO, MESSAGE, TIMEOUT));
+        assertThat(failure).hasMessageContaining("another cluster");
+        assertThat(echoCount).hasValue(0);
+    }
+
+    @Test
+    void refusesOversizedBodyAndKeepsServing() {
+        try (NettyHttpClient client = new NettyHttpClient(URI.create("http://" + address), threads, 4, null)) {
+            assertThat(postBody(client, HttpHandler.MAX_BODY_BYTES + 1).status())
+                    .isEqualTo(413);
+            assertThat(postBody(client, HttpHandler.MAX_BODY_BYTES).body()).hasSize(HttpHandler.MAX_BODY_BYTES);
+        }
+    }
+
+    @Test
+    void answersPipelinedRequestsInOrder() throws IOException {
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort())) {
+            String requests = "POST / HTTP/1.1\r\ntransfer-encoding: chunked\r\n\r\n2\r\nfi\r\n3\r\nrst\r\n0\r\n\r\n"
+                    + "POST / HTTP/1.1\r\ncontent-length: 6\r\n\r\nsecond"
+                    + "not HTTP\r\n\r\n";
+            socket.getOutputStream().write(requests.getBytes(UTF_8));
+            assertThat(socket.getInputStream().readAllBytes())
+                    .asString(UTF_8)
+                    .containsSubsequence("first", "second", "invalid_request");
+        }
+    }
+
+    private NettyTransport createTransport(String clusterName) {
+        return new NettyTransport("self:1", threads, secret.deriveNodeSecret(clusterName), null);
+    }
+
+    private static HttpResponse postBody(NettyHttpClient client, int bodyBytes) {
+        return client.sendRequest(new HttpRequest("POST", "/", EmptyHttpHeaders.INSTANCE, new byte[bodyBytes]), TIMEOUT)
+                .join();
+    }
+
+    private static RpcException getFailure(CompletableFuture<?> call) {
+        return RpcException.fromFailure(catchThrowable(call::join));
+    }
+
+    private static RpcMethod<BytesValue, BytesValue> createMethod(int methodId) {
+        return new RpcMethod<>(methodId, "test", BytesValue.parser(), BytesValue.parser());
+    }
+}
