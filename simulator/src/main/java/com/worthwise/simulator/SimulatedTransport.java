@@ -33,7 +33,8 @@ final class SimulatedTransport implements Transport {
     private final HandlerRegistry handlers = new HandlerRegistry();
     private final List<Consumer<String>> disconnectListeners = new ArrayList<>();
     private final Set<SimulatedTransport> connectedClients = new LinkedHashSet<>();
-    private final Map<CompletableFuture<?>, SimulatedTransport> clientsByOpenCall = new LinkedHashMap<>();
+    private final Map<Long, Runnable> resetsByOpenCallId = new LinkedHashMap<>();
+    private long nextCallId;
     private HttpHandler httpHandler = _ -> CompletableFuture.completedFuture(HttpResponse.ofText(404, "no handler"));
 
     SimulatedTransport(Simulation simulation, SimulatedNode node) {
@@ -129,8 +130,7 @@ final class SimulatedTransport implements Transport {
 
     /** Resets the connections of a process that has ended. */
     void closeConnections() {
-        clientsByOpenCall.forEach(
-                (call, client) -> resetConnection(node.getAddress(), client, call, RpcStatus.CONNECTION_LOST));
+        resetsByOpenCallId.values().forEach(Runnable::run);
         connectedClients.forEach(client ->
                 resetConnection(node.getAddress(), client, new CompletableFuture<>(), RpcStatus.CONNECTION_LOST));
     }
@@ -162,8 +162,9 @@ final class SimulatedTransport implements Transport {
         }
         SimulatedTransport server = serverNode.getSimulatedTransport();
         server.connectedClients.add(this);
-        server.clientsByOpenCall.put(call, this);
-        call.whenComplete((_, _) -> server.clientsByOpenCall.remove(call));
+        long callId = server.nextCallId++;
+        server.resetsByOpenCallId.put(callId, () -> resetConnection(address, this, call, RpcStatus.CONNECTION_LOST));
+        call.whenComplete((_, _) -> server.resetsByOpenCallId.remove(callId));
         serverNode.runTask(() -> action.accept(server));
     }
 

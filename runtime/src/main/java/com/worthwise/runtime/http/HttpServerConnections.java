@@ -45,7 +45,6 @@ public final class HttpServerConnections {
     public void drainConnections(Duration timeout) {
         draining = true;
         channels.newCloseFuture().awaitUninterruptibly(timeout.toMillis());
-        channels.close().awaitUninterruptibly(timeout.toMillis());
     }
 
     HttpHandler getHandler() {
