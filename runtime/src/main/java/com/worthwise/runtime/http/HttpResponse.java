@@ -15,4 +15,17 @@ public record HttpResponse(int status, Map<String, String> headers, byte[] body)
         return new HttpResponse(
                 status, Map.of("content-type", "text/plain; charset=utf-8"), text.getBytes(StandardCharsets.UTF_8));
     }
+
+    /** Returns an error of the HTTP API with a constant text: {@code detail} must not need escaping in JSON. */
+    public static HttpResponse ofProblem(int status, String code, String detail, boolean retryable) {
+        String contentType = "application/problem+json";
+        String body = "{\"status\":%d,\"code\":\"%s\",\"detail\":\"%s\",\"retryable\":%b}"
+                .formatted(status, code, detail, retryable);
+        return new HttpResponse(
+                status,
+                retryable
+                        ? Map.of("content-type", contentType, "retry-after", "1")
+                        : Map.of("content-type", contentType),
+                body.getBytes(StandardCharsets.UTF_8));
+    }
 }

@@ -33,17 +33,17 @@ final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject>
     private static final Logger LOGGER = LoggerFactory.getLogger(HttpServerConnection.class);
     private static final int SCREENED_BODY_BYTES = 64 << 10;
     private static final int MAX_PIPELINED_REQUEST_COUNT = 16;
-    private static final HttpResponse MALFORMED = createProblem(
+    private static final HttpResponse MALFORMED = HttpResponse.ofProblem(
             400,
             "invalid_request",
             "the HTTP request is malformed, or its request line or headers exceed 32 KiB",
             false);
     private static final HttpResponse TOO_LARGE =
-            createProblem(413, "too_large", "the request body exceeds the limit of 32 MiB", false);
+            HttpResponse.ofProblem(413, "too_large", "the request body exceeds the limit of 32 MiB", false);
     private static final HttpResponse OVERLOADED =
-            createProblem(429, "overloaded", "too many request bodies are in memory", true);
+            HttpResponse.ofProblem(429, "overloaded", "too many request bodies are in memory", true);
     private static final HttpResponse FAILED =
-            createProblem(504, "outcome_unknown", "the server failed while it handled the request", false);
+            HttpResponse.ofProblem(504, "outcome_unknown", "the server failed while it handled the request", false);
 
     private final HttpServerConnections server;
     private final Queue<Exchange> queuedExchanges = new ArrayDeque<>();
@@ -214,18 +214,5 @@ final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject>
             HttpUtil.setKeepAlive(message, false);
             context.writeAndFlush(message).addListener(ChannelFutureListener.CLOSE);
         }
-    }
-
-    /** {@code detail} must not need escaping in JSON. */
-    private static HttpResponse createProblem(int status, String code, String detail, boolean retryable) {
-        String contentType = "application/problem+json";
-        String body = "{\"status\":%d,\"code\":\"%s\",\"detail\":\"%s\",\"retryable\":%b}"
-                .formatted(status, code, detail, retryable);
-        return new HttpResponse(
-                status,
-                retryable
-                        ? Map.of("content-type", contentType, "retry-after", "1")
-                        : Map.of("content-type", contentType),
-                body.getBytes(StandardCharsets.UTF_8));
     }
 }

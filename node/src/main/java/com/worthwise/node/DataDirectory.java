@@ -1,0 +1,59 @@
+package com.worthwise.node;
+
+import com.worthwise.runtime.disk.DiskException;
+import com.worthwise.runtime.disk.LocalDisk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+
+/** Ties a data directory to one process, one cluster and one advertised address. */
+final class DataDirectory {
+    private static final String LOCK_PATH = "lock";
+    private static final String IDENTITY_PATH = "identity";
+
+    private DataDirectory() {}
+
+    /** Creates {@code directory}, readable by its owner only, if it is missing. The caller must retain the lock. */
+    static FileLock lockDirectory(Path directory) {
+        try {
+            Files.createDirectories(directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+            FileChannel channel = FileChannel.open(directory.resolve(LOCK_PATH), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+            FileLock lock = channel.tryLock();
+            if (lock == null) {
+                channel.close();
+                throw new IllegalArgumentException("data directory " + directory + " is in use by another process");
+            }
+            return lock;
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot use data directory " + directory + ": " + e, e);
+        }
+    }
+
+    /** Stamps a new directory, or throws {@link IllegalArgumentException} if its stamp differs. */
+    static void claimDirectory(LocalDisk disk, Path directory, String clusterId, String address) {
+        List<String> identity;
+        try {
+            identity = disk.readRecord(IDENTITY_PATH).map(record -> new String(record, StandardCharsets.UTF_8)).orElse("").lines().toList();
+        } catch (DiskException e) {
+            boolean corrupt = e.getKind() == DiskException.Kind.CORRUPT;
+            throw new IllegalArgumentException(e.getMessage() + (corrupt ? ": empty the directory, and the node copies its data from the others" : ""), e);
+        }
+        if (identity.isEmpty()) {
+            disk.writeRecord(IDENTITY_PATH, (clusterId + "\n" + address).getBytes(StandardCharsets.UTF_8));
+        } else if (!identity.get(0).equals(clusterId)) {
+            throw new IllegalArgumentException("data directory " + directory + " belongs to another cluster: its secret or cluster.name differs");
+        } else if (!identity.get(1).equals(address)) {
+            throw new IllegalArgumentException("data directory " + directory + " belongs to the node that advertises " + identity.get(1)
+                    + ", not " + address + ": keep that address, or add this node with an empty directory");
+        } else {
+            disk.deleteTemporaryFiles();
+        }
+    }
+}

@@ -1,0 +1,54 @@
+package com.worthwise.node;
+
+import com.worthwise.runtime.ProcessEnvironment;
+import com.worthwise.runtime.http.HttpHandler;
+import com.worthwise.runtime.http.HttpRequest;
+import com.worthwise.runtime.http.HttpResponse;
+import io.netty.handler.codec.http.HttpHeaders;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Serves the probes and metrics that every node has, and passes other requests to its gateway, if it has one. */
+final class NodeEndpoints implements HttpHandler {
+    private static final HttpResponse OK = HttpResponse.ofText(200, "ok\n");
+    private static final HttpResponse NOT_READY = HttpResponse.ofText(503, "not ready\n");
+    private static final HttpResponse NO_GATEWAY = HttpResponse.ofProblem(404, "not_found", "this node does not have the gateway role", false);
+    private static final HttpResponse STARTING = HttpResponse.ofProblem(503, "unavailable", "this node is starting", true);
+    private static final Map<String, String> METRICS_HEADERS = Map.of("content-type", "text/plain; version=0.0.4; charset=utf-8");
+
+    private final ProcessEnvironment environment;
+    private final Node node;
+
+    NodeEndpoints(ProcessEnvironment environment, Node node) {
+        this.environment = environment;
+        this.node = node;
+    }
+
+    @Override
+    public CompletableFuture<HttpResponse> handleRequest(HttpRequest request) {
+        int queryStart = request.uri().indexOf('?');
+        return switch (queryStart < 0 ? request.uri() : request.uri().substring(0, queryStart)) {
+            case "/healthz" -> CompletableFuture.completedFuture(OK);
+            case "/readyz" -> CompletableFuture.completedFuture(node.isReady() ? OK : NOT_READY);
+            case "/metrics" -> CompletableFuture.supplyAsync(this::scrapeMetrics, environment.getWorkerExecutor());
+            default -> {
+                HttpHandler gateway = node.getGateway();
+                yield gateway != null && node.isStarted()
+                        ? gateway.handleRequest(request)
+                        : CompletableFuture.completedFuture(gateway == null ? NO_GATEWAY : STARTING);
+            }
+        };
+    }
+
+    @Override
+    public @Nullable HttpResponse screenRequest(String method, String uri, HttpHeaders headers) {
+        HttpHandler gateway = node.getGateway();
+        return gateway == null ? NO_GATEWAY : gateway.screenRequest(method, uri, headers);
+    }
+
+    private HttpResponse scrapeMetrics() {
+        return new HttpResponse(200, METRICS_HEADERS, environment.getMeterRegistry().scrape().getBytes(StandardCharsets.UTF_8));
+    }
+}

@@ -1,0 +1,46 @@
+package com.worthwise.node;
+
+import com.worthwise.protocol.message.Role;
+import com.worthwise.runtime.network.Addresses;
+import com.worthwise.runtime.settings.Settings;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * What a node process is started with. Addresses have the form {@code host:port}.
+ *
+ * @param seedAddresses the advertised addresses of the first log nodes, which form the controller group
+ * @param failureDomain the rack or zone; empty means the host of {@code advertiseAddress}
+ */
+public record NodeOptions(
+        String name,
+        Collection<Role> roles,
+        Path dataDirectory,
+        String listenAddress,
+        String advertiseAddress,
+        List<String> seedAddresses,
+        String failureDomain,
+        Settings settings) {
+    public NodeOptions {
+        roles = roles.stream().distinct().sorted().toList();
+        seedAddresses = List.copyOf(seedAddresses);
+        if (roles.isEmpty() || seedAddresses.isEmpty()) {
+            throw new IllegalArgumentException("a node needs at least one role and one seed address");
+        }
+        if (seedAddresses.stream().distinct().count() != seedAddresses.size()) {
+            throw new IllegalArgumentException("the seeds " + seedAddresses + " name one address twice");
+        }
+        if (seedAddresses.contains(advertiseAddress) && !roles.contains(Role.LOG)) {
+            throw new IllegalArgumentException("seed " + advertiseAddress + " must have the log role");
+        }
+        Addresses.parseAddress(listenAddress);
+        seedAddresses.forEach(Addresses::parseAddress);
+        String host = Addresses.parseAddress(advertiseAddress).getHostString();
+        if (host.equals("0.0.0.0") || host.equals("[::]")) {
+            throw new IllegalArgumentException("cannot advertise " + advertiseAddress + ": name an address that other nodes can reach");
+        }
+        failureDomain = failureDomain.isEmpty() ? host : failureDomain;
+        settings.validateAgainst(NodeSettings.ALL);
+    }
+}

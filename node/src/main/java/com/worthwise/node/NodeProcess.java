@@ -1,0 +1,77 @@
+package com.worthwise.node;
+
+import com.worthwise.protocol.message.NodeDescriptor;
+import com.worthwise.runtime.ClusterSecret;
+import com.worthwise.runtime.ProcessEnvironment;
+import com.worthwise.runtime.RuntimeSettings;
+import com.worthwise.runtime.network.Addresses;
+import com.worthwise.runtime.server.NodeServer;
+import com.worthwise.runtime.settings.Settings;
+import java.lang.ref.Reference;
+import java.nio.channels.FileLock;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs one node as this process. */
+public final class NodeProcess {
+    private static final Logger LOGGER = LoggerFactory.getLogger(NodeProcess.class);
+    private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(1);
+    private static final long STOP_TIMEOUT_SECONDS = 20;
+
+    private NodeProcess() {}
+
+    /**
+     * Starts the node and never returns. SIGTERM or SIGINT stops the node gracefully and ends the process.
+     *
+     * @throws IllegalArgumentException if an option, a setting or the data directory is unusable
+     */
+    public static void runNode(NodeOptions options) {
+        Settings settings = options.settings();
+        ClusterSecret secret = loadSecret(settings);
+        ClusterSecret nodeSecret = secret.deriveNodeSecret(settings.get(RuntimeSettings.CLUSTER_NAME));
+        FileLock directoryLock = DataDirectory.lockDirectory(options.dataDirectory());
+        ProcessEnvironment environment = new ProcessEnvironment(options.advertiseAddress(), settings, options.dataDirectory(), nodeSecret);
+        ProcessMetrics.registerMeters(environment);
+        NodeDescriptor descriptor = NodeDescriptor.newBuilder()
+                .setName(options.name())
+                .addAllRoles(options.roles())
+                .setFailureDomain(options.failureDomain())
+                .setCoreCount(Runtime.getRuntime().availableProcessors())
+                .build();
+        DataDirectory.claimDirectory(environment.getDisk(), options.dataDirectory(), nodeSecret.deriveClusterId(), options.advertiseAddress());
+        Node node = new Node(environment, descriptor, options.seedAddresses(), secret.deriveAdministratorKey());
+        NodeServer server = environment.startServer(Addresses.resolveAddress(options.listenAddress()), new NodeEndpoints(environment, node));
+        node.start();
+        LOGGER.info("node started: name={} roles={} address={}", options.name(), options.roles(), options.advertiseAddress());
+
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(node, server), "shutdown"));
+        new CompletableFuture<>().join();
+        Reference.reachabilityFence(directoryLock);
+    }
+
+    /** Returns the secret that {@code settings} name, and creates it if it is missing. */
+    public static ClusterSecret loadSecret(Settings settings) {
+        String file = settings.get(RuntimeSettings.SECRET_FILE);
+        return ClusterSecret.loadOrCreate(file.isEmpty() ? Path.of(System.getProperty("user.home"), ".worthwise", "cluster-secret") : Path.of(file));
+    }
+
+    private static void stopNode(Node node, NodeServer server) {
+        LOGGER.info("stopping");
+        if (node.getGateway() != null) {
+            server.drainConnections(DRAIN_TIMEOUT);
+        }
+        try {
+            node.stopGracefully().orTimeout(STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
+            LOGGER.info("stopped");
+        } catch (CompletionException e) {
+            LOGGER.warn("exiting before the graceful stop finished: {}", String.valueOf(e.getCause()));
+        }
+        // A normal exit runs native destructors while RocksDB threads still work.
+        Runtime.getRuntime().halt(0);
+    }
+}

@@ -1,0 +1,22 @@
+package com.worthwise.node;
+
+import com.worthwise.consensus.ConsensusSettings;
+import com.worthwise.embedder.EmbedderSettings;
+import com.worthwise.protocol.ClusterSettings;
+import com.worthwise.runtime.RuntimeSettings;
+import com.worthwise.runtime.settings.Setting;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The settings of all modules. */
+public final class NodeSettings {
+    /** In key order. */
+    public static final List<Setting<?>> ALL = Stream.of(
+                    RuntimeSettings.ALL, ClusterSettings.ALL, ConsensusSettings.ALL, EmbedderSettings.ALL)
+            .flatMap(List::stream)
+            .sorted(Comparator.comparing(Setting::key))
+            .toList();
+
+    private NodeSettings() {}
+}
