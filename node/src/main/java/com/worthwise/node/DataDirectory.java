@@ -23,8 +23,10 @@ final class DataDirectory {
     /** Creates {@code directory}, readable by its owner only, if it is missing. The caller must retain the lock. */
     static FileLock lockDirectory(Path directory) {
         try {
-            Files.createDirectories(directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-            FileChannel channel = FileChannel.open(directory.resolve(LOCK_PATH), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+            Files.createDirectories(
+                    directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+            FileChannel channel =
+                    FileChannel.open(directory.resolve(LOCK_PATH), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
             FileLock lock = channel.tryLock();
             if (lock == null) {
                 channel.close();
@@ -40,18 +42,27 @@ final class DataDirectory {
     static void claimDirectory(LocalDisk disk, Path directory, String clusterId, String address) {
         List<String> identity;
         try {
-            identity = disk.readRecord(IDENTITY_PATH).map(record -> new String(record, StandardCharsets.UTF_8)).orElse("").lines().toList();
+            identity = disk.readRecord(IDENTITY_PATH)
+                    .map(record -> new String(record, StandardCharsets.UTF_8))
+                    .orElse("")
+                    .lines()
+                    .toList();
         } catch (DiskException e) {
             boolean corrupt = e.getKind() == DiskException.Kind.CORRUPT;
-            throw new IllegalArgumentException(e.getMessage() + (corrupt ? ": empty the directory, and the node copies its data from the others" : ""), e);
+            throw new IllegalArgumentException(
+                    e.getMessage()
+                            + (corrupt ? ": empty the directory, and the node copies its data from the others" : ""),
+                    e);
         }
         if (identity.isEmpty()) {
             disk.writeRecord(IDENTITY_PATH, (clusterId + "\n" + address).getBytes(StandardCharsets.UTF_8));
         } else if (!identity.get(0).equals(clusterId)) {
-            throw new IllegalArgumentException("data directory " + directory + " belongs to another cluster: its secret or cluster.name differs");
+            throw new IllegalArgumentException(
+                    "data directory " + directory + " belongs to another cluster: its secret or cluster.name differs");
         } else if (!identity.get(1).equals(address)) {
-            throw new IllegalArgumentException("data directory " + directory + " belongs to the node that advertises " + identity.get(1)
-                    + ", not " + address + ": keep that address, or add this node with an empty directory");
+            throw new IllegalArgumentException(
+                    "data directory " + directory + " belongs to the node that advertises " + identity.get(1) + ", not "
+                            + address + ": keep that address, or add this node with an empty directory");
         } else {
             disk.deleteTemporaryFiles();
         }

@@ -1,7 +1,6 @@
 package com.worthwise.node;
 
 import com.worthwise.protocol.message.NodeDescriptor;
-import com.worthwise.protocol.message.Role;
 import com.worthwise.routing.NodeContext;
 import com.worthwise.routing.RoleService;
 import com.worthwise.runtime.NodeEnvironment;
@@ -20,13 +19,20 @@ public final class Node {
     private volatile boolean stopping;
 
     /** The address and the incarnation of {@code descriptor} are filled in from {@code environment}. */
-    public Node(NodeEnvironment environment, NodeDescriptor descriptor, List<String> seedAddresses, String administratorKey) {
+    public Node(
+            NodeEnvironment environment,
+            NodeDescriptor descriptor,
+            List<String> seedAddresses,
+            String administratorKey) {
         context = NodeContext.createContext(
                 environment,
-                descriptor.toBuilder().setAddress(environment.getAddress()).setIncarnation(environment.createRandom().nextLong(1, Long.MAX_VALUE)).build(),
+                descriptor.toBuilder()
+                        .setAddress(environment.getAddress())
+                        .setIncarnation(environment.createRandom().nextLong(1, Long.MAX_VALUE))
+                        .build(),
                 seedAddresses);
-        List<Role> roles = descriptor.getRolesList();
-        //WIRING
+
+        gateway = null;
     }
 
     /** Opens the local replicas, which blocks on the disk, and starts the heartbeats. */

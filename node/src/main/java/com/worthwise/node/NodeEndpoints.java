@@ -14,9 +14,12 @@ import org.jspecify.annotations.Nullable;
 final class NodeEndpoints implements HttpHandler {
     private static final HttpResponse OK = HttpResponse.ofText(200, "ok\n");
     private static final HttpResponse NOT_READY = HttpResponse.ofText(503, "not ready\n");
-    private static final HttpResponse NO_GATEWAY = HttpResponse.ofProblem(404, "not_found", "this node does not have the gateway role", false);
-    private static final HttpResponse STARTING = HttpResponse.ofProblem(503, "unavailable", "this node is starting", true);
-    private static final Map<String, String> METRICS_HEADERS = Map.of("content-type", "text/plain; version=0.0.4; charset=utf-8");
+    private static final HttpResponse NO_GATEWAY =
+            HttpResponse.ofProblem(404, "not_found", "this node does not have the gateway role", false);
+    private static final HttpResponse STARTING =
+            HttpResponse.ofProblem(503, "unavailable", "this node is starting", true);
+    private static final Map<String, String> METRICS_HEADERS =
+            Map.of("content-type", "text/plain; version=0.0.4; charset=utf-8");
 
     private final ProcessEnvironment environment;
     private final Node node;
@@ -49,6 +52,7 @@ final class NodeEndpoints implements HttpHandler {
     }
 
     private HttpResponse scrapeMetrics() {
-        return new HttpResponse(200, METRICS_HEADERS, environment.getMeterRegistry().scrape().getBytes(StandardCharsets.UTF_8));
+        return new HttpResponse(
+                200, METRICS_HEADERS, environment.getMeterRegistry().scrape().getBytes(StandardCharsets.UTF_8));
     }
 }

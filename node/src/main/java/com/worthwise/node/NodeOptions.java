@@ -38,7 +38,8 @@ public record NodeOptions(
         seedAddresses.forEach(Addresses::parseAddress);
         String host = Addresses.parseAddress(advertiseAddress).getHostString();
         if (host.equals("0.0.0.0") || host.equals("[::]")) {
-            throw new IllegalArgumentException("cannot advertise " + advertiseAddress + ": name an address that other nodes can reach");
+            throw new IllegalArgumentException(
+                    "cannot advertise " + advertiseAddress + ": name an address that other nodes can reach");
         }
         failureDomain = failureDomain.isEmpty() ? host : failureDomain;
         settings.validateAgainst(NodeSettings.ALL);

@@ -35,7 +35,8 @@ public final class NodeProcess {
         ClusterSecret secret = loadSecret(settings);
         ClusterSecret nodeSecret = secret.deriveNodeSecret(settings.get(RuntimeSettings.CLUSTER_NAME));
         FileLock directoryLock = DataDirectory.lockDirectory(options.dataDirectory());
-        ProcessEnvironment environment = new ProcessEnvironment(options.advertiseAddress(), settings, options.dataDirectory(), nodeSecret);
+        ProcessEnvironment environment =
+                new ProcessEnvironment(options.advertiseAddress(), settings, options.dataDirectory(), nodeSecret);
         ProcessMetrics.registerMeters(environment);
         NodeDescriptor descriptor = NodeDescriptor.newBuilder()
                 .setName(options.name())
@@ -43,11 +44,20 @@ public final class NodeProcess {
                 .setFailureDomain(options.failureDomain())
                 .setCoreCount(Runtime.getRuntime().availableProcessors())
                 .build();
-        DataDirectory.claimDirectory(environment.getDisk(), options.dataDirectory(), nodeSecret.deriveClusterId(), options.advertiseAddress());
+        DataDirectory.claimDirectory(
+                environment.getDisk(),
+                options.dataDirectory(),
+                nodeSecret.deriveClusterId(),
+                options.advertiseAddress());
         Node node = new Node(environment, descriptor, options.seedAddresses(), secret.deriveAdministratorKey());
-        NodeServer server = environment.startServer(Addresses.resolveAddress(options.listenAddress()), new NodeEndpoints(environment, node));
+        NodeServer server = environment.startServer(
+                Addresses.resolveAddress(options.listenAddress()), new NodeEndpoints(environment, node));
         node.start();
-        LOGGER.info("node started: name={} roles={} address={}", options.name(), options.roles(), options.advertiseAddress());
+        LOGGER.info(
+                "node started: name={} roles={} address={}",
+                options.name(),
+                options.roles(),
+                options.advertiseAddress());
 
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(node, server), "shutdown"));
         new CompletableFuture<>().join();
@@ -57,7 +67,10 @@ public final class NodeProcess {
     /** Returns the secret that {@code settings} name, and creates it if it is missing. */
     public static ClusterSecret loadSecret(Settings settings) {
         String file = settings.get(RuntimeSettings.SECRET_FILE);
-        return ClusterSecret.loadOrCreate(file.isEmpty() ? Path.of(System.getProperty("user.home"), ".worthwise", "cluster-secret") : Path.of(file));
+        return ClusterSecret.loadOrCreate(
+                file.isEmpty()
+                        ? Path.of(System.getProperty("user.home"), ".worthwise", "cluster-secret")
+                        : Path.of(file));
     }
 
     private static void stopNode(Node node, NodeServer server) {
@@ -66,7 +79,9 @@ public final class NodeProcess {
             server.drainConnections(DRAIN_TIMEOUT);
         }
         try {
-            node.stopGracefully().orTimeout(STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
+            node.stopGracefully()
+                    .orTimeout(STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                    .join();
             LOGGER.info("stopped");
         } catch (CompletionException e) {
             LOGGER.warn("exiting before the graceful stop finished: {}", String.valueOf(e.getCause()));

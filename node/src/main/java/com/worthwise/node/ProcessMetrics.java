@@ -21,15 +21,30 @@ final class ProcessMetrics {
         MeterRegistry registry = environment.getMeterRegistry();
         LocalDisk disk = environment.getDisk();
         new JvmMemoryMetrics().bindTo(registry);
-        FunctionCounter.builder("process.cpu", environment, _ -> readCpuSeconds()).baseUnit("seconds").register(registry);
-        Gauge.builder("process.resident.memory", ProcessMetrics::readResidentBytes).baseUnit("bytes").register(registry);
-        Gauge.builder("worthwise.disk.used", disk::measureUsedBytes).baseUnit("bytes").register(registry);
-        Gauge.builder("worthwise.disk.free", disk::getFreeBytes).baseUnit("bytes").register(registry);
-        Gauge.builder("worthwise.disk.capacity", disk::getTotalBytes).baseUnit("bytes").register(registry);
+        FunctionCounter.builder("process.cpu", environment, _ -> readCpuSeconds())
+                .baseUnit("seconds")
+                .register(registry);
+        Gauge.builder("process.resident.memory", ProcessMetrics::readResidentBytes)
+                .baseUnit("bytes")
+                .register(registry);
+        Gauge.builder("worthwise.disk.used", disk::measureUsedBytes)
+                .baseUnit("bytes")
+                .register(registry);
+        Gauge.builder("worthwise.disk.free", disk::getFreeBytes)
+                .baseUnit("bytes")
+                .register(registry);
+        Gauge.builder("worthwise.disk.capacity", disk::getTotalBytes)
+                .baseUnit("bytes")
+                .register(registry);
     }
 
     private static double readCpuSeconds() {
-        return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis() / 1000.0;
+        return ProcessHandle.current()
+                        .info()
+                        .totalCpuDuration()
+                        .orElse(Duration.ZERO)
+                        .toMillis()
+                / 1000.0;
     }
 
     /** Returns NaN on a system without {@code /proc}. */
