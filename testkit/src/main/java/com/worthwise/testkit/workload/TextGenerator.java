@@ -17,10 +17,10 @@ import java.util.stream.LongStream;
  * 10% come from a Zipf vocabulary of 50,000. Each domain, topic and page has 25 words with Zipf frequencies.
  */
 public final class TextGenerator {
-    /** The mean length of a word and the separator after it. */
-    public static final double MEAN_WORD_BYTES = 6.6;
-    /** The space that {@link #writeParagraph} needs for each word, padding included. */
-    public static final int MAX_WORD_BYTES = 16;
+    /** The number of bytes after a paragraph that {@link #writeParagraph} may overwrite. */
+    static final int PADDING_BYTES = 16;
+
+    static final int MIN_PARAGRAPH_BYTES = 32;
 
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final long GOLDEN_GAMMA = 0x9E3779B97F4A7C15L;
@@ -29,6 +29,7 @@ public final class TextGenerator {
     private static final int WORDS_PER_SOURCE = 25;
     private static final double LOG_VOCABULARY_SIZE = Math.log(50_000);
     private static final int CHANGED_WORD_COUNT = 3;
+    private static final int MIN_CHANGE_BYTES = 20;
     private static final int TABLE_SIZE = 4096;
     private static final int TABLE_MASK = TABLE_SIZE - 1;
 
@@ -55,19 +56,19 @@ public final class TextGenerator {
 
     private TextGenerator() {}
 
-    /** Returns a paragraph of about {@code sizeBytes}, as the first revision that {@link #writeParagraph} gives. */
+    /** Returns the first revision of a paragraph of {@code sizeBytes}, or of 32 bytes if that is more. */
     public static byte[] createParagraph(long pageSeed, int paragraphId, int sizeBytes) {
-        int wordCount = Math.max(1, (int) Math.round(sizeBytes / MEAN_WORD_BYTES));
-        byte[] text = new byte[wordCount * MAX_WORD_BYTES];
-        return Arrays.copyOf(text, writeParagraph(pageSeed, paragraphId, 0, wordCount, text, 0));
+        int size = Math.max(MIN_PARAGRAPH_BYTES, sizeBytes);
+        byte[] text = new byte[size + PADDING_BYTES];
+        writeParagraph(pageSeed, paragraphId, 0, size, text, 0);
+        return Arrays.copyOf(text, size);
     }
 
     /**
-     * Writes a paragraph at {@code offset} and returns its end. A {@code revision} above 0 replaces three adjacent
-     * words, the first with a word that is specific to the revision.
+     * Writes exactly {@code sizeBytes} at {@code offset}, cutting the last word short. A {@code revision} above 0
+     * replaces three adjacent words, the first with a word that is specific to the revision.
      */
-    public static int writeParagraph(
-            long pageSeed, int paragraphId, int revision, int wordCount, byte[] output, int offset) {
+    static void writeParagraph(long pageSeed, int paragraphId, int revision, int sizeBytes, byte[] output, int offset) {
         long pageHash = mixBits(pageSeed + GOLDEN_GAMMA);
         long paragraphSeed = mixBits(pageHash + (paragraphId + 1) * GOLDEN_GAMMA);
         long revisionSeed = mixBits(paragraphSeed ^ revision);
@@ -78,14 +79,15 @@ public final class TextGenerator {
         sourceSeeds[SECOND_PAGE_TOPIC] = selectTopic(domain, pageHash >>> 32);
         sourceSeeds[PARAGRAPH_TOPIC] = selectTopic(domain, paragraphSeed >>> 8);
         sourceSeeds[PAGE] = mixBits(pageHash);
-        int firstChanged = revision == 0 ? wordCount : Math.floorMod(revisionSeed, wordCount);
-        int position = offset;
-        for (int i = 0; i < wordCount; i++) {
-            boolean isChanged = i >= firstChanged && i < firstChanged + CHANGED_WORD_COUNT;
+        int end = offset + sizeBytes;
+        int changeStart = revision == 0 ? end : offset + Math.floorMod(revisionSeed, sizeBytes - MIN_CHANGE_BYTES);
+        int changedCount = 0;
+        for (int i = 0, position = offset; position < end; i++) {
+            boolean isChanged = position >= changeStart && changedCount++ < CHANGED_WORD_COUNT;
             long bits = mixBits((isChanged ? revisionSeed : paragraphSeed) + (i + 1) * GOLDEN_GAMMA);
             int source = SOURCES[(int) bits & TABLE_MASK];
             int rank = RANKS[(int) (bits >>> 12) & TABLE_MASK];
-            if (i == firstChanged) {
+            if (isChanged && changedCount == 1) {
                 position = writeWord(revisionSeed, output, position);
             } else if (source == STOP_WORD) {
                 position = writeFragment(STOP_WORDS[rank], output, position);
@@ -94,12 +96,12 @@ public final class TextGenerator {
             } else {
                 position = writeWord(sourceSeeds[source] + rank, output, position);
             }
-            // One word in 16, and the last, ends a sentence.
+            // One word in 16 ends a sentence.
             output[position] = '.';
-            position += ((bits >>> 24) & 15) == 0 || i == wordCount - 1 ? 1 : 0;
+            position += ((bits >>> 24) & 15) == 0 ? 1 : 0;
             output[position++] = ' ';
         }
-        return position - 1;
+        output[end - 1] = '.';
     }
 
     private static long selectTopic(int domain, long bits) {

@@ -1,0 +1,56 @@
+package com.worthwise.testkit.workload;
+
+/**
+ * The parameters from which every workspace and page is derived.
+ *
+ * @param workspacePrefix the start of every workspace ID
+ * @param chunkCount the approximate total
+ * @param largeWorkspaceShare the share of all chunks in the one large workspace; 0 for none
+ * @param restrictedShare the share of pages that have readers
+ * @param readerCount the number of readers of such a page, out of {@code userCount} in each workspace
+ */
+public record CorpusShape(
+        long seed,
+        String workspacePrefix,
+        long chunkCount,
+        double workspaceMeanChunks,
+        double workspaceSigma,
+        double largeWorkspaceShare,
+        int pageMedianBytes,
+        double pageSigma,
+        int paragraphMeanBytes,
+        double restrictedShare,
+        int readerCount,
+        int userCount) {
+    public static final int MAX_PAGE_BYTES = 4 << 20;
+    public static final int REFERENCE_PARAGRAPH_BYTES = 600;
+
+    public CorpusShape {
+        if (!workspacePrefix.matches("[A-Za-z0-9_-]{1,64}")) {
+            throw new IllegalArgumentException(
+                    "workspacePrefix=" + workspacePrefix + " must be 1 to 64 letters, digits, hyphens or underscores");
+        }
+        requireRange("chunkCount", (double) chunkCount, 1, 2e9);
+        requireRange("workspaceMeanChunks", workspaceMeanChunks, 1, 1e9);
+        requireRange("workspaceSigma", workspaceSigma, 0, 4);
+        requireRange("largeWorkspaceShare", largeWorkspaceShare, 0, 1);
+        requireRange("pageMedianBytes", pageMedianBytes, 1, MAX_PAGE_BYTES);
+        requireRange("pageSigma", pageSigma, 0, 3);
+        requireRange("paragraphMeanBytes", paragraphMeanBytes, 100, 10_000);
+        requireRange("restrictedShare", restrictedShare, 0, 1);
+        requireRange("userCount", userCount, 1, 1_000_000);
+        requireRange("readerCount", readerCount, 1, Math.min(userCount, 1000));
+    }
+
+    /** Returns the reference shape at a size of {@code chunkCount}. */
+    public static CorpusShape createReference(long seed, long chunkCount) {
+        return new CorpusShape(seed, "bench", chunkCount, 83, 2, 0.15, 4000, 1, REFERENCE_PARAGRAPH_BYTES, 0.3, 3, 50);
+    }
+
+    /** Throws {@link IllegalArgumentException} unless {@code value} is from {@code min} to {@code max}. */
+    public static void requireRange(String name, double value, double min, double max) {
+        if (!(value >= min && value <= max)) {
+            throw new IllegalArgumentException(name + "=" + value + " is outside " + min + ".." + max);
+        }
+    }
+}

@@ -1,0 +1,57 @@
+package com.worthwise.testkit.workload;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One search request, and what its client knew before sending it. */
+public final class Search {
+    final int workspace;
+    final @Nullable UserRange users;
+    final long startNanos;
+    final long ackedWorkspaceVersion;
+    private final String workspaceId;
+    private final String query;
+    private final int topK;
+    private final boolean exact;
+
+    Search(PageStates pages, int workspace, String query, int topK, @Nullable UserRange users, boolean exact) {
+        this.workspace = workspace;
+        this.workspaceId = pages.getCorpus().getWorkspaceId(workspace);
+        this.query = query;
+        this.topK = topK;
+        this.users = users;
+        this.exact = exact;
+        this.ackedWorkspaceVersion = pages.getAckedVersion(workspace);
+        this.startNanos = pages.getClock().getMonotonicNanos();
+    }
+
+    public int getWorkspace() {
+        return workspace;
+    }
+
+    public String getWorkspaceId() {
+        return workspaceId;
+    }
+
+    public String getQuery() {
+        return query;
+    }
+
+    public int getTopK() {
+        return topK;
+    }
+
+    public boolean isExact() {
+        return exact;
+    }
+
+    /** Returns null for the default, which is {@code *} alone. */
+    public @Nullable List<String> listPrincipals() {
+        if (users == null) {
+            return null;
+        }
+        List<String> principals = users.listPrincipals();
+        principals.addFirst("*");
+        return principals;
+    }
+}
