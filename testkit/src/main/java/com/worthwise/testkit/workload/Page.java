@@ -41,8 +41,8 @@ public final class Page {
     static Page createInitial(CorpusShape shape, PageId id) {
         double gaussian = new SplittableRandom(computeSeed(shape, id)).nextGaussian();
         double sizeBytes = shape.pageMedianBytes() * Math.exp(shape.pageSigma() * gaussian);
-        int[] paragraphs = new int
-                [Math.clamp(Math.round(sizeBytes / shape.paragraphMeanBytes()), 1, getMaxParagraphCount(shape))];
+        int[] paragraphs =
+                new int[Math.clamp(Math.round(sizeBytes / shape.paragraphMeanBytes()), 1, getMaxParagraphCount(shape))];
         for (int i = 0; i < paragraphs.length; i++) {
             paragraphs[i] = i << 16;
         }
@@ -197,6 +197,7 @@ public final class Page {
     }
 
     private static long computeSeed(CorpusShape shape, PageId id) {
-        return mixBits(mixBits(mixBits(shape.seed()) + PageId.computeSlotKey(id.workspace(), id.slot()) + 1) + id.generation());
+        return mixBits(mixBits(mixBits(shape.seed()) + PageId.computeSlotKey(id.workspace(), id.slot()) + 1)
+                + id.generation());
     }
 }

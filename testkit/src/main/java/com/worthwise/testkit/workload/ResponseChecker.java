@@ -113,7 +113,7 @@ final class ResponseChecker {
     }
 
     private void reportViolation(Kind kind, Search search, String detail) {
-        listener.accept(
-                new Violation(kind, "workspaceId=" + search.getWorkspaceId() + " topK=" + search.getTopK() + " " + detail));
+        listener.accept(new Violation(
+                kind, "workspaceId=" + search.getWorkspaceId() + " topK=" + search.getTopK() + " " + detail));
     }
 }

@@ -4,7 +4,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A search response. {@code freshness} is null for a system that reports none. */
-public record SearchResult(List<Hit> hits, boolean partial, @Nullable Freshness freshness) {
+public record SearchResult(
+        List<Hit> hits, boolean partial, @Nullable Freshness freshness) {
     /** {@code text} is in UTF-8. */
     public record Hit(String documentId, long version, String title, int startByte, byte[] text, double score) {}
 

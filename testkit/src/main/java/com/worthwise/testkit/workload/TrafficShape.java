@@ -26,7 +26,16 @@ public record TrafficShape(
         int minQueryWords,
         int maxQueryWords) {
     public static final TrafficShape REFERENCE = new TrafficShape(
-            0.08, 0.5, 0.8, List.of(60.0, 10.0, 12.0, 3.0, 8.0, 7.0), List.of(10, 50), List.of(70.0, 30.0), 0.5, 5, 4, 30);
+            0.08,
+            0.5,
+            0.8,
+            List.of(60.0, 10.0, 12.0, 3.0, 8.0, 7.0),
+            List.of(10, 50),
+            List.of(70.0, 30.0),
+            0.5,
+            5,
+            4,
+            30);
 
     public TrafficShape {
         requireRange("largeWorkspaceShare", largeWorkspaceShare, 0, 1);

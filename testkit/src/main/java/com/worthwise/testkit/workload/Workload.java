@@ -121,7 +121,9 @@ public final class Workload {
     public List<Search> createSearches(SizeClass sizeClass, int count, RandomGenerator random) {
         Corpus corpus = pages.getCorpus();
         WorkspaceSampler sampler = new WorkspaceSampler(
-                corpus, traffic, workspace -> worker.ownsWorkspace(workspace) && corpus.getSizeClass(workspace) == sizeClass);
+                corpus,
+                traffic,
+                workspace -> worker.ownsWorkspace(workspace) && corpus.getSizeClass(workspace) == sizeClass);
         List<Search> searches = new ArrayList<>();
         while (searches.size() < count && sampler.getTrafficShare() > 0) {
             searches.add(createSearch(sampler.drawWorkspace(random), random));
@@ -158,7 +160,9 @@ public final class Workload {
     }
 
     private Search createSearch(int workspace, RandomGenerator random) {
-        Page page = pages.readHistory(workspace, drawSlot(workspace, random)).getLatest().page();
+        Page page = pages.readHistory(workspace, drawSlot(workspace, random))
+                .getLatest()
+                .page();
         int wordCount = random.nextInt(traffic.minQueryWords(), traffic.maxQueryWords() + 1);
         String[] words = new String(page.createRandomParagraph(random), StandardCharsets.UTF_8).split(" ", -1);
         int first = random.nextInt(Math.max(0, words.length - wordCount) + 1);

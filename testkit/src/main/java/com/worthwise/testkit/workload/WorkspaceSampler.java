@@ -15,8 +15,9 @@ final class WorkspaceSampler {
     WorkspaceSampler(Corpus corpus, TrafficShape traffic, IntPredicate isIncluded) {
         double[] shares = computeTrafficShares(corpus, traffic);
         workspaces = IntStream.range(0, shares.length).filter(isIncluded).toArray();
-        sampler = new WeightedSampler(
-                Arrays.stream(workspaces).mapToDouble(workspace -> shares[workspace]).toArray());
+        sampler = new WeightedSampler(Arrays.stream(workspaces)
+                .mapToDouble(workspace -> shares[workspace])
+                .toArray());
     }
 
     /** Returns the subset's share of all traffic. */
