@@ -1,0 +1,68 @@
+package com.worthwise.index;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
+/**
+ * A vector quantized to {@code planeCount} bits per coordinate, most significant plane first.
+ *
+ * <p>A bit stands for +1 or -1 times the weight of its plane, so a coordinate is an odd integer and the first plane is
+ * its sign. Coordinate {@code 64 * w + 8 * k + j} is bit {@code 8 * j + k} of word {@code w} of each plane, an order
+ * that converts from and to bytes with shifts and masks alone.
+ *
+ * @param scale turns an inner product with the integer coordinates into an unbiased estimate of the inner product with
+ *     the unit vector (the RaBitQ estimator)
+ */
+record BitPlanes(long[] words, int planeCount, float scale) {
+    static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    static final long LOWEST_BIT_OF_EACH_BYTE = 0x0101010101010101L;
+
+    /** Quantizes {@code values}, a multiple of 64 finite numbers, to 1 to 8 planes. A zero vector gets scale 0. */
+    static BitPlanes quantizeVector(float[] values, int planeCount) {
+        int maxMagnitudeBits = 0;
+        for (float value : values) {
+            maxMagnitudeBits = Math.max(maxMagnitudeBits, Float.floatToRawIntBits(value) & Integer.MAX_VALUE);
+        }
+        float halfRange = 1 << (planeCount - 1);
+        float levelsPerUnit = maxMagnitudeBits == 0 ? 0 : 0.9999f * halfRange / Float.intBitsToFloat(maxMagnitudeBits);
+        byte[] levels = new byte[values.length];
+        float squaredNorm = 0;
+        float innerProduct = 0;
+        for (int index = 0; index < values.length; index++) {
+            float scaled = values[index] * levelsPerUnit;
+            int level = (int) (scaled + halfRange);
+            levels[index] = (byte) level;
+            squaredNorm += scaled * scaled;
+            innerProduct += scaled * (2 * (level - halfRange) + 1);
+        }
+        float scale = innerProduct > 0 ? (float) Math.sqrt(squaredNorm) / innerProduct : 0;
+        return new BitPlanes(packLevels(levels, planeCount), planeCount, scale);
+    }
+
+    int getWordsPerPlane() {
+        return words.length / planeCount;
+    }
+
+    /** Returns the inner product of the integer coordinates with an identical sign pattern of {@code otherPlaneCount}. */
+    long getMaxInnerProduct(int otherPlaneCount) {
+        return (long) Long.SIZE * getWordsPerPlane() * ((1 << planeCount) - 1) * ((1 << otherPlaneCount) - 1);
+    }
+
+    private static long[] packLevels(byte[] levels, int planeCount) {
+        int wordsPerPlane = levels.length / Long.SIZE;
+        long[] words = new long[planeCount * wordsPerPlane];
+        for (int plane = 0; plane < planeCount; plane++) {
+            int bitIndex = planeCount - 1 - plane;
+            for (int wordIndex = 0; wordIndex < wordsPerPlane; wordIndex++) {
+                long word = 0;
+                for (int group = 0; group < Byte.SIZE; group++) {
+                    long eightLevels = (long) LONG_VIEW.get(levels, wordIndex * Long.SIZE + group * Long.BYTES);
+                    word |= ((eightLevels >>> bitIndex) & LOWEST_BIT_OF_EACH_BYTE) << group;
+                }
+                words[plane * wordsPerPlane + wordIndex] = word;
+            }
+        }
+        return words;
+    }
+}

@@ -1,0 +1,80 @@
+package com.worthwise.index;
+
+import java.util.Arrays;
+import java.util.Random;
+import jdk.incubator.vector.FloatVector;
+import jdk.incubator.vector.VectorSpecies;
+
+/**
+ * A fixed pseudo-random orthogonal transform, up to a constant factor. It makes the coordinates of any vector
+ * approximately Gaussian, so that one scalar quantizer suits every model without training.
+ *
+ * <p>Each round permutes the coordinates, flips signs and applies a Walsh-Hadamard transform across equal segments.
+ * The segments are a multiple of eight floats long, so every butterfly is a SIMD operation. The transform is part of
+ * the storage format: {@link Random} specifies its algorithm, and the arithmetic does not depend on the SIMD width.
+ */
+final class Rotation {
+    private static final long SEED = 0x776f727468L;
+    private static final int SEGMENT_ALIGNMENT = 8;
+    private static final VectorSpecies<Float> FLOATS =
+            FloatVector.SPECIES_PREFERRED.length() >= 8 ? FloatVector.SPECIES_256 : FloatVector.SPECIES_128;
+
+    private final int dimensions;
+    private final int segmentLength;
+    private final int[][] permutations;
+    private final float[][] multipliers;
+
+    /** {@code dimensions} must be a multiple of 64. */
+    Rotation(int dimensions) {
+        this.dimensions = dimensions;
+        int segmentCount = Integer.lowestOneBit(dimensions / SEGMENT_ALIGNMENT);
+        segmentLength = dimensions / segmentCount;
+        int roundCount = 1;
+        for (int mixedCount = 1; mixedCount < dimensions; mixedCount *= segmentCount) {
+            roundCount++;
+        }
+        permutations = new int[roundCount][dimensions];
+        multipliers = new float[roundCount][dimensions];
+        float magnitude = (float) (1 / Math.sqrt(segmentCount));
+        Random random = new Random(SEED);
+        for (int round = 0; round < roundCount; round++) {
+            for (int index = 0; index < dimensions; index++) {
+                int other = random.nextInt(index + 1);
+                permutations[round][index] = permutations[round][other];
+                permutations[round][other] = index;
+                multipliers[round][index] = random.nextBoolean() ? magnitude : -magnitude;
+            }
+        }
+    }
+
+    /** Returns the rotation of {@code vector}, which is first padded with zeros. */
+    float[] rotateVector(float[] vector) {
+        float[] source = Arrays.copyOf(vector, dimensions);
+        float[] target = new float[dimensions];
+        for (int round = 0; round < permutations.length; round++) {
+            int[] permutation = permutations[round];
+            float[] multiplier = multipliers[round];
+            for (int index = 0; index < target.length; index++) {
+                target[index] = source[permutation[index]] * multiplier[index];
+            }
+            transformSegments(target);
+            float[] previous = source;
+            source = target;
+            target = previous;
+        }
+        return source;
+    }
+
+    private void transformSegments(float[] values) {
+        for (int stride = segmentLength; stride < dimensions; stride *= 2) {
+            for (int start = 0; start < dimensions; start += 2 * stride) {
+                for (int index = start; index < start + stride; index += FLOATS.length()) {
+                    FloatVector left = FloatVector.fromArray(FLOATS, values, index);
+                    FloatVector right = FloatVector.fromArray(FLOATS, values, index + stride);
+                    left.add(right).intoArray(values, index);
+                    left.sub(right).intoArray(values, index + stride);
+                }
+            }
+        }
+    }
+}

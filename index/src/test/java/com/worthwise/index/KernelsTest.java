@@ -1,0 +1,60 @@
+package com.worthwise.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class KernelsTest {
+    private final SplittableRandom random = new SplittableRandom(1);
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 5, 6, 12, 13, 24, 48})
+    void codeDistanceEqualsScalarComputation(int wordCount) {
+        for (int planeCount = 1; planeCount <= 8; planeCount++) {
+            int offset = random.nextInt(20);
+            byte[] code = new byte[offset + planeCount * wordCount * Long.BYTES];
+            random.nextBytes(code);
+            long[] shifts = random.longs((long) planeCount * wordCount, 0, 8).toArray();
+            long[] query = random.longs(8L * shifts.length).toArray();
+            ByteBuffer words = ByteBuffer.wrap(code).order(ByteOrder.LITTLE_ENDIAN);
+            long expected = 0;
+            for (int index = 0; index < query.length; index++) {
+                int wordIndex = index % shifts.length;
+                long distance = Long.bitCount(words.getLong(offset + wordIndex * Long.BYTES) ^ query[index]);
+                expected += distance << (shifts[wordIndex] + 7 - index / shifts.length);
+            }
+            assertThat(Kernels.computeCodeDistance(code, offset, shifts, query)).isEqualTo(expected);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 12, 48})
+    void listDistancesEqualScalarComputation(int wordCount) {
+        CodeList list = new CodeList(wordCount);
+        List<long[]> codes = new ArrayList<>();
+        for (int size = 1; size <= 41; size++) {
+            codes.add(random.longs(wordCount).toArray());
+            list.addEntry(size, codes.getLast());
+            long[] query = random.longs(4L * wordCount).toArray();
+            long[] weighted = new long[Kernels.roundUpToGroup(size)];
+            long[] hamming = new long[weighted.length];
+            Kernels.computeQueryDistances(list.getCodes(), size, query, weighted);
+            Kernels.computeHammingDistances(list.getCodes(), size, Arrays.copyOf(query, wordCount), hamming);
+            for (int position = 0; position < size; position++) {
+                long[] byPlane = new long[4];
+                for (int index = 0; index < query.length; index++) {
+                    byPlane[index / wordCount] += Long.bitCount(codes.get(position)[index % wordCount] ^ query[index]);
+                }
+                assertThat(hamming[position]).isEqualTo(byPlane[0]);
+                assertThat(weighted[position]).isEqualTo(8 * byPlane[0] + 4 * byPlane[1] + 2 * byPlane[2] + byPlane[3]);
+            }
+        }
+    }
+}
