@@ -1,0 +1,65 @@
+package com.worthwise.vector;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.index.VectorCodec;
+import com.worthwise.protocol.ChunkHash;
+import com.worthwise.protocol.ChunkList;
+import com.worthwise.protocol.message.Change;
+import com.worthwise.runtime.disk.DatabaseReader;
+import com.worthwise.store.VerificationReport;
+import com.worthwise.vector.pending.PendingChunk;
+import com.worthwise.vector.pending.PendingDocument;
+import com.worthwise.vector.rows.DocumentRow;
+import com.worthwise.vector.rows.ModelIdentity;
+import com.worthwise.vector.rows.VectorRows;
+import com.worthwise.vector.rows.VectorTables;
+import java.util.List;
+import java.util.Set;
+
+/** Checks that each chunk of a document has exactly one of a vector and a pending entry, and that nothing else does. */
+final class DocumentVerifier {
+    private final ModelIdentity model;
+    private final VectorCodec codec;
+
+    DocumentVerifier(ModelIdentity model, VectorCodec codec) {
+        this.model = model;
+        this.codec = codec;
+    }
+
+    void compareDocument(DatabaseReader snapshot, Change document, DocumentRow row, VerificationReport report) {
+        ByteString key = document.getKey();
+        if (row.getModelFingerprint() != model.getFingerprint()) {
+            report.addMismatched(key, "the vectors are not those of " + model.description());
+        }
+        if (!row.getAccess().equals(DocumentRow.encodeAccess(document))) {
+            report.addMismatched(key, "readers or attributes differ");
+        }
+        Set<ChunkHash> unseenHashes = new ChunkList(document.getHeader().getChunkList()).collectHashes();
+        try (DatabaseReader.Cursor cursor = VectorTables.openPrefixCursor(snapshot, VectorTables.VECTORS, key)) {
+            while (cursor.advance()) {
+                byte[] value = cursor.getValue();
+                ChunkHash hash = VectorRows.getHash(value);
+                if (!unseenHashes.remove(hash)) {
+                    report.addOrphaned(key, "vector of chunkHash=" + hash);
+                } else if (!hash.equals(row.getHash(VectorRows.getSlot(cursor.getKey())))
+                        || VectorRows.getCode(value).size() != codec.getCodeBytes()) {
+                    report.addMismatched(key, "the vector of chunkHash=" + hash + " has a wrong slot or size");
+                }
+            }
+        }
+        byte[] pendingRow = snapshot.getValue(VectorTables.PENDING, key.toByteArray());
+        List<PendingChunk> pendingChunks = pendingRow == null
+                ? List.of()
+                : PendingDocument.decodeRow(key, pendingRow).getChunks();
+        for (PendingChunk chunk : pendingChunks) {
+            if (!unseenHashes.remove(chunk.getHash())) {
+                report.addOrphaned(key, "pending chunkHash=" + chunk.getHash());
+            } else if (!chunk.getHash().equals(row.getHash(chunk.getSlot()))) {
+                report.addMismatched(key, "pending chunkHash=" + chunk.getHash() + " has a wrong slot");
+            } else {
+                report.addPendingChunks(1);
+            }
+        }
+        unseenHashes.forEach(hash -> report.addMissing(key, "chunkHash=" + hash + " has no vector and is not pending"));
+    }
+}

@@ -1,0 +1,42 @@
+package com.worthwise.vector;
+
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** The open vector replicas of a node, which share its memory for pending chunks equally. Thread-safe. */
+final class OpenStores {
+    /** Enough for a few full embedder batches, however many replicas the node has. */
+    private static final int MIN_RESIDENT_CAPACITY = 1024;
+
+    private final int nodeResidentCapacity;
+    private final Map<Long, VectorStore> storesByReplicaId = new ConcurrentHashMap<>();
+
+    OpenStores(int nodeResidentCapacity) {
+        this.nodeResidentCapacity = nodeResidentCapacity;
+    }
+
+    void addStore(long replicaId, VectorStore store) {
+        storesByReplicaId.put(replicaId, store);
+    }
+
+    void removeStore(long replicaId, VectorStore store) {
+        storesByReplicaId.remove(replicaId, store);
+    }
+
+    /** Returns the store of {@code replicaId}, or throws UNAVAILABLE. */
+    VectorStore getStore(long replicaId) {
+        VectorStore store = storesByReplicaId.get(replicaId);
+        if (store == null) {
+            throw new RpcException(RpcStatus.UNAVAILABLE, "no vector replica is open: replicaId=" + replicaId);
+        }
+        return store;
+    }
+
+    /** Returns the number of pending chunks that one replica may keep in memory. */
+    int getResidentCapacity() {
+        int equalShare = nodeResidentCapacity / Math.max(1, storesByReplicaId.size());
+        return Math.max(equalShare, Math.min(nodeResidentCapacity, MIN_RESIDENT_CAPACITY));
+    }
+}

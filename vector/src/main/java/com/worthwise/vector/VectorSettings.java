@@ -1,0 +1,47 @@
+package com.worthwise.vector;
+
+import com.worthwise.runtime.settings.Setting;
+import java.time.Duration;
+import java.util.List;
+
+/** The settings of the vector store. */
+public final class VectorSettings {
+    public static final Setting<Integer> MAX_CONCURRENT_EMBEDDER_CALLS = Setting.ofInteger(
+            "vector.max_concurrent_embedder_calls",
+            128,
+            1,
+            4096,
+            "Most embedder calls that a node has in flight. It makes fewer while the embedder is slow.");
+    public static final Setting<Duration> OWNER_TIMEOUT = Setting.ofDuration(
+            "vector.owner_timeout", "2s", "How long a replica waits for a silent owner before it embeds for itself.");
+    public static final Setting<Integer> MAX_RESIDENT_CHUNKS = Setting.ofInteger(
+            "vector.max_resident_chunks",
+            131_072,
+            16,
+            1 << 24,
+            "Pending chunks, with their text, that a node keeps in memory. The rest of a backlog stays on disk.");
+    public static final Setting<Long> INDEX_CACHE_SIZE = Setting.ofSize(
+            "vector.index_cache_size", "0", "Heap for the sign codes of large workspaces. 0 selects 40% of the heap.");
+    public static final Setting<Integer> CACHE_THRESHOLD = Setting.ofInteger(
+            "vector.cache_threshold_chunks",
+            2000,
+            1,
+            Integer.MAX_VALUE,
+            "Size of a workspace in one shard from which a search caches its sign codes.");
+    public static final Setting<Integer> CLUSTERING_THRESHOLD = Setting.ofInteger(
+            "vector.clustering_threshold_chunks",
+            100_000,
+            1,
+            Integer.MAX_VALUE,
+            "Size of a workspace in one shard from which its cached sign codes form an inverted file.");
+
+    public static final List<Setting<?>> ALL = List.of(
+            MAX_CONCURRENT_EMBEDDER_CALLS,
+            OWNER_TIMEOUT,
+            MAX_RESIDENT_CHUNKS,
+            INDEX_CACHE_SIZE,
+            CACHE_THRESHOLD,
+            CLUSTERING_THRESHOLD);
+
+    private VectorSettings() {}
+}

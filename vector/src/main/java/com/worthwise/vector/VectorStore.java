@@ -1,0 +1,223 @@
+package com.worthwise.vector;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import com.worthwise.protocol.ChunkList;
+import com.worthwise.protocol.message.Change;
+import com.worthwise.protocol.message.Freshness;
+import com.worthwise.protocol.message.ReportBacklogRequest;
+import com.worthwise.protocol.message.SearchVectorsRequest;
+import com.worthwise.protocol.message.SearchVectorsResponse;
+import com.worthwise.runtime.disk.DatabaseReader;
+import com.worthwise.runtime.disk.WriteBatch;
+import com.worthwise.store.ChangeBatch;
+import com.worthwise.store.ReplicaHandle;
+import com.worthwise.store.Store;
+import com.worthwise.store.VerificationReport;
+import com.worthwise.vector.embedding.EmbeddingContext;
+import com.worthwise.vector.embedding.PullServer;
+import com.worthwise.vector.embedding.VectorSink;
+import com.worthwise.vector.embedding.VectorSupplier;
+import com.worthwise.vector.pending.PendingAge;
+import com.worthwise.vector.pending.PendingChunk;
+import com.worthwise.vector.pending.PendingSet;
+import com.worthwise.vector.rows.DocumentRow;
+import com.worthwise.vector.rows.SlotChanges;
+import com.worthwise.vector.rows.VectorRows;
+import com.worthwise.vector.rows.VectorTables;
+import com.worthwise.vector.search.ReplicaIndexes;
+import com.worthwise.vector.search.SearchContext;
+import com.worthwise.vector.search.VectorSearch;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/** The rows of one vector replica. It makes every write, on the replica's loop. */
+final class VectorStore implements Store {
+    private static final byte[] EMPTY_VALUE = {};
+
+    private final ReplicaHandle replica;
+    private final EmbeddingContext embedding;
+    private final SearchContext search;
+    private final OpenStores openStores;
+    private final VectorSupplier supplier;
+    private final PendingSet pendingSet;
+    private final PullServer pullServer;
+    private final ReplicaIndexes indexes;
+    private final DocumentVerifier verifier;
+
+    /** The applied version when readiness was first polled, or -1. Later chunks do not delay it. */
+    private long readinessVersion = -1;
+
+    VectorStore(
+            ReplicaHandle replica,
+            EmbeddingContext embedding,
+            SearchContext search,
+            OpenStores openStores,
+            PullServer.ReadExecutor pullReadExecutor) {
+        this.replica = replica;
+        this.embedding = embedding;
+        this.search = search;
+        this.openStores = openStores;
+        supplier = new VectorSupplier(embedding, replica, openStores::getResidentCapacity, this::storeVectors);
+        pendingSet = supplier.getPendingSet();
+        pullServer = new PullServer(replica, embedding.model(), pendingSet, supplier, pullReadExecutor);
+        indexes = new ReplicaIndexes(search, replica);
+        verifier = new DocumentVerifier(embedding.model(), embedding.codec());
+    }
+
+    void start() {
+        supplier.updatePeers();
+        pendingSet.recoverState();
+        indexes.loadLargeWorkspaces();
+    }
+
+    PullServer getPullServer() {
+        return pullServer;
+    }
+
+    /** Thread-safe, and it never blocks. */
+    PendingAge getPendingAgeBound(ByteString workspaceKey) {
+        return pendingSet.getWorkspaceAgeBound(workspaceKey);
+    }
+
+    /** Thread-safe. {@code freshness} must have been read before the call. */
+    SearchVectorsResponse searchVectors(SearchVectorsRequest request, Freshness freshness, long deadlineMillis) {
+        SearchVectorsResponse.Builder response = SearchVectorsResponse.newBuilder()
+                .setFreshness(
+                        pendingSet.readWorkspaceAge(request.getWorkspaceKey()).limitFreshness(freshness));
+        if (request.getCandidateCount() > 0) {
+            new VectorSearch(search, replica.getDatabase(), indexes, request, deadlineMillis).findCandidates(response);
+        }
+        return response.build();
+    }
+
+    @Override
+    public Runnable applyChanges(ChangeBatch batch, WriteBatch mutations) {
+        for (ByteString workspaceKey : batch.deletedWorkspaceKeys()) {
+            pendingSet.deleteWorkspace(workspaceKey, mutations);
+            indexes.dropWorkspace(workspaceKey);
+        }
+        Freshness previous = batch.previousFreshness();
+        for (ChangeBatch.DocumentChange change : batch.changes()) {
+            PendingAge age = batch.catchingUp()
+                    ? new PendingAge(previous.getVersion() + 1, previous.getLogTimeMillis())
+                    : new PendingAge(change.firstVersion(), change.firstLogTimeMillis());
+            applyChange(change, age, mutations);
+        }
+        return this::finishCommit;
+    }
+
+    @Override
+    public void compareDocument(
+            DatabaseReader snapshot, Change document, byte[] documentRow, VerificationReport report) {
+        verifier.compareDocument(snapshot, document, new DocumentRow(documentRow), report);
+    }
+
+    @Override
+    public boolean needsPageText() {
+        return supplier.isEmbedding();
+    }
+
+    @Override
+    public void handleReplicaChange() {
+        supplier.updatePeers();
+        pullServer.answerReadyPulls();
+    }
+
+    @Override
+    public boolean isReadyToServe() {
+        if (readinessVersion < 0) {
+            readinessVersion = replica.getAppliedVersion();
+        }
+        return pendingSet.isLevelWithPeers(readinessVersion) && indexes.areLargeWorkspacesLoaded();
+    }
+
+    @Override
+    public boolean isReadyForCutOver() {
+        return isReadyToServe() && indexes.areLargeWorkspacesClustered();
+    }
+
+    @Override
+    public long getPendingCount() {
+        return pendingSet.getPendingCount();
+    }
+
+    @Override
+    public long getOldestPendingLogTimeMillis() {
+        return pendingSet.getOldestLogTimeMillis();
+    }
+
+    @Override
+    public void addWorkspaceBacklogs(ReportBacklogRequest.Builder report) {
+        pendingSet.addLargestBacklogs(report);
+    }
+
+    @Override
+    public void close() {
+        openStores.removeStore(replica.getReplicaId(), this);
+        supplier.close();
+        indexes.close();
+    }
+
+    private void applyChange(ChangeBatch.DocumentChange change, PendingAge age, WriteBatch mutations) {
+        byte[] previousRow = change.previousRow();
+        SlotChanges slots = SlotChanges.compareChunks(
+                previousRow == null ? null : new DocumentRow(previousRow),
+                new ChunkList(change.change().getHeader().getChunkList()));
+        byte[] row = null;
+        if (change.isTombstone()) {
+            mutations.delete(VectorTables.DOCUMENTS, change.key());
+        } else {
+            row = DocumentRow.encodeRow(change.change(), embedding.model().getFingerprint(), slots.slots());
+            mutations.put(VectorTables.DOCUMENTS, change.key(), row);
+        }
+        BitSet removedSlots = slots.removedSlots();
+        for (int slot = removedSlots.nextSetBit(0); slot >= 0; slot = removedSlots.nextSetBit(slot + 1)) {
+            byte[] key = VectorRows.createKey(UnsafeByteOperations.unsafeWrap(change.key()), slot);
+            mutations.delete(VectorTables.VECTORS, key);
+            if (VectorRows.isSampled(key)) {
+                mutations.delete(VectorTables.SAMPLES, key);
+            }
+        }
+        if (!removedSlots.isEmpty() || !slots.addedSlots().isEmpty()) {
+            pendingSet.applyChange(change, slots, age, mutations);
+        }
+        indexes.applyDocument(change.key(), row, removedSlots);
+        embedding.metrics().unchangedChunks.increment(slots.unchangedCount());
+    }
+
+    private int storeVectors(List<VectorSink.ChunkVector> vectors) {
+        WriteBatch mutations = new WriteBatch();
+        List<PendingChunk> storedChunks = new ArrayList<>(vectors.size());
+        List<ByteString> sampledWorkspaceKeys = new ArrayList<>();
+        for (VectorSink.ChunkVector vector : vectors) {
+            PendingChunk chunk = vector.chunk();
+            if (!chunk.isPending()) {
+                embedding.metrics().discardedResults.increment();
+                continue;
+            }
+            byte[] key = VectorRows.createKey(chunk.getDocument().getKey(), chunk.getSlot());
+            byte[] value = VectorRows.createValue(chunk.getHash(), vector.code());
+            mutations.put(VectorTables.VECTORS, key, value);
+            if (VectorRows.isSampled(key)) {
+                mutations.put(VectorTables.SAMPLES, key, EMPTY_VALUE);
+                sampledWorkspaceKeys.add(chunk.getWorkspaceKey());
+            }
+            // Before the write, so that a search that no longer finds the chunk pending finds it in the index.
+            indexes.applyVector(key, value);
+            storedChunks.add(chunk);
+        }
+        pendingSet.completeChunks(storedChunks, mutations);
+        replica.getDatabase().write(mutations);
+        finishCommit();
+        sampledWorkspaceKeys.forEach(indexes::checkWorkspaceSize);
+        replica.recheckWaitingReads();
+        return storedChunks.size();
+    }
+
+    private void finishCommit() {
+        pendingSet.finishCommit();
+        pullServer.answerReadyPulls();
+    }
+}

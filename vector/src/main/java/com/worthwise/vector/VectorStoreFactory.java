@@ -1,0 +1,182 @@
+package com.worthwise.vector;
+
+import com.worthwise.embedder.Embedder;
+import com.worthwise.index.VectorCodec;
+import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.StoreMethods;
+import com.worthwise.protocol.message.Freshness;
+import com.worthwise.protocol.message.KeyRange;
+import com.worthwise.protocol.message.Role;
+import com.worthwise.protocol.message.SearchVectorsRequest;
+import com.worthwise.protocol.message.SearchVectorsResponse;
+import com.worthwise.routing.NodeContext;
+import com.worthwise.runtime.NodeEnvironment;
+import com.worthwise.runtime.disk.DiskException;
+import com.worthwise.runtime.disk.Table;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
+import com.worthwise.runtime.rpc.Transport;
+import com.worthwise.runtime.settings.Settings;
+import com.worthwise.store.ReadAdmission;
+import com.worthwise.store.ReadOperation;
+import com.worthwise.store.ReplicaHandle;
+import com.worthwise.store.Store;
+import com.worthwise.store.StoreFactory;
+import com.worthwise.vector.embedding.EmbeddingContext;
+import com.worthwise.vector.embedding.EmbeddingScheduler;
+import com.worthwise.vector.embedding.PullServer;
+import com.worthwise.vector.metrics.VectorMetrics;
+import com.worthwise.vector.rows.ModelIdentity;
+import com.worthwise.vector.rows.VectorTables;
+import com.worthwise.vector.search.IndexCache;
+import com.worthwise.vector.search.SearchContext;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The vector store of one node. Its replicas share one embedding scheduler and one index cache. Thread-safe. */
+public final class VectorStoreFactory implements StoreFactory {
+    private static final double DEFAULT_HEAP_SHARE = 0.4;
+    private static final int MAX_CANDIDATE_COUNT = 1 << 17;
+
+    private final NodeEnvironment environment;
+    private final String modelName;
+    private final EmbeddingContext embedding;
+    private final SearchContext search;
+    private final OpenStores openStores;
+    private volatile @Nullable ReadAdmission admission;
+
+    public VectorStoreFactory(NodeContext context, Embedder embedder) {
+        environment = context.environment();
+        modelName = embedder.getModel();
+        Settings settings = environment.getSettings();
+        VectorMetrics metrics = new VectorMetrics(environment.getMeterRegistry());
+        VectorCodec codec = new VectorCodec(embedder.getDimensions());
+        int maxCallCount = settings.get(VectorSettings.MAX_CONCURRENT_EMBEDDER_CALLS);
+        embedding = new EmbeddingContext(
+                context,
+                new EmbeddingScheduler(embedder, environment, maxCallCount, metrics),
+                codec,
+                ModelIdentity.describeModel(modelName, codec),
+                settings.get(VectorSettings.OWNER_TIMEOUT),
+                metrics);
+        long cacheBytes = settings.get(VectorSettings.INDEX_CACHE_SIZE);
+        long defaultCacheBytes =
+                (long) (DEFAULT_HEAP_SHARE * (double) Runtime.getRuntime().maxMemory());
+        search = new SearchContext(
+                codec,
+                new IndexCache(cacheBytes > 0 ? cacheBytes : defaultCacheBytes, metrics),
+                settings.get(VectorSettings.CACHE_THRESHOLD),
+                settings.get(VectorSettings.CLUSTERING_THRESHOLD),
+                environment.getClock(),
+                metrics);
+        openStores = new OpenStores(settings.get(VectorSettings.MAX_RESIDENT_CHUNKS));
+    }
+
+    @Override
+    public Role getRole() {
+        return Role.VECTOR;
+    }
+
+    @Override
+    public Table getDocumentTable() {
+        return VectorTables.DOCUMENTS;
+    }
+
+    @Override
+    public List<Table> getDetailTables() {
+        return List.of(VectorTables.VECTORS, VectorTables.SAMPLES, VectorTables.PENDING);
+    }
+
+    @Override
+    public List<Table> getLocalTables() {
+        return List.of(VectorTables.SPILLED, VectorTables.MODEL);
+    }
+
+    @Override
+    public void registerHandlers(Transport transport, ReadAdmission admission) {
+        this.admission = admission;
+        transport.registerHandler(StoreMethods.SEARCH_VECTORS, request -> {
+            validateSearch(request);
+            long timeoutMillis = Integer.toUnsignedLong(request.getTimeoutMillis());
+            long deadlineMillis = timeoutMillis == 0
+                    ? Long.MAX_VALUE
+                    : environment.getClock().getMonotonicMillis()
+                            + request.getTarget().getMaxWaitMillis()
+                            + timeoutMillis;
+            return admission.submitRead(
+                    VectorStore.class, request.getTarget(), new SearchOperation(request, deadlineMillis));
+        });
+        transport.registerHandler(
+                PullServer.PULL_VECTORS,
+                request -> openStores
+                        .getStore(request.getReplicaId())
+                        .getPullServer()
+                        .handleRequest(request));
+    }
+
+    @Override
+    public Store openStore(ReplicaHandle replica) {
+        long replicaId = replica.getReplicaId();
+        String storedModel = embedding.model().findConflictingModel(replica.getDatabase());
+        if (storedModel != null) {
+            environment.halt(
+                    "vector replicaId=" + replicaId + " holds vectors of " + storedModel + ", but this node has "
+                            + embedding.model().description() + "; restore embedder.model and embedder.dimensions",
+                    null);
+        }
+        embedding.model().recordModel(replica.getDatabase());
+        VectorStore store = new VectorStore(
+                replica,
+                embedding,
+                search,
+                openStores,
+                read -> Objects.requireNonNull(admission)
+                        .submitPeerRead(VectorStore.class, replicaId, _ -> read.get()));
+        openStores.addStore(replicaId, store);
+        try {
+            store.start();
+        } catch (DiskException e) {
+            store.close();
+            throw e;
+        }
+        return store;
+    }
+
+    private void validateSearch(SearchVectorsRequest request) {
+        int candidateCount = request.getCandidateCount();
+        if (candidateCount < 0 || candidateCount > MAX_CANDIDATE_COUNT) {
+            throw new RpcException(
+                    RpcStatus.REJECTED,
+                    "candidateCount=" + Integer.toUnsignedString(candidateCount) + " exceeds " + MAX_CANDIDATE_COUNT);
+        }
+        int queryBytes = request.getQueryVector().size();
+        boolean otherModel =
+                !request.getModel().isEmpty() && !request.getModel().equals(modelName);
+        if (candidateCount > 0 && (otherModel || queryBytes != search.codec().getDimensions() * Float.BYTES)) {
+            throw new RpcException(
+                    RpcStatus.REJECTED,
+                    "the query has model=" + request.getModel() + " dimensions=" + queryBytes / Float.BYTES
+                            + ", but the vectors have " + embedding.model().description());
+        }
+    }
+
+    private record SearchOperation(SearchVectorsRequest request, long deadlineMillis)
+            implements ReadOperation<VectorStore, SearchVectorsResponse> {
+        @Override
+        public boolean isWithinRange(KeyRange range) {
+            return KeyRanges.isOverlapping(range, Keys.getPrefixRange(request.getWorkspaceKey()));
+        }
+
+        @Override
+        public boolean reflectsVersion(VectorStore store, long minVersion) {
+            return store.getPendingAgeBound(request.getWorkspaceKey()).version() > minVersion;
+        }
+
+        @Override
+        public SearchVectorsResponse readRows(VectorStore store, Freshness freshness) {
+            return store.searchVectors(request, freshness, deadlineMillis);
+        }
+    }
+}

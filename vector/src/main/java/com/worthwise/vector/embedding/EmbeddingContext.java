@@ -1,0 +1,20 @@
+package com.worthwise.vector.embedding;
+
+import com.worthwise.index.VectorCodec;
+import com.worthwise.routing.NodeContext;
+import com.worthwise.vector.metrics.VectorMetrics;
+import com.worthwise.vector.rows.ModelIdentity;
+import java.time.Duration;
+
+/**
+ * What the replicas of one node share in order to obtain vectors.
+ *
+ * @param ownerTimeout how long a silent peer is waited for before its chunks are embedded without it
+ */
+public record EmbeddingContext(
+        NodeContext node,
+        EmbeddingScheduler scheduler,
+        VectorCodec codec,
+        ModelIdentity model,
+        Duration ownerTimeout,
+        VectorMetrics metrics) {}

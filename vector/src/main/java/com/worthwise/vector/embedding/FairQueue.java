@@ -1,0 +1,82 @@
+package com.worthwise.vector.embedding;
+
+import com.google.protobuf.ByteString;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A set of elements that are taken from each workspace in turn, and in queue order within a workspace. */
+final class FairQueue<T> {
+    private final Function<T, ByteString> workspaceKeyFunction;
+    private final LinkedHashMap<ByteString, LinkedHashSet<T>> queues = new LinkedHashMap<>();
+    private int size;
+
+    FairQueue(Function<T, ByteString> workspaceKeyFunction) {
+        this.workspaceKeyFunction = workspaceKeyFunction;
+    }
+
+    int getSize() {
+        return size;
+    }
+
+    boolean isEmpty() {
+        return size == 0;
+    }
+
+    void addLast(T element) {
+        size += getOrCreateQueue(element).add(element) ? 1 : 0;
+    }
+
+    /** Puts {@code element} before the others of its workspace. */
+    void addFirst(T element) {
+        LinkedHashSet<T> queue = getOrCreateQueue(element);
+        size += queue.contains(element) ? 0 : 1;
+        queue.addFirst(element);
+    }
+
+    boolean removeElement(T element) {
+        if (size == 0) {
+            return false;
+        }
+        ByteString workspaceKey = workspaceKeyFunction.apply(element);
+        LinkedHashSet<T> queue = queues.get(workspaceKey);
+        if (queue == null || !queue.remove(element)) {
+            return false;
+        }
+        size--;
+        if (queue.isEmpty()) {
+            queues.remove(workspaceKey);
+        }
+        return true;
+    }
+
+    /** Returns the element that {@link #takeNext} would take. The queue must not be empty. */
+    T peekNext() {
+        return queues.values().iterator().next().getFirst();
+    }
+
+    /** Returns the first element of one workspace, or null. */
+    @Nullable
+    T peekWorkspace(ByteString workspaceKey) {
+        LinkedHashSet<T> queue = queues.get(workspaceKey);
+        return queue == null ? null : queue.getFirst();
+    }
+
+    /** Takes the first element of the workspace whose turn it is. The queue must not be empty. */
+    T takeNext() {
+        Map.Entry<ByteString, LinkedHashSet<T>> entry = Objects.requireNonNull(queues.pollFirstEntry());
+        T element = entry.getValue().removeFirst();
+        if (!entry.getValue().isEmpty()) {
+            queues.put(entry.getKey(), entry.getValue());
+        }
+        size--;
+        return element;
+    }
+
+    private LinkedHashSet<T> getOrCreateQueue(T element) {
+        return queues.computeIfAbsent(workspaceKeyFunction.apply(element), _ -> new LinkedHashSet<>(4));
+    }
+}

@@ -1,0 +1,298 @@
+package com.worthwise.vector.embedding;
+
+import com.worthwise.protocol.message.Replica;
+import com.worthwise.protocol.message.ShardDescriptor;
+import com.worthwise.protocol.message.StoreReplicaStatus;
+import com.worthwise.runtime.Clock;
+import com.worthwise.runtime.Futures;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcMethod;
+import com.worthwise.runtime.rpc.RpcStatus;
+import com.worthwise.runtime.rpc.Transport;
+import com.worthwise.store.ReplicaHandle;
+import com.worthwise.vector.message.PullVectorsRequest;
+import com.worthwise.vector.message.PullVectorsResponse;
+import com.worthwise.vector.pending.PendingChunk;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The other replicas that can hold this replica's vectors, and whether this replica may embed. It runs on the
+ * replica's loop.
+ *
+ * <p>A new or restarted owner first probes every peer. The probe stops the peer's own embedding and returns its
+ * applied version, and the owner embeds a chunk at or below that version only after the peers turn out to lack it. A
+ * replica that is not the owner embeds only while no peer ahead of it, in the order owner first, does.
+ */
+final class PeerGroup {
+    private static final Logger LOGGER = LoggerFactory.getLogger(PeerGroup.class);
+    private static final RpcMethod<PullVectorsRequest, PullVectorsResponse> METHOD = PullServer.PULL_VECTORS;
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration PROBE_INTERVAL = Duration.ofMillis(250);
+    private static final long NEVER = Long.MAX_VALUE;
+
+    /** What this replica does about a chunk that no peer has. */
+    enum Mode {
+        OWNER,
+        FOLLOWER,
+        /** A follower that embeds because its owner is silent. */
+        SUBSTITUTE,
+        RETIRED
+    }
+
+    private final EmbeddingContext context;
+    private final ReplicaHandle replica;
+    private final Clock clock;
+    private final Runnable changeListener;
+
+    private List<Peer> peers = List.of();
+    private Mode mode = Mode.FOLLOWER;
+    private long generation = 1;
+    private long fencingEpoch;
+    private long peerAppliedVersion;
+    private long ownerSilentSinceMillis = NEVER;
+
+    /** {@code changeListener} runs when the mode has changed or a peer's state may allow more work. */
+    PeerGroup(EmbeddingContext context, ReplicaHandle replica, Runnable changeListener) {
+        this.context = context;
+        this.replica = replica;
+        this.clock = context.node().environment().getClock();
+        this.changeListener = changeListener;
+    }
+
+    Mode getMode() {
+        return mode;
+    }
+
+    /** Returns a number that changes with the mode, which invalidates earlier checks of the peers. */
+    long getGeneration() {
+        return generation;
+    }
+
+    boolean isEmbedding() {
+        return mode == Mode.OWNER || mode == Mode.SUBSTITUTE;
+    }
+
+    /** Returns true if an owner has yet to hear from a peer that may still be embedding. */
+    boolean isTakingOver() {
+        if (mode == Mode.OWNER) {
+            for (Peer peer : peers) {
+                if (peer.awaitingProbe && !hasTimedOut(peer)) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    boolean mayEmbedChunk(PendingChunk chunk) {
+        return isEmbedding()
+                && (chunk.getPeerCheckGeneration() == generation
+                        || (mode == Mode.OWNER && chunk.getAge().version() > peerAppliedVersion && !isTakingOver()));
+    }
+
+    /** Returns the peers to ask for vectors, in order. */
+    List<Peer> selectSources() {
+        if (mode == Mode.FOLLOWER && ownerSilentSinceMillis == NEVER && !peers.isEmpty() && peers.getFirst().ahead) {
+            return peers.getFirst().isReachable() ? List.of(peers.getFirst()) : List.of();
+        }
+        return peers.stream().filter(Peer::isReachable).toList();
+    }
+
+    /** Returns true if every peer that is not among {@code answeredPeers} has been unreachable for the timeout. */
+    boolean haveOthersTimedOut(List<Peer> answeredPeers) {
+        return peers.stream().allMatch(peer -> answeredPeers.contains(peer) || hasTimedOut(peer));
+    }
+
+    /** Reads the shard table again. */
+    void updatePeers() {
+        List<Replica> ordered = new ArrayList<>();
+        addReplicas(ordered, replica.isTransitionTarget() ? replica.getSourceShard() : null);
+        addReplicas(ordered, replica.getShard());
+        addReplicas(ordered, replica.getSourceShard());
+        List<Peer> updated = new ArrayList<>();
+        boolean ahead = true;
+        for (Replica member : ordered) {
+            if (member.getReplicaId() == replica.getReplicaId()) {
+                ahead = false;
+                continue;
+            }
+            Peer peer = peers.stream()
+                    .filter(known -> known.replica.equals(member))
+                    .findFirst()
+                    .orElseGet(() -> new Peer(member));
+            peer.ahead = ahead;
+            updated.add(peer);
+        }
+        boolean ownerChanged =
+                !peers.isEmpty() && !updated.isEmpty() && !peers.getFirst().equals(updated.getFirst());
+        peers = updated;
+        if (ownerChanged) {
+            ownerSilentSinceMillis = NEVER;
+        }
+        if (replica.getState() == StoreReplicaStatus.State.RETIRED) {
+            changeMode(Mode.RETIRED);
+        } else if (replica.isOwner() && replica.getShard().getEpoch() >= fencingEpoch) {
+            changeMode(Mode.OWNER);
+        } else if (mode != Mode.SUBSTITUTE || ownerChanged) {
+            changeMode(Mode.FOLLOWER);
+        }
+        changeListener.run();
+    }
+
+    /** Stops embedding in favor of a peer that is the owner at {@code ownerEpoch}, unless that epoch is outdated. */
+    void yieldToOwner(long ownerEpoch) {
+        long ownEpoch = replica.getShard().getEpoch();
+        if (ownerEpoch >= ownEpoch && mode != Mode.RETIRED && !(mode == Mode.OWNER && ownerEpoch == ownEpoch)) {
+            fencingEpoch = Math.max(fencingEpoch, ownerEpoch);
+            ownerSilentSinceMillis = NEVER;
+            changeMode(Mode.FOLLOWER);
+        }
+    }
+
+    /** Records whether a pull that began at {@code startMillis} found a peer ahead that embeds and applies changes. */
+    void recordOwnerActivity(boolean active, long startMillis) {
+        if (mode != Mode.FOLLOWER && mode != Mode.SUBSTITUTE) {
+            return;
+        }
+        if (active) {
+            ownerSilentSinceMillis = NEVER;
+            changeMode(Mode.FOLLOWER);
+            return;
+        }
+        ownerSilentSinceMillis = Math.min(ownerSilentSinceMillis, startMillis);
+        // A reachable peer ahead gets the first chance to substitute, so that only one replica does.
+        long turnCount = 1
+                + peers.stream()
+                        .skip(1)
+                        .filter(peer -> peer.ahead && peer.isReachable())
+                        .count();
+        if (mode == Mode.FOLLOWER
+                && replica.hasCaughtUp()
+                && replica.getShard().getEpoch() >= fencingEpoch
+                && peers.stream().noneMatch(peer -> peer.modelMismatched)
+                && clock.getMonotonicMillis() - ownerSilentSinceMillis
+                        >= turnCount * context.ownerTimeout().toMillis()) {
+            context.metrics().ownerTimeouts.increment();
+            changeMode(Mode.SUBSTITUTE);
+        }
+    }
+
+    /** Sends {@code request} to {@code peer}. {@code callback} runs on the loop, with null if the call failed. */
+    void callPeer(Peer peer, PullVectorsRequest.Builder request, Consumer<@Nullable PullVectorsResponse> callback) {
+        request.setReplicaId(peer.replica.getReplicaId())
+                .setModelIdentity(context.model().description());
+        long startMillis = clock.getMonotonicMillis();
+        Transport transport = context.node().environment().getTransport();
+        Futures.handleOnLoop(
+                transport.call(peer.replica.getAddress(), METHOD, request.build(), CALL_TIMEOUT),
+                replica.getLoop(),
+                response -> {
+                    peer.failingSinceMillis = NEVER;
+                    peer.modelMismatched = false;
+                    callback.accept(response);
+                },
+                failure -> {
+                    recordFailure(peer, RpcException.fromFailure(failure), startMillis);
+                    callback.accept(null);
+                });
+    }
+
+    private void recordFailure(Peer peer, RpcException failure, long startMillis) {
+        if (failure.getStatus() == RpcStatus.REJECTED && !peer.modelMismatched) {
+            peer.modelMismatched = true;
+            LOGGER.error(
+                    "embedding is suspended: replicaId={} peer={} {}",
+                    replica.getReplicaId(),
+                    peer.replica.getAddress(),
+                    failure.getMessage());
+        }
+        peer.failingSinceMillis = Math.min(peer.failingSinceMillis, startMillis);
+        if (!peer.probeScheduled) {
+            peer.probeScheduled = true;
+            replica.getLoop().schedule(PROBE_INTERVAL, () -> {
+                peer.probeScheduled = false;
+                if (peers.contains(peer) && mode != Mode.RETIRED && (peer.awaitingProbe || !peer.isReachable())) {
+                    probePeer(peer);
+                }
+            });
+        }
+    }
+
+    private void probePeer(Peer peer) {
+        long probeGeneration = generation;
+        long ownerEpoch = mode == Mode.OWNER ? replica.getShard().getEpoch() : 0;
+        callPeer(peer, PullVectorsRequest.newBuilder().setOwnerEpoch(ownerEpoch), response -> {
+            if (response != null && probeGeneration == generation && mode == Mode.OWNER) {
+                peer.awaitingProbe = false;
+                peerAppliedVersion = Math.max(peerAppliedVersion, response.getAppliedVersion());
+            }
+            changeListener.run();
+        });
+    }
+
+    private void changeMode(Mode newMode) {
+        if (newMode == mode) {
+            return;
+        }
+        LOGGER.info("embedding mode changed: replicaId={} from={} to={}", replica.getReplicaId(), mode, newMode);
+        mode = newMode;
+        generation++;
+        for (Peer peer : peers) {
+            peer.awaitingProbe = mode == Mode.OWNER;
+            if (mode == Mode.OWNER) {
+                ownerSilentSinceMillis = NEVER;
+                probePeer(peer);
+            }
+        }
+        changeListener.run();
+    }
+
+    private boolean hasTimedOut(Peer peer) {
+        return !peer.isReachable()
+                && !peer.modelMismatched
+                && clock.getMonotonicMillis() - peer.failingSinceMillis
+                        >= context.ownerTimeout().toMillis();
+    }
+
+    private static void addReplicas(List<Replica> ordered, @Nullable ShardDescriptor shard) {
+        if (shard != null) {
+            shard.getReplicasList().stream()
+                    .sorted(Comparator.comparing(member -> member.getReplicaId() != shard.getOwnerReplicaId()))
+                    .filter(member -> !ordered.contains(member))
+                    .forEach(ordered::add);
+        }
+    }
+
+    /** What this replica knows of one other. */
+    static final class Peer {
+        private final Replica replica;
+        private boolean ahead;
+        private boolean awaitingProbe;
+        private boolean probeScheduled;
+        private boolean modelMismatched;
+        private long failingSinceMillis = NEVER;
+        private long appliedVersion;
+
+        private Peer(Replica replica) {
+            this.replica = replica;
+        }
+
+        /** Returns true if {@code response} shows that this peer is ahead and will embed a chunk of {@code version}. */
+        boolean recordProgress(PullVectorsResponse response, long version) {
+            boolean applying = response.getAppliedVersion() >= version || response.getAppliedVersion() > appliedVersion;
+            appliedVersion = response.getAppliedVersion();
+            return ahead && applying && response.getEmbedding();
+        }
+
+        private boolean isReachable() {
+            return failingSinceMillis == NEVER;
+        }
+    }
+}

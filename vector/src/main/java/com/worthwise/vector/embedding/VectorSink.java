@@ -1,0 +1,15 @@
+package com.worthwise.vector.embedding;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.vector.pending.PendingChunk;
+import java.util.List;
+
+/** Where a replica's new vectors go. It is called on the replica's loop. */
+@FunctionalInterface
+public interface VectorSink {
+    /** Stores the vector of each chunk that is still pending, discards the others, and returns the number stored. */
+    int storeVectors(List<ChunkVector> vectors);
+
+    /** The code of one chunk's vector. */
+    record ChunkVector(PendingChunk chunk, ByteString code) {}
+}

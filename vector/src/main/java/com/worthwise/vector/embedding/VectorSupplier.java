@@ -1,0 +1,175 @@
+package com.worthwise.vector.embedding;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import com.worthwise.protocol.KeyRanges;
+import com.worthwise.store.ReplicaHandle;
+import com.worthwise.vector.pending.PendingChunk;
+import com.worthwise.vector.pending.PendingSet;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.IntSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Drives each resident chunk of one replica until it has a vector or is cancelled. At any time a chunk is with exactly
+ * one of the puller, the text fetcher and the scheduler. It runs on the replica's loop.
+ */
+public final class VectorSupplier {
+    private static final Logger LOGGER = LoggerFactory.getLogger(VectorSupplier.class);
+
+    private final EmbeddingContext context;
+    private final ReplicaHandle replica;
+    private final VectorSink sink;
+    private final PendingSet pendingSet;
+    private final PeerGroup peers;
+    private final VectorPuller puller;
+    private final TextFetcher textFetcher;
+    private final EmbeddingTask.Client schedulerClient = new SchedulerClient();
+    private final Map<PendingChunk, EmbeddingTask> submittedTasks = new LinkedHashMap<>();
+    private final Queue<List<EmbeddingTask>> returnedTasks = new ConcurrentLinkedQueue<>();
+    private long taskGeneration;
+
+    /** {@code capacity} is that of the replica's {@link PendingSet}. */
+    public VectorSupplier(EmbeddingContext context, ReplicaHandle replica, IntSupplier capacity, VectorSink sink) {
+        this.context = context;
+        this.replica = replica;
+        this.sink = sink;
+        pendingSet = new PendingSet(replica.getDatabase(), capacity, new PendingListener(), context.metrics());
+        peers = new PeerGroup(context, replica, this::handlePeerChange);
+        puller = new VectorPuller(context, replica, peers, pendingSet, sink, this::routeChunks);
+        textFetcher = new TextFetcher(context, replica, this::routeChunks);
+    }
+
+    public PendingSet getPendingSet() {
+        return pendingSet;
+    }
+
+    /** Returns true if this replica calls the embedder: as the owner, or in place of a silent one. */
+    public boolean isEmbedding() {
+        return peers.isEmbedding();
+    }
+
+    /** Reads the replica's shard, owner and state again. */
+    public void updatePeers() {
+        peers.updatePeers();
+    }
+
+    public void close() {
+        submittedTasks.values().forEach(context.scheduler()::withdrawTask);
+        pendingSet.close();
+    }
+
+    void yieldToOwner(long ownerEpoch) {
+        peers.yieldToOwner(ownerEpoch);
+    }
+
+    boolean isSubmitted(PendingChunk chunk) {
+        return submittedTasks.containsKey(chunk);
+    }
+
+    private void routeChunks(List<PendingChunk> chunks) {
+        List<EmbeddingTask> tasks = new ArrayList<>();
+        for (PendingChunk chunk : chunks) {
+            if (!chunk.isPending()) {
+                continue;
+            }
+            if (!peers.mayEmbedChunk(chunk)) {
+                puller.addChunk(chunk);
+                continue;
+            }
+            pendingSet.markLevelWithPeers(chunk);
+            ByteString text = chunk.getText();
+            if (text == null) {
+                textFetcher.addChunk(chunk);
+            } else {
+                tasks.add(new EmbeddingTask(schedulerClient, chunk, text));
+                submittedTasks.put(chunk, tasks.getLast());
+            }
+        }
+        if (!tasks.isEmpty()) {
+            context.scheduler().submitTasks(tasks);
+        }
+        textFetcher.startRequests();
+        puller.startPulls();
+    }
+
+    private void handlePeerChange() {
+        List<PendingChunk> withdrawnChunks = new ArrayList<>();
+        if (taskGeneration != peers.getGeneration()) {
+            taskGeneration = peers.getGeneration();
+            // A task in flight stays submitted, which makes a new owner wait for its vector.
+            submittedTasks
+                    .values()
+                    .removeIf(task -> context.scheduler().withdrawTask(task) && withdrawnChunks.add(task.chunk));
+        }
+        routeChunks(withdrawnChunks);
+    }
+
+    /** Stores the results of all calls that have finished, in one write. */
+    private void storeReturnedTasks() {
+        List<VectorSink.ChunkVector> vectors = new ArrayList<>();
+        List<PendingChunk> withdrawnChunks = new ArrayList<>();
+        for (List<EmbeddingTask> tasks = returnedTasks.poll(); tasks != null; tasks = returnedTasks.poll()) {
+            for (EmbeddingTask task : tasks) {
+                submittedTasks.remove(task.chunk);
+                if (task.vector == null) {
+                    withdrawnChunks.add(task.chunk);
+                } else {
+                    byte[] code = context.codec().encodeVector(task.vector);
+                    vectors.add(new VectorSink.ChunkVector(task.chunk, UnsafeByteOperations.unsafeWrap(code)));
+                }
+            }
+        }
+        if (!vectors.isEmpty()) {
+            context.metrics().embeddedChunks.increment(sink.storeVectors(vectors));
+        }
+        routeChunks(withdrawnChunks);
+    }
+
+    private void quarantineChunk(PendingChunk chunk) {
+        if (chunk.isPending() && !chunk.isQuarantined()) {
+            LOGGER.warn(
+                    "the embedder fails for one chunk, which will be retried slowly: documentKey={} chunkHash={}",
+                    KeyRanges.formatKey(chunk.getDocument().getKey()),
+                    chunk.getHash());
+            pendingSet.quarantineChunk(chunk);
+            pendingSet.finishCommit();
+        }
+    }
+
+    private final class PendingListener implements PendingSet.Listener {
+        @Override
+        public void addChunks(List<PendingChunk> chunks) {
+            routeChunks(chunks);
+        }
+
+        @Override
+        public void cancelChunk(PendingChunk chunk) {
+            puller.removeChunk(chunk);
+            textFetcher.removeChunk(chunk);
+            EmbeddingTask task = submittedTasks.remove(chunk);
+            if (task != null) {
+                context.scheduler().withdrawTask(task);
+            }
+        }
+    }
+
+    private final class SchedulerClient implements EmbeddingTask.Client {
+        @Override
+        public void returnTasks(List<EmbeddingTask> tasks) {
+            returnedTasks.add(tasks);
+            replica.getLoop().execute(VectorSupplier.this::storeReturnedTasks);
+        }
+
+        @Override
+        public void reportQuarantine(EmbeddingTask task) {
+            replica.getLoop().execute(() -> quarantineChunk(task.chunk));
+        }
+    }
+}

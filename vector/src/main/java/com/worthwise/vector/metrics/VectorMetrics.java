@@ -1,0 +1,61 @@
+package com.worthwise.vector.metrics;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The meters of all vector replicas of one node. Thread-safe. */
+public final class VectorMetrics {
+    private static final String PREFIX = "worthwise.vector.";
+
+    public final Counter embeddedChunks;
+    public final Counter pulledChunks;
+    public final Counter unchangedChunks;
+    public final Counter cancelledChunks;
+    public final Counter discardedResults;
+    public final Counter fetchedDocuments;
+    public final Counter ownerTimeouts;
+    public final Counter scanSearches;
+    public final Counter indexSearches;
+    public final Counter scoredVectors;
+    public final Counter scannedSignCodes;
+    public final Counter indexLoads;
+    public final Counter indexEvictions;
+    public final AtomicLong pendingChunks = new AtomicLong();
+    public final AtomicLong quarantinedChunks = new AtomicLong();
+    public final AtomicLong concurrencyLimit = new AtomicLong();
+    public final AtomicLong indexBytes = new AtomicLong();
+
+    private final MeterRegistry registry;
+
+    public VectorMetrics(MeterRegistry registry) {
+        this.registry = registry;
+        embeddedChunks = registerCounter("chunks.embedded", "Vectors stored from this node's embedder calls");
+        pulledChunks = registerCounter("chunks.pulled", "Vectors stored from other replicas");
+        unchangedChunks =
+                registerCounter("chunks.unchanged", "Embeddings skipped because a change kept the chunk hash");
+        cancelledChunks = registerCounter("chunks.cancelled", "Pending chunks removed by a later change or a deletion");
+        discardedResults = registerCounter("results.discarded", "Vectors that arrived for a chunk no longer pending");
+        fetchedDocuments = registerCounter("documents.fetched", "Documents whose text was read again from the log");
+        ownerTimeouts = registerCounter("owner.timeouts", "Times that a replica began to embed in place of its owner");
+        scanSearches = registerCounter("searches.scan", "Searches that scanned the database");
+        indexSearches = registerCounter("searches.index", "Searches that used cached sign codes");
+        scoredVectors = registerCounter("searches.scored_vectors", "Full codes that searches read");
+        scannedSignCodes = registerCounter("searches.scanned_sign_codes", "Cached sign codes that searches read");
+        indexLoads = registerCounter("index.loads", "Workspaces whose sign codes were loaded");
+        indexEvictions = registerCounter("index.evictions", "Workspaces evicted from the index cache");
+        registerGauge("chunks.pending", "Chunks without a vector", pendingChunks);
+        registerGauge("chunks.quarantined", "Pending chunks for which alone the embedder fails", quarantinedChunks);
+        registerGauge("embedding.concurrency_limit", "Current limit on concurrent embedder calls", concurrencyLimit);
+        registerGauge("index.bytes", "Estimated heap bytes of the index cache", indexBytes);
+    }
+
+    private Counter registerCounter(String name, String description) {
+        return Counter.builder(PREFIX + name).description(description).register(registry);
+    }
+
+    private void registerGauge(String name, String description, AtomicLong value) {
+        Gauge.builder(PREFIX + name, value::get).description(description).register(registry);
+    }
+}

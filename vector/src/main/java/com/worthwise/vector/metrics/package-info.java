@@ -1,0 +1,2 @@
+/** The meters of the vector store. */
+package com.worthwise.vector.metrics;

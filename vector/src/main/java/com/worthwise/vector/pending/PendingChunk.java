@@ -1,0 +1,76 @@
+package com.worthwise.vector.pending;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.protocol.ChunkHash;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One chunk without a vector. A chunk that leaves its document and returns is a new instance, so a result for the old
+ * one is discarded. Mutable state belongs to the replica's loop.
+ */
+public final class PendingChunk {
+    private final PendingDocument document;
+    private final int slot;
+    private final ChunkHash hash;
+    private final PendingAge age;
+
+    boolean pending = true;
+    boolean quarantined;
+
+    private @Nullable ByteString text;
+    private long peerCheckGeneration;
+
+    PendingChunk(PendingDocument document, int slot, ChunkHash hash, PendingAge age) {
+        this.document = document;
+        this.slot = slot;
+        this.hash = hash;
+        this.age = age;
+    }
+
+    public PendingDocument getDocument() {
+        return document;
+    }
+
+    public ByteString getWorkspaceKey() {
+        return document.getWorkspaceKey();
+    }
+
+    public int getSlot() {
+        return slot;
+    }
+
+    public ChunkHash getHash() {
+        return hash;
+    }
+
+    public PendingAge getAge() {
+        return age;
+    }
+
+    /** Returns false once the chunk has a vector or has left its document. */
+    public boolean isPending() {
+        return pending;
+    }
+
+    public boolean isQuarantined() {
+        return quarantined;
+    }
+
+    public @Nullable ByteString getText() {
+        return text;
+    }
+
+    void setText(ByteString text) {
+        this.text = text;
+    }
+
+    /** Returns the last argument of {@link #recordPeerCheck}, or 0. */
+    public long getPeerCheckGeneration() {
+        return peerCheckGeneration;
+    }
+
+    /** Records that no peer had or was embedding the vector while the replica's role had {@code generation}. */
+    public void recordPeerCheck(long generation) {
+        peerCheckGeneration = generation;
+    }
+}

@@ -1,0 +1,501 @@
+package com.worthwise.vector.pending;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import com.worthwise.protocol.ChunkHash;
+import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.message.ReportBacklogRequest;
+import com.worthwise.runtime.disk.Database;
+import com.worthwise.runtime.disk.DatabaseReader;
+import com.worthwise.runtime.disk.WriteBatch;
+import com.worthwise.store.ChangeBatch;
+import com.worthwise.vector.metrics.VectorMetrics;
+import com.worthwise.vector.rows.SlotChanges;
+import com.worthwise.vector.rows.VectorTables;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The pending chunks of one replica. It belongs to the replica's loop, except for reading a workspace's age.
+ *
+ * <p>Every pending document has a row in the pending table, and is in one of three states:
+ *
+ * <ul>
+ *   <li>resident: in memory, where the listener works on its chunks. Without a backlog all documents are resident, and
+ *       no table is read;
+ *   <li>spilled: listed in the spilled table, from which its workspace is refilled in version order;
+ *   <li>untracked: spilled, and its workspace is not in memory either, because too many have a backlog.
+ * </ul>
+ *
+ * Call {@link #finishCommit} after writing the mutations that other methods have added.
+ */
+public final class PendingSet {
+    /** Receives the resident chunks. */
+    public interface Listener {
+        void addChunks(List<PendingChunk> chunks);
+
+        /** Called when a change or a deletion removes {@code chunk}. */
+        void cancelChunk(PendingChunk chunk);
+    }
+
+    private static final int MAX_WORKSPACE_SHARE = 8192;
+    private static final int MIN_WORKSPACE_SHARE = 32;
+    private static final int MAX_UNTRACKED_SCAN_COUNT = 4096;
+    private static final int MAX_SWEEP_COUNT = 256;
+    private static final int MAX_REPORTED_COUNT = 1024;
+    private static final int RECOVERY_BATCH_SIZE = 4096;
+
+    private final Database database;
+    private final IntSupplier capacity;
+    private final Listener listener;
+    private final VectorMetrics metrics;
+    private final Map<ByteString, WorkspaceBacklog> backlogs = new ConcurrentHashMap<>();
+    private final Set<WorkspaceBacklog> changedBacklogs = new LinkedHashSet<>();
+    private final LinkedHashSet<WorkspaceBacklog> refillQueue = new LinkedHashSet<>();
+    private final Map<ByteString, Integer> untrackedAdditions = new LinkedHashMap<>();
+    private List<PendingChunk> admittedChunks = new ArrayList<>();
+    private long pendingCount;
+    private long untrackedCount;
+    private int activeCount;
+    private int quarantinedCount;
+    private boolean overflowedInBatch;
+    private byte[] sweepKey = {};
+    private volatile PendingAge untrackedAge = PendingAge.NONE;
+
+    /** {@code capacity} bounds the resident chunks and, separately, the tracked workspaces. */
+    public PendingSet(Database database, IntSupplier capacity, Listener listener, VectorMetrics metrics) {
+        this.database = database;
+        this.capacity = capacity;
+        this.listener = listener;
+        this.metrics = metrics;
+    }
+
+    /** Rebuilds the spilled table and the memory state from the pending table. */
+    public void recoverState() {
+        WriteBatch mutations = new WriteBatch();
+        try (DatabaseReader.Cursor cursor = VectorTables.openTableCursor(database, VectorTables.SPILLED)) {
+            if (cursor.advance()) {
+                mutations.deleteRange(VectorTables.SPILLED, new byte[0], new byte[0]);
+            }
+        }
+        try (DatabaseReader.Cursor cursor = VectorTables.openTableCursor(database, VectorTables.PENDING)) {
+            while (cursor.advance()) {
+                PendingDocument document =
+                        PendingDocument.decodeRow(UnsafeByteOperations.unsafeWrap(cursor.getKey()), cursor.getValue());
+                WorkspaceBacklog backlog = findOrTrackBacklog(document.getWorkspaceKey());
+                countChunks(backlog, document.chunks.size());
+                spillDocument(backlog, document, mutations);
+                if (mutations.getMutations().size() >= RECOVERY_BATCH_SIZE) {
+                    database.write(mutations);
+                    mutations = new WriteBatch();
+                }
+            }
+        }
+        database.write(mutations);
+        finishCommit();
+    }
+
+    /** Cancels the backlog of a workspace, before any document of the same batch is applied. */
+    public void deleteWorkspace(ByteString workspaceKey, WriteBatch mutations) {
+        WorkspaceBacklog backlog = backlogs.get(workspaceKey);
+        if (backlog == null && untrackedCount == 0) {
+            return;
+        }
+        backlog = backlog == null ? trackBacklog(workspaceKey) : backlog;
+        for (PendingDocument document : backlog.residentDocuments.values()) {
+            for (PendingChunk chunk : document.chunks) {
+                releaseChunk(backlog, chunk);
+                listener.cancelChunk(chunk);
+            }
+        }
+        if (backlog.spilledCount > 0) {
+            mutations.deleteRange(
+                    VectorTables.SPILLED, workspaceKey.toByteArray(), VectorTables.getPrefixEnd(workspaceKey));
+        }
+        metrics.cancelledChunks.increment((double) backlog.pendingCount);
+        countChunks(backlog, -backlog.pendingCount);
+        backlog.clearDocuments();
+    }
+
+    /**
+     * Cancels the pending chunks in the removed slots and makes those in the added slots pending. They get the version
+     * of {@code age}, and its log time unless a cancelled chunk's is earlier.
+     */
+    public void applyChange(
+            ChangeBatch.DocumentChange change, SlotChanges slots, PendingAge age, WriteBatch mutations) {
+        ByteString key = UnsafeByteOperations.unsafeWrap(change.key());
+        ByteString workspaceKey = Keys.getWorkspaceKey(key);
+        WorkspaceBacklog backlog = findOrTrackBacklog(workspaceKey);
+        PendingDocument document = backlog == null ? null : backlog.residentDocuments.get(key);
+        boolean resident = document != null;
+        SpilledRow previousSpilledRow = null;
+        if (!resident && change.previousRow() != null && (backlog == null || backlog.spilledCount > 0)) {
+            document = readDocument(key);
+            previousSpilledRow = document == null ? null : SpilledRow.describeDocument(document);
+        }
+        if (document == null) {
+            document = new PendingDocument(key, backlog == null ? workspaceKey : backlog.key);
+        }
+
+        int cancelledCount = 0;
+        long logTimeMillis = age.logTimeMillis();
+        for (PendingChunk chunk : document.chunks) {
+            if (slots.removedSlots().get(chunk.getSlot())) {
+                logTimeMillis = Math.min(logTimeMillis, chunk.getAge().logTimeMillis());
+                cancelledCount++;
+                chunk.pending = false;
+                if (resident && backlog != null) {
+                    releaseChunk(backlog, chunk);
+                    listener.cancelChunk(chunk);
+                }
+            }
+        }
+        int addedCount = slots.addedSlots().cardinality();
+        if (cancelledCount == 0 && addedCount == 0) {
+            return;
+        }
+        PendingAge addedAge = new PendingAge(age.version(), logTimeMillis);
+        BitSet added = slots.addedSlots();
+        for (int slot = added.nextSetBit(0); slot >= 0; slot = added.nextSetBit(slot + 1)) {
+            ChunkHash hash = Objects.requireNonNull(slots.slots().get(slot));
+            document.chunks.add(new PendingChunk(document, slot, hash, addedAge));
+        }
+        document.version = change.change().getVersion();
+        document.writeRow(mutations);
+        metrics.cancelledChunks.increment(cancelledCount);
+        countChunks(backlog, addedCount - cancelledCount);
+
+        if (previousSpilledRow != null) {
+            removeSpilledRow(backlog, previousSpilledRow, mutations);
+        }
+        if (backlog != null && (resident || (backlog.spilledCount == 0 && hasCapacity(backlog)))) {
+            admitChunks(backlog, document, resident ? addedCount : document.chunks.size());
+            if (addedCount > 0 && change.change().hasPageText()) {
+                document.extractTexts(change.change());
+            }
+        } else if (!document.chunks.isEmpty()) {
+            spillDocument(backlog, document, mutations);
+            if (backlog == null) {
+                untrackedAdditions.merge(workspaceKey, addedCount, Integer::sum);
+            }
+        }
+    }
+
+    /** Removes {@code chunks}, which must be pending, because their vectors are in {@code mutations}. */
+    public void completeChunks(List<PendingChunk> chunks, WriteBatch mutations) {
+        Set<PendingDocument> documents = new LinkedHashSet<>();
+        for (PendingChunk chunk : chunks) {
+            WorkspaceBacklog backlog = getBacklog(chunk.getWorkspaceKey());
+            releaseChunk(backlog, chunk);
+            countChunks(backlog, -1);
+            documents.add(chunk.getDocument());
+        }
+        for (PendingDocument document : documents) {
+            document.writeRow(mutations);
+            if (document.chunks.isEmpty()) {
+                getBacklog(document.getWorkspaceKey()).residentDocuments.remove(document.getKey());
+            }
+        }
+    }
+
+    /** Stops counting a pending {@code chunk} against the capacity, so that it does not block the chunks behind it. */
+    public void quarantineChunk(PendingChunk chunk) {
+        if (chunk.quarantined || quarantinedCount >= capacity.getAsInt()) {
+            return;
+        }
+        WorkspaceBacklog backlog = getBacklog(chunk.getWorkspaceKey());
+        chunk.quarantined = true;
+        quarantinedCount++;
+        metrics.quarantinedChunks.incrementAndGet();
+        backlog.activeCount--;
+        activeCount--;
+        changedBacklogs.add(backlog);
+    }
+
+    /** Refills memory from the spilled table, publishes the new ages, and gives new resident chunks to the listener. */
+    public void finishCommit() {
+        // A workspace that grows quickly is tracked beyond the capacity, so that backpressure can single it out.
+        untrackedAdditions.forEach((workspaceKey, addedCount) -> {
+            if (addedCount >= MIN_WORKSPACE_SHARE && backlogs.size() < 2 * capacity.getAsInt()) {
+                trackBacklog(workspaceKey);
+            }
+        });
+        untrackedAdditions.clear();
+        overflowedInBatch = false;
+        publishChanges();
+        sweepUntrackedWorkspaces();
+        publishChanges();
+        if (untrackedCount == 0) {
+            untrackedAge = PendingAge.NONE;
+        }
+        refillWorkspaces();
+        if (!admittedChunks.isEmpty()) {
+            List<PendingChunk> chunks = admittedChunks;
+            admittedChunks = new ArrayList<>();
+            listener.addChunks(chunks);
+        }
+    }
+
+    /** Returns a bound on the age of the workspace's pending chunks from memory alone. Thread-safe. */
+    public PendingAge getWorkspaceAgeBound(ByteString workspaceKey) {
+        PendingAge untrackedBound = untrackedAge;
+        WorkspaceBacklog backlog = backlogs.get(workspaceKey);
+        return backlog == null ? untrackedBound : backlog.publishedAge;
+    }
+
+    /** Like {@link #getWorkspaceAgeBound}, but reads the rows of an untracked workspace for a closer bound. */
+    public PendingAge readWorkspaceAge(ByteString workspaceKey) {
+        // Read first: it is reset only after every untracked workspace has been published as tracked.
+        PendingAge untrackedBound = untrackedAge;
+        WorkspaceBacklog backlog = backlogs.get(workspaceKey);
+        if (backlog != null) {
+            return backlog.publishedAge;
+        }
+        PendingAge age = PendingAge.NONE;
+        if (untrackedBound.equals(PendingAge.NONE)) {
+            return age;
+        }
+        try (DatabaseReader.Cursor cursor =
+                VectorTables.openPrefixCursor(database, VectorTables.PENDING, workspaceKey)) {
+            for (int rowCount = 0; cursor.advance(); rowCount++) {
+                if (rowCount == MAX_UNTRACKED_SCAN_COUNT) {
+                    return untrackedBound;
+                }
+                age = age.mergeAge(PendingDocument.decodeRow(workspaceKey, cursor.getValue()).age);
+            }
+        }
+        return age;
+    }
+
+    /** Returns the resident chunk with {@code hash} in the document with {@code documentKey}, or null. */
+    public @Nullable PendingChunk findResidentChunk(ByteString documentKey, ChunkHash hash) {
+        WorkspaceBacklog backlog = backlogs.get(Keys.getWorkspaceKey(documentKey));
+        PendingDocument document = backlog == null ? null : backlog.residentDocuments.get(documentKey);
+        if (document != null) {
+            for (PendingChunk chunk : document.chunks) {
+                if (chunk.getHash().equals(hash)) {
+                    return chunk;
+                }
+            }
+        }
+        return null;
+    }
+
+    /** Returns false if no chunk that the document had at {@code version} is spilled. */
+    public boolean maySpillDocument(ByteString documentKey, long version) {
+        WorkspaceBacklog backlog = backlogs.get(Keys.getWorkspaceKey(documentKey));
+        return (backlog == null ? untrackedAge : backlog.getSpilledAge()).version() <= version;
+    }
+
+    /** Records that the peers lack the vector of {@code chunk}, which is pending. */
+    public void markLevelWithPeers(PendingChunk chunk) {
+        getBacklog(chunk.getWorkspaceKey()).levelWithPeers = true;
+    }
+
+    /** Returns true if, up to {@code version}, each tracked workspace lacks only what the peers lack. */
+    public boolean isLevelWithPeers(long version) {
+        return backlogs.values().stream()
+                .allMatch(backlog -> backlog.levelWithPeers || !backlog.hasActiveChunk(version));
+    }
+
+    public long getPendingCount() {
+        return pendingCount;
+    }
+
+    /** Returns the log time of the oldest pending chunk, or {@link Long#MAX_VALUE}. */
+    public long getOldestLogTimeMillis() {
+        long logTimeMillis = untrackedAge.logTimeMillis();
+        for (WorkspaceBacklog backlog : backlogs.values()) {
+            logTimeMillis = Math.min(logTimeMillis, backlog.publishedAge.logTimeMillis());
+        }
+        return logTimeMillis;
+    }
+
+    public void addLargestBacklogs(ReportBacklogRequest.Builder report) {
+        backlogs.values().stream()
+                .sorted(Comparator.comparingLong(backlog -> -backlog.pendingCount))
+                .limit(MAX_REPORTED_COUNT)
+                .forEach(backlog -> report.addWorkspacesBuilder()
+                        .setWorkspaceKey(backlog.key)
+                        .setPendingCount(backlog.pendingCount));
+    }
+
+    /** Removes this replica's chunks from the node's gauges. */
+    public void close() {
+        metrics.pendingChunks.addAndGet(-pendingCount);
+        metrics.quarantinedChunks.addAndGet(-quarantinedCount);
+    }
+
+    private WorkspaceBacklog getBacklog(ByteString workspaceKey) {
+        return Objects.requireNonNull(backlogs.get(workspaceKey));
+    }
+
+    /**
+     * Returns null if the workspace has to stay untracked. Tracking reads the spilled table, so none begins once the
+     * uncommitted batch may hold untracked rows.
+     */
+    private @Nullable WorkspaceBacklog findOrTrackBacklog(ByteString workspaceKey) {
+        WorkspaceBacklog backlog = backlogs.get(workspaceKey);
+        boolean trackable = backlog == null && !overflowedInBatch && backlogs.size() < capacity.getAsInt();
+        overflowedInBatch |= backlog == null && !trackable;
+        return trackable ? trackBacklog(workspaceKey) : backlog;
+    }
+
+    private WorkspaceBacklog trackBacklog(ByteString workspaceKey) {
+        WorkspaceBacklog backlog = new WorkspaceBacklog(UnsafeByteOperations.unsafeWrap(workspaceKey.toByteArray()));
+        if (untrackedCount > 0) {
+            try (DatabaseReader.Cursor cursor = SpilledRow.openCursor(database, workspaceKey, 0)) {
+                while (cursor.advance()) {
+                    backlog.addSpilledRow(SpilledRow.readRow(cursor));
+                }
+            }
+            backlog.pendingCount = backlog.spilledCount;
+            untrackedCount -= backlog.spilledCount;
+            backlog.publishAge();
+        }
+        backlogs.put(backlog.key, backlog);
+        changedBacklogs.add(backlog);
+        return backlog;
+    }
+
+    private void publishChanges() {
+        for (WorkspaceBacklog backlog : changedBacklogs) {
+            backlog.publishAge();
+            if (backlog.spilledCount > 0) {
+                refillQueue.add(backlog);
+            } else if (backlog.pendingCount == 0) {
+                backlogs.remove(backlog.key);
+                refillQueue.remove(backlog);
+            }
+        }
+        changedBacklogs.clear();
+    }
+
+    /** Tracks the next untracked workspaces in key order, as far as there is capacity. */
+    private void sweepUntrackedWorkspaces() {
+        if (untrackedCount == 0 || backlogs.size() >= capacity.getAsInt()) {
+            return;
+        }
+        try (DatabaseReader.Cursor cursor = VectorTables.openTableCursor(database, VectorTables.SPILLED)) {
+            for (int step = 0; step < MAX_SWEEP_COUNT; step++) {
+                cursor.seek(sweepKey);
+                if (!cursor.advance()) {
+                    sweepKey = new byte[0];
+                    continue;
+                }
+                ByteString workspaceKey = Keys.getWorkspaceKey(UnsafeByteOperations.unsafeWrap(cursor.getKey()));
+                sweepKey = VectorTables.getPrefixEnd(workspaceKey);
+                if (!backlogs.containsKey(workspaceKey)) {
+                    trackBacklog(workspaceKey);
+                    if (untrackedCount == 0 || backlogs.size() >= capacity.getAsInt()) {
+                        return;
+                    }
+                }
+            }
+        }
+    }
+
+    private void refillWorkspaces() {
+        while (!refillQueue.isEmpty() && activeCount < capacity.getAsInt()) {
+            WorkspaceBacklog backlog = refillQueue.removeFirst();
+            // A workspace that is skipped here is queued again when one of its chunks completes.
+            if (backlog.spilledCount > 0 && backlog.activeCount <= getWorkspaceShare() * 3 / 4) {
+                refillWorkspace(backlog);
+            }
+        }
+    }
+
+    private void refillWorkspace(WorkspaceBacklog backlog) {
+        WriteBatch mutations = new WriteBatch();
+        long firstVersion = backlog.getSpilledAge().version();
+        try (DatabaseReader.Cursor cursor = SpilledRow.openCursor(database, backlog.key, firstVersion)) {
+            while (backlog.spilledCount > 0 && cursor.advance()) {
+                SpilledRow row = SpilledRow.readRow(cursor);
+                backlog.advanceSpilledVersion(row.age().version());
+                if (!hasCapacity(backlog)) {
+                    break;
+                }
+                removeSpilledRow(backlog, row, mutations);
+                admitChunks(backlog, Objects.requireNonNull(readDocument(row.documentKey())), row.chunkCount());
+            }
+        }
+        database.write(mutations);
+        backlog.publishAge();
+    }
+
+    /** Half of the capacity is open to large shares, and the other half keeps small workspaces moving beside them. */
+    private int getWorkspaceShare() {
+        return activeCount < capacity.getAsInt() / 2 ? MAX_WORKSPACE_SHARE : MIN_WORKSPACE_SHARE;
+    }
+
+    private boolean hasCapacity(WorkspaceBacklog backlog) {
+        return activeCount < capacity.getAsInt() && backlog.activeCount < getWorkspaceShare();
+    }
+
+    private @Nullable PendingDocument readDocument(ByteString key) {
+        byte[] row = database.getValue(VectorTables.PENDING, key.toByteArray());
+        return row == null ? null : PendingDocument.decodeRow(key, row);
+    }
+
+    /** Makes {@code document} resident, whose last {@code newCount} chunks were not resident before. */
+    private void admitChunks(WorkspaceBacklog backlog, PendingDocument document, int newCount) {
+        if (document.chunks.isEmpty()) {
+            backlog.residentDocuments.remove(document.getKey());
+            return;
+        }
+        backlog.residentDocuments.put(document.getKey(), document);
+        admittedChunks.addAll(document.chunks.subList(document.chunks.size() - newCount, document.chunks.size()));
+        backlog.activeCount += newCount;
+        activeCount += newCount;
+    }
+
+    private void releaseChunk(WorkspaceBacklog backlog, PendingChunk chunk) {
+        chunk.pending = false;
+        if (chunk.quarantined) {
+            quarantinedCount--;
+            metrics.quarantinedChunks.decrementAndGet();
+        } else {
+            backlog.activeCount--;
+            activeCount--;
+        }
+    }
+
+    private void spillDocument(@Nullable WorkspaceBacklog backlog, PendingDocument document, WriteBatch mutations) {
+        SpilledRow row = SpilledRow.describeDocument(document);
+        row.putRow(mutations);
+        if (backlog == null) {
+            untrackedCount += row.chunkCount();
+            untrackedAge = untrackedAge.mergeAge(row.age());
+        } else {
+            backlog.addSpilledRow(row);
+        }
+    }
+
+    private void removeSpilledRow(@Nullable WorkspaceBacklog backlog, SpilledRow row, WriteBatch mutations) {
+        row.deleteRow(mutations);
+        if (backlog == null) {
+            untrackedCount -= row.chunkCount();
+        } else {
+            backlog.removeSpilledRow(row);
+        }
+    }
+
+    private void countChunks(@Nullable WorkspaceBacklog backlog, long difference) {
+        pendingCount += difference;
+        metrics.pendingChunks.addAndGet(difference);
+        if (backlog != null) {
+            backlog.pendingCount += difference;
+            changedBacklogs.add(backlog);
+        }
+    }
+}

@@ -1,0 +1,78 @@
+package com.worthwise.vector.pending;
+
+import com.google.protobuf.ByteString;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** What {@link PendingSet} keeps in memory for one workspace. Other threads read only {@link #publishedAge}. */
+final class WorkspaceBacklog {
+    final ByteString key;
+    final Map<ByteString, PendingDocument> residentDocuments = new LinkedHashMap<>();
+
+    /** The resident chunks that count against the workspace's share of memory: all but the quarantined ones. */
+    int activeCount;
+
+    long pendingCount;
+    long spilledCount;
+
+    /** True once the peers have lacked one of the chunks, which suggests that they lack the later ones too. */
+    boolean levelWithPeers;
+
+    volatile PendingAge publishedAge = PendingAge.NONE;
+
+    private @Nullable SpilledAges spilledAges;
+
+    WorkspaceBacklog(ByteString key) {
+        this.key = key;
+    }
+
+    void addSpilledRow(SpilledRow row) {
+        if (spilledAges == null) {
+            spilledAges = new SpilledAges();
+        }
+        spilledAges.addAge(row.age());
+        spilledCount += row.chunkCount();
+    }
+
+    void removeSpilledRow(SpilledRow row) {
+        spilledCount -= row.chunkCount();
+        if (spilledCount == 0) {
+            spilledAges = null;
+        }
+    }
+
+    void clearDocuments() {
+        residentDocuments.clear();
+        spilledCount = 0;
+        spilledAges = null;
+    }
+
+    void advanceSpilledVersion(long version) {
+        Objects.requireNonNull(spilledAges).advanceToVersion(version);
+    }
+
+    PendingAge getSpilledAge() {
+        return spilledAges == null ? PendingAge.NONE : spilledAges.getAge();
+    }
+
+    void publishAge() {
+        PendingAge spilled = getSpilledAge();
+        long version = spilled.version();
+        long logTimeMillis = spilled.logTimeMillis();
+        for (PendingDocument document : residentDocuments.values()) {
+            version = Math.min(version, document.age.version());
+            logTimeMillis = Math.min(logTimeMillis, document.age.logTimeMillis());
+        }
+        publishedAge = new PendingAge(version, logTimeMillis);
+    }
+
+    /** Returns true if a chunk at or below {@code version} may be pending without being quarantined. */
+    boolean hasActiveChunk(long version) {
+        return getSpilledAge().version() <= version
+                || residentDocuments.values().stream()
+                        .flatMap(document -> document.chunks.stream())
+                        .anyMatch(chunk -> !chunk.quarantined && chunk.getAge().version() <= version);
+    }
+}

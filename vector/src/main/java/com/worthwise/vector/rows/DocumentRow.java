@@ -1,0 +1,94 @@
+package com.worthwise.vector.rows;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import com.worthwise.protocol.ChunkHash;
+import com.worthwise.protocol.message.Change;
+import com.worthwise.store.DocumentRows;
+import com.worthwise.vector.message.DocumentAccess;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A view of one value of {@link VectorTables#DOCUMENTS}. Each distinct chunk hash of the document has one slot, which
+ * it keeps until it leaves the document. A slot that is not free has either a vector or a pending chunk.
+ *
+ * <pre>
+ * row = prefix of DocumentRows | model fingerprint (4 bytes) | slot count (2 bytes)
+ *       | chunk hash of each slot (16 bytes, zeros if it is free) | DocumentAccess
+ * </pre>
+ */
+public final class DocumentRow {
+    private static final int FINGERPRINT_OFFSET = DocumentRows.PREFIX_BYTES;
+    private static final int SLOT_COUNT_OFFSET = FINGERPRINT_OFFSET + Integer.BYTES;
+    private static final int SLOTS_OFFSET = SLOT_COUNT_OFFSET + Character.BYTES;
+
+    private final ByteBuffer row;
+
+    public DocumentRow(byte[] row) {
+        this.row = ByteBuffer.wrap(row);
+    }
+
+    /** Returns the row of {@code document}, whose chunk hashes are {@code slots}, with null for a free slot. */
+    public static byte[] encodeRow(Change document, int modelFingerprint, List<@Nullable ChunkHash> slots) {
+        if (slots.size() > Character.MAX_VALUE) {
+            throw new IllegalArgumentException("slotCount=" + slots.size() + " exceeds " + (int) Character.MAX_VALUE);
+        }
+        ByteString access = encodeAccess(document);
+        int payloadBytes = SLOTS_OFFSET - FINGERPRINT_OFFSET + slots.size() * ChunkHash.BYTES + access.size();
+        ByteBuffer row = DocumentRows.allocateRow(document, payloadBytes);
+        row.putInt(modelFingerprint).putChar((char) slots.size());
+        for (ChunkHash hash : slots) {
+            row.putLong(hash == null ? 0 : hash.high()).putLong(hash == null ? 0 : hash.low());
+        }
+        access.copyTo(row);
+        return row.array();
+    }
+
+    public static ByteString encodeAccess(Change document) {
+        return DocumentAccess.newBuilder()
+                .addAllReaders(document.getReadersList())
+                .addAllAttributes(document.getHeader().getAttributesList())
+                .build()
+                .toByteString();
+    }
+
+    public long getVersion() {
+        return DocumentRows.getVersion(row.array());
+    }
+
+    public int getModelFingerprint() {
+        return row.getInt(FINGERPRINT_OFFSET);
+    }
+
+    public int getSlotCount() {
+        return row.getChar(SLOT_COUNT_OFFSET);
+    }
+
+    /** Returns the chunk hash in {@code slot}, or null if the slot is free or does not exist. */
+    public @Nullable ChunkHash getHash(int slot) {
+        if (slot >= getSlotCount()) {
+            return null;
+        }
+        long high = row.getLong(SLOTS_OFFSET + slot * ChunkHash.BYTES);
+        long low = row.getLong(SLOTS_OFFSET + slot * ChunkHash.BYTES + Long.BYTES);
+        return high == 0 && low == 0 ? null : new ChunkHash(high, low);
+    }
+
+    /** Returns the slot of {@code hash}, or -1. */
+    public int findSlot(ChunkHash hash) {
+        for (int slot = 0; slot < getSlotCount(); slot++) {
+            if (hash.equals(getHash(slot))) {
+                return slot;
+            }
+        }
+        return -1;
+    }
+
+    /** Returns the encoded {@link DocumentAccess}, which shares the bytes of the row. */
+    public ByteString getAccess() {
+        int offset = SLOTS_OFFSET + getSlotCount() * ChunkHash.BYTES;
+        return UnsafeByteOperations.unsafeWrap(row.array(), offset, row.capacity() - offset);
+    }
+}

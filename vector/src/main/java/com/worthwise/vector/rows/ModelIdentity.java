@@ -1,0 +1,46 @@
+package com.worthwise.vector.rows;
+
+import com.worthwise.index.VectorCodec;
+import com.worthwise.runtime.disk.Database;
+import com.worthwise.runtime.disk.DatabaseReader;
+import com.worthwise.runtime.disk.WriteBatch;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that must be equal for two codes to be comparable. Each document row carries the fingerprint, so it is
+ * copied with the rows.
+ */
+public record ModelIdentity(String description) {
+    private static final byte[] KEY = {0};
+
+    public static ModelIdentity describeModel(String model, VectorCodec codec) {
+        return new ModelIdentity(
+                "model=" + model + " dimensions=" + codec.getDimensions() + " bits=" + codec.getBitsPerDimension());
+    }
+
+    public int getFingerprint() {
+        return description.hashCode();
+    }
+
+    /** Returns a description of the model of the rows in {@code database} if it is another one, and otherwise null. */
+    public @Nullable String findConflictingModel(Database database) {
+        try (DatabaseReader.Cursor cursor = VectorTables.openTableCursor(database, VectorTables.DOCUMENTS)) {
+            if (!cursor.advance() || new DocumentRow(cursor.getValue()).getModelFingerprint() == getFingerprint()) {
+                return null;
+            }
+        }
+        byte[] recorded = database.getValue(VectorTables.MODEL, KEY);
+        return recorded == null ? "the model of the copied replica" : new String(recorded, StandardCharsets.UTF_8);
+    }
+
+    public void recordModel(Database database) {
+        byte[] value = description.getBytes(StandardCharsets.UTF_8);
+        if (!Arrays.equals(database.getValue(VectorTables.MODEL, KEY), value)) {
+            WriteBatch batch = new WriteBatch();
+            batch.put(VectorTables.MODEL, KEY, value);
+            database.write(batch);
+        }
+    }
+}

@@ -1,0 +1,67 @@
+package com.worthwise.vector.rows;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import com.worthwise.protocol.ChunkHash;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/**
+ * The rows of {@link VectorTables#VECTORS}. A chunk that replaces another takes its slot, so an edit overwrites keys
+ * instead of leaving tombstones for scans to skip.
+ *
+ * <pre>
+ * key   = document key | slot (2 bytes, big-endian)
+ * value = chunk hash (16 bytes) | code of VectorCodec
+ * </pre>
+ */
+public final class VectorRows {
+    public static final int CODE_OFFSET = ChunkHash.BYTES;
+
+    /** One vector in this many has a row in {@link VectorTables#SAMPLES}. */
+    public static final int SAMPLE_INTERVAL = 1024;
+
+    private static final int SLOT_BYTES = Character.BYTES;
+
+    private VectorRows() {}
+
+    public static byte[] createKey(ByteString documentKey, int slot) {
+        ByteBuffer key = ByteBuffer.allocate(documentKey.size() + SLOT_BYTES);
+        documentKey.copyTo(key);
+        return key.putChar((char) slot).array();
+    }
+
+    public static ByteString getDocumentKey(byte[] key) {
+        return UnsafeByteOperations.unsafeWrap(key, 0, key.length - SLOT_BYTES);
+    }
+
+    public static int getSlot(byte[] key) {
+        return ByteBuffer.wrap(key).getChar(key.length - SLOT_BYTES);
+    }
+
+    /** Compares the document of the vector with {@code key} to {@code documentKey}, in key order. */
+    public static int compareToDocument(byte[] key, byte[] documentKey) {
+        return Arrays.compareUnsigned(key, 0, key.length - SLOT_BYTES, documentKey, 0, documentKey.length);
+    }
+
+    public static byte[] createValue(ChunkHash hash, ByteString code) {
+        ByteBuffer value = ByteBuffer.allocate(CODE_OFFSET + code.size());
+        code.copyTo(value.putLong(hash.high()).putLong(hash.low()));
+        return value.array();
+    }
+
+    public static ChunkHash getHash(byte[] value) {
+        ByteBuffer buffer = ByteBuffer.wrap(value);
+        return new ChunkHash(buffer.getLong(), buffer.getLong());
+    }
+
+    public static ByteString getCode(byte[] value) {
+        return UnsafeByteOperations.unsafeWrap(value, CODE_OFFSET, value.length - CODE_OFFSET);
+    }
+
+    /** Returns true if the vector with {@code key} belongs to the sample. The result is part of the storage format. */
+    public static boolean isSampled(byte[] key) {
+        return Long.remainderUnsigned((Arrays.hashCode(key) * 0x9E3779B97F4A7C15L) >>> Integer.SIZE, SAMPLE_INTERVAL)
+                == 0;
+    }
+}

@@ -1,0 +1,40 @@
+package com.worthwise.vector.search;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.worthwise.protocol.DocumentMatcher;
+import com.worthwise.protocol.message.DocumentFilter;
+import com.worthwise.runtime.disk.DiskException;
+import com.worthwise.vector.message.DocumentAccess;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Evaluates the filter of one search against encoded {@link DocumentAccess} values, most of which are equal. */
+final class AccessFilter {
+    private static final int MAX_MEMO_SIZE = 4096;
+
+    private final DocumentMatcher matcher;
+    private final Map<ByteString, Boolean> resultsByAccess = new HashMap<>();
+
+    AccessFilter(DocumentFilter filter) {
+        matcher = new DocumentMatcher(filter);
+    }
+
+    boolean matchesAccess(ByteString encodedAccess) {
+        Boolean known = resultsByAccess.get(encodedAccess);
+        if (known != null) {
+            return known;
+        }
+        DocumentAccess access;
+        try {
+            access = DocumentAccess.parseFrom(encodedAccess);
+        } catch (InvalidProtocolBufferException e) {
+            throw new DiskException(DiskException.Kind.CORRUPT, "a document row has invalid readers or attributes", e);
+        }
+        boolean matches = matcher.matchesDocument(access.getReadersList(), access.getAttributesList());
+        if (resultsByAccess.size() < MAX_MEMO_SIZE) {
+            resultsByAccess.put(encodedAccess, matches);
+        }
+        return matches;
+    }
+}

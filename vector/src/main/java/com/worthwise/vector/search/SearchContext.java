@@ -1,0 +1,19 @@
+package com.worthwise.vector.search;
+
+import com.worthwise.index.VectorCodec;
+import com.worthwise.runtime.Clock;
+import com.worthwise.vector.metrics.VectorMetrics;
+
+/**
+ * What the replicas of one node share for searching.
+ *
+ * @param cacheThreshold the chunk count from which a searched workspace's sign codes are cached
+ * @param clusteringThreshold the chunk count from which they form an inverted file
+ */
+public record SearchContext(
+        VectorCodec codec,
+        IndexCache cache,
+        int cacheThreshold,
+        int clusteringThreshold,
+        Clock clock,
+        VectorMetrics metrics) {}

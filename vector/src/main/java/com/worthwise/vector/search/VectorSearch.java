@@ -1,0 +1,143 @@
+package com.worthwise.vector.search;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.index.QueryVector;
+import com.worthwise.index.Shortlist;
+import com.worthwise.protocol.message.SearchVectorsRequest;
+import com.worthwise.protocol.message.SearchVectorsResponse;
+import com.worthwise.runtime.disk.Database;
+import com.worthwise.runtime.disk.DatabaseReader;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
+import com.worthwise.vector.rows.VectorRows;
+import com.worthwise.vector.rows.VectorTables;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One search of one workspace in one replica, on a worker thread. */
+public final class VectorSearch {
+    private static final int RERANK_BATCH_SIZE = 16;
+    private static final int DEADLINE_CHECK_INTERVAL = 8192;
+
+    private final SearchContext context;
+    private final Database database;
+    private final ReplicaIndexes indexes;
+    private final SearchVectorsRequest request;
+    private final long deadlineMillis;
+    private final QueryVector query;
+    private final AccessFilter filter;
+    private final TopCandidates candidates;
+
+    /** {@code request} must ask for at least one candidate. The search fails once {@code deadlineMillis} has passed. */
+    public VectorSearch(
+            SearchContext context,
+            Database database,
+            ReplicaIndexes indexes,
+            SearchVectorsRequest request,
+            long deadlineMillis) {
+        this.context = context;
+        this.database = database;
+        this.indexes = indexes;
+        this.request = request;
+        this.deadlineMillis = deadlineMillis;
+        float[] vector = new float[context.codec().getDimensions()];
+        ByteBuffer bytes = request.getQueryVector().asReadOnlyByteBuffer();
+        bytes.order(ByteOrder.LITTLE_ENDIAN).asFloatBuffer().get(vector);
+        query = context.codec().prepareQuery(vector);
+        filter = new AccessFilter(request.getFilter());
+        candidates = new TopCandidates(request.getCandidateCount());
+    }
+
+    /** Sets the candidates of {@code response}, and whether they are all that pass the filter. */
+    public void findCandidates(SearchVectorsResponse.Builder response) {
+        checkDeadline();
+        WorkspaceIndex index = request.getExact() ? null : indexes.findLoadedIndex(request.getWorkspaceKey());
+        response.setExhausted(index == null ? scanDatabase() : searchIndex(index));
+        candidates.addToResponse(response);
+    }
+
+    /** Scores every vector, and reads keys and document rows only for those that would enter the result. */
+    private boolean scanDatabase() {
+        context.metrics().scanSearches.increment();
+        ByteString workspaceKey = request.getWorkspaceKey();
+        byte[] value = new byte[VectorRows.CODE_OFFSET + context.codec().getCodeBytes()];
+        long vectorCount = 0;
+        try (Database.Snapshot snapshot = database.createSnapshot();
+                DatabaseReader.Cursor vectors =
+                        VectorTables.openPrefixCursor(snapshot, VectorTables.VECTORS, workspaceKey);
+                DocumentCursor documents = new DocumentCursor(snapshot, workspaceKey)) {
+            boolean documentMatches = false;
+            while (vectors.advance()) {
+                if (++vectorCount == context.cacheThreshold() && !request.getExact()) {
+                    indexes.requestLoad(workspaceKey);
+                }
+                if (vectorCount % DEADLINE_CHECK_INTERVAL == 0) {
+                    checkDeadline();
+                }
+                vectors.readValue(value);
+                float score = query.scoreCode(value, VectorRows.CODE_OFFSET);
+                if (score < candidates.getMinScore()) {
+                    continue;
+                }
+                if (documents.moveToDocument(vectors.getKey())) {
+                    documentMatches = filter.matchesAccess(documents.getRow().getAccess());
+                }
+                if (documentMatches) {
+                    long version = documents.getRow().getVersion();
+                    candidates.offerCandidate(score, documents.getKey(), VectorRows.getHash(value), version);
+                }
+            }
+        }
+        context.metrics().scoredVectors.increment((double) vectorCount);
+        return !candidates.isFull() || vectorCount == request.getCandidateCount();
+    }
+
+    private boolean searchIndex(WorkspaceIndex index) {
+        context.metrics().indexSearches.increment();
+        WorkspaceIndex.Matches matches = index.findMatches(query, request.getCandidateCount(), filter);
+        Shortlist shortlist = matches.shortlist();
+        List<WorkspaceIndex.Match> entries = matches.entries();
+        int rank = 0;
+        try (Database.Snapshot snapshot = database.createSnapshot()) {
+            while (rank < entries.size() && shortlist.isWorthScoring(rank, candidates.getMinScore())) {
+                int end = Math.min(entries.size(), Math.max(rank + RERANK_BATCH_SIZE, request.getCandidateCount()));
+                rerankMatches(snapshot, entries.subList(rank, end));
+                rank = end;
+            }
+        }
+        context.metrics().scannedSignCodes.increment(shortlist.scannedCount());
+        context.metrics().scoredVectors.increment(rank);
+        return shortlist.complete();
+    }
+
+    private void rerankMatches(DatabaseReader snapshot, List<WorkspaceIndex.Match> matches) {
+        List<byte[]> keys = new ArrayList<>(matches.size());
+        for (WorkspaceIndex.Match match : matches) {
+            keys.add(VectorRows.createKey(request.getWorkspaceKey().concat(match.documentSegment()), match.slot()));
+        }
+        List<byte @Nullable []> values = snapshot.getValues(VectorTables.VECTORS, keys);
+        for (int index = 0; index < keys.size(); index++) {
+            // A change since the index was read can have removed the vector.
+            byte[] value = values.get(index);
+            float score = value == null ? 0 : query.scoreCode(value, VectorRows.CODE_OFFSET);
+            if (value != null && score >= candidates.getMinScore()) {
+                ByteString documentKey = VectorRows.getDocumentKey(keys.get(index));
+                candidates.offerCandidate(
+                        score,
+                        documentKey,
+                        VectorRows.getHash(value),
+                        matches.get(index).version());
+            }
+        }
+    }
+
+    private void checkDeadline() {
+        if (context.clock().getMonotonicMillis() > deadlineMillis) {
+            throw new RpcException(
+                    RpcStatus.OVERLOADED, "the search exceeded timeoutMillis=" + request.getTimeoutMillis());
+        }
+    }
+}
