@@ -1,0 +1,109 @@
+package com.worthwise.log;
+
+import com.worthwise.log.write.LogClock;
+import com.worthwise.log.write.WriteContext;
+import com.worthwise.runtime.NodeEnvironment;
+import com.worthwise.runtime.settings.Settings;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** What the partition replicas of one node share. Thread-safe. */
+final class LogContext {
+    private static final int MAX_QUEUED_COMPACTION_COUNT = 256;
+
+    private final NodeEnvironment environment;
+    private final LogMetrics metrics;
+    private final WriteContext writeContext;
+    private final long feedCacheBytes;
+    private final long minFreeDiskBytes;
+    private final Set<PartitionReplica> openReplicas = ConcurrentHashMap.newKeySet();
+    private final Map<Long, LogClock> childClocksByPartition = new ConcurrentHashMap<>();
+    private final Set<Long> partitionsWithVersionSkipDue = ConcurrentHashMap.newKeySet();
+    private final Queue<Runnable> compactions = new ArrayBlockingQueue<>(MAX_QUEUED_COMPACTION_COUNT);
+    private final AtomicInteger unfinishedCompactionCount = new AtomicInteger();
+    private volatile boolean diskNearlyFull;
+
+    LogContext(NodeEnvironment environment) {
+        this.environment = environment;
+        Settings settings = environment.getSettings();
+        feedCacheBytes = settings.get(LogSettings.FEED_CACHE_BYTES);
+        minFreeDiskBytes = settings.get(LogSettings.MIN_FREE_DISK_BYTES);
+        metrics = new LogMetrics(
+                environment.getMeterRegistry(),
+                () -> openReplicas.stream()
+                        .mapToLong(PartitionReplica::getBacklogChunkCount)
+                        .sum());
+        writeContext = new WriteContext(
+                environment.getClock(), LogSettings.readWriteLimits(settings), () -> diskNearlyFull, metrics);
+    }
+
+    NodeEnvironment getEnvironment() {
+        return environment;
+    }
+
+    LogMetrics getMetrics() {
+        return metrics;
+    }
+
+    WriteContext getWriteContext() {
+        return writeContext;
+    }
+
+    void addReplica(PartitionReplica replica) {
+        openReplicas.add(replica);
+    }
+
+    void removeReplica(PartitionReplica replica) {
+        openReplicas.remove(replica);
+    }
+
+    long getFeedCacheBytesPerReplica() {
+        return feedCacheBytes / Math.max(1, openReplicas.size());
+    }
+
+    void checkDiskSpace() {
+        diskNearlyFull = environment.getDisk().getFreeBytes() < minFreeDiskBytes;
+    }
+
+    /** Records whether a forced recovery requires the partition's next leader on this node to skip versions. */
+    void setVersionSkipDue(long partitionId, boolean due) {
+        if (due) {
+            partitionsWithVersionSkipDue.add(partitionId);
+        } else {
+            partitionsWithVersionSkipDue.remove(partitionId);
+        }
+    }
+
+    boolean isVersionSkipDue(long partitionId) {
+        return partitionsWithVersionSkipDue.contains(partitionId);
+    }
+
+    /** Keeps {@code clock} for the replica that a split is about to open. */
+    void putChildClock(long partitionId, LogClock clock) {
+        childClocksByPartition.put(partitionId, clock);
+    }
+
+    /** Returns the clock that the partition's parent left, or a new one. */
+    LogClock takeClock(long partitionId) {
+        LogClock inherited = childClocksByPartition.remove(partitionId);
+        return inherited != null ? inherited : new LogClock(environment.getClock());
+    }
+
+    /**
+     * Runs compactions one at a time, so that they leave background threads for flushes. One that finds the queue full
+     * is dropped, and the regular compactions release its space later.
+     */
+    void submitCompaction(Runnable compaction) {
+        if (compactions.offer(compaction) && unfinishedCompactionCount.getAndIncrement() == 0) {
+            environment.getBackgroundExecutor().execute(() -> {
+                do {
+                    compactions.remove().run();
+                } while (unfinishedCompactionCount.decrementAndGet() > 0);
+            });
+        }
+    }
+}

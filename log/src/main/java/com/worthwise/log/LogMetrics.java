@@ -1,0 +1,79 @@
+package com.worthwise.log;
+
+import com.worthwise.log.write.WriteContext;
+import com.worthwise.protocol.message.FetchChangesResponse;
+import com.worthwise.protocol.message.WriteResult.Outcome;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.DistributionSummary;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Supplier;
+
+/** The meters of the log role. */
+final class LogMetrics implements WriteContext.Metrics {
+    private final List<Counter> operationsByOutcome;
+    private final DistributionSummary entryOperations;
+    private final Counter overloadedRequests;
+    private final Counter movedRequests;
+    private final Counter completeFeedBatches;
+    private final Counter compactedFeedBatches;
+
+    LogMetrics(MeterRegistry registry, Supplier<Number> backlogChunkCount) {
+        operationsByOutcome = Arrays.stream(Outcome.values())
+                .filter(outcome -> outcome != Outcome.UNRECOGNIZED)
+                .map(outcome -> Counter.builder("worthwise.log.operations")
+                        .description("Write operations at partition leaders")
+                        .tag("outcome", outcome.name().toLowerCase(Locale.ROOT))
+                        .register(registry))
+                .toList();
+        entryOperations = DistributionSummary.builder("worthwise.log.entry.operations")
+                .description("Write operations in one log entry")
+                .register(registry);
+        overloadedRequests = createRefusalCounter(registry, "overloaded");
+        movedRequests = createRefusalCounter(registry, "moved");
+        completeFeedBatches = createFeedCounter(registry, "complete");
+        compactedFeedBatches = createFeedCounter(registry, "compacted");
+        Gauge.builder("worthwise.log.backlog.chunks", backlogChunkCount)
+                .description("Chunks that wait for the embedder, in the partitions that this node leads")
+                .register(registry);
+    }
+
+    @Override
+    public void recordEntry(int operationCount) {
+        entryOperations.record(operationCount);
+    }
+
+    @Override
+    public void recordOutcome(Outcome outcome) {
+        operationsByOutcome.get(outcome.ordinal()).increment();
+    }
+
+    void recordOverloadedRequest() {
+        overloadedRequests.increment();
+    }
+
+    void recordMovedRequest() {
+        movedRequests.increment();
+    }
+
+    void recordFeedBatch(FetchChangesResponse batch) {
+        (batch.getMayHaveSkipped() ? compactedFeedBatches : completeFeedBatches).increment();
+    }
+
+    private static Counter createRefusalCounter(MeterRegistry registry, String reason) {
+        return Counter.builder("worthwise.log.refused.requests")
+                .description("Requests refused because a queue was full or their range was outdated")
+                .tag("reason", reason)
+                .register(registry);
+    }
+
+    private static Counter createFeedCounter(MeterRegistry registry, String kind) {
+        return Counter.builder("worthwise.log.feed.batches")
+                .description("Feed batches with every version, and those that may omit superseded versions")
+                .tag("kind", kind)
+                .register(registry);
+    }
+}

@@ -1,0 +1,182 @@
+package com.worthwise.log;
+
+import com.google.protobuf.Empty;
+import com.google.protobuf.MessageLite;
+import com.worthwise.consensus.LocalReplicas;
+import com.worthwise.consensus.RaftGroup;
+import com.worthwise.consensus.RaftHost;
+import com.worthwise.consensus.ReplicaStatus;
+import com.worthwise.consensus.StateMachineFactory;
+import com.worthwise.log.state.LogTables;
+import com.worthwise.protocol.LogMethods;
+import com.worthwise.protocol.message.ChangeMembershipRequest;
+import com.worthwise.protocol.message.CreatePartitionReplicaRequest;
+import com.worthwise.protocol.message.CreatePartitionReplicaResponse;
+import com.worthwise.protocol.message.Replica;
+import com.worthwise.routing.NodeContext;
+import com.worthwise.routing.RoleService;
+import com.worthwise.runtime.Futures;
+import com.worthwise.runtime.NodeEnvironment;
+import com.worthwise.runtime.disk.Database;
+import com.worthwise.runtime.disk.Table;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcHandler;
+import com.worthwise.runtime.rpc.RpcMethod;
+import com.worthwise.runtime.rpc.RpcStatus;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The log role of a node: it hosts partition replicas and serves {@link LogMethods}. Thread-safe. */
+public final class LogService implements RoleService {
+    private static final Duration DISK_CHECK_INTERVAL = Duration.ofSeconds(1);
+
+    private final NodeContext nodeContext;
+    private final NodeEnvironment environment;
+    private final RaftHost raftHost;
+    private final LogContext context;
+    private volatile @Nullable LocalReplicas<PartitionReplica> replicas;
+
+    public LogService(NodeContext nodeContext, RaftHost raftHost) {
+        this.nodeContext = nodeContext;
+        this.raftHost = raftHost;
+        environment = nodeContext.environment();
+        context = new LogContext(environment);
+    }
+
+    @Override
+    public void start() {
+        context.checkDiskSpace();
+        environment
+                .getTimer()
+                .scheduleRepeatedly(
+                        DISK_CHECK_INTERVAL,
+                        () -> environment.getWorkerExecutor().execute(context::checkDiskSpace));
+        replicas = raftHost.openPartitionReplicas(new StateMachineFactory<PartitionReplica>() {
+            @Override
+            public List<Table> getTables() {
+                return LogTables.ALL;
+            }
+
+            @Override
+            public PartitionReplica createStateMachine(RaftGroup group, Database database) {
+                return new PartitionReplica(context, group, database);
+            }
+        });
+        registerHandlers();
+        nodeContext.controllerLink().addParticipant(new ReplicaReconciler(nodeContext, getReplicas()));
+    }
+
+    @Override
+    public boolean isReady() {
+        LocalReplicas<PartitionReplica> current = replicas;
+        return current != null && current.listStatuses().stream().allMatch(ReplicaStatus::serving);
+    }
+
+    @Override
+    public CompletableFuture<@Nullable Void> stopGracefully() {
+        return getReplicas().stopGracefully();
+    }
+
+    private void registerHandlers() {
+        register(
+                LogMethods.WRITE,
+                request -> getReplica(request.getPartitionId()).getWriter().submitWrite(request));
+        register(
+                LogMethods.CHECK_VERSIONS,
+                request -> getReads(request.getPartitionId()).checkVersions(request));
+        register(
+                LogMethods.GET_DOCUMENT,
+                request -> getReads(request.getPartitionId()).getDocument(request));
+        register(
+                LogMethods.LIST_DOCUMENTS,
+                request -> getReads(request.getPartitionId()).listDocuments(request));
+        register(
+                LogMethods.GET_PARTITION,
+                request -> getReads(request.getPartitionId()).getPartition(request));
+        register(
+                LogMethods.FETCH_CHANGES,
+                request -> getReads(request.getPartitionId()).fetchChanges(request));
+        register(
+                LogMethods.FETCH_DOCUMENTS,
+                request -> getReads(request.getPartitionId()).fetchDocuments(request));
+        register(
+                LogMethods.SCAN_DOCUMENTS,
+                request -> getReads(request.getPartitionId()).scanDocuments(request));
+        register(LogMethods.REPORT_BACKLOG, request -> {
+            getReplica(request.getPartitionId()).getWriter().submitReport(request);
+            return CompletableFuture.completedFuture(Empty.getDefaultInstance());
+        });
+        register(
+                LogMethods.CHANGE_PARTITION,
+                request -> getReplica(request.getPartitionId()).changePartition(request));
+        register(LogMethods.CREATE_PARTITION_REPLICA, this::createReplica);
+        register(LogMethods.CHANGE_MEMBERSHIP, this::changeMembership);
+        register(LogMethods.FORCE_RECOVERY, request -> forceRecovery(request.getPartitionId()));
+    }
+
+    private CompletableFuture<Empty> forceRecovery(long partitionId) {
+        context.setVersionSkipDue(partitionId, true);
+        return getReplicas()
+                .forceRecovery(partitionId)
+                .whenComplete((_, failure) -> {
+                    if (failure != null) {
+                        context.setVersionSkipDue(partitionId, false);
+                    }
+                })
+                .thenApply(_ -> Empty.getDefaultInstance());
+    }
+
+    private CompletableFuture<CreatePartitionReplicaResponse> createReplica(CreatePartitionReplicaRequest request) {
+        CompletableFuture<Replica> replica = request.getInitialMembersCount() > 0
+                ? getReplicas().createInitialReplica(request.getPartitionId(), request.getInitialMembersList())
+                : getReplicas().createLearner(request.getPartitionId(), request.getMemberAddressesList());
+        return replica.thenApply(created ->
+                CreatePartitionReplicaResponse.newBuilder().setReplica(created).build());
+    }
+
+    private CompletableFuture<Empty> changeMembership(ChangeMembershipRequest request) {
+        return getReplica(request.getPartitionId())
+                .getGroup()
+                .changeMembership(request.getAction(), request.getReplica(), request.getExpectedMembershipIndex())
+                .thenApply(_ -> Empty.getDefaultInstance());
+    }
+
+    private <Q extends MessageLite, R extends MessageLite> void register(
+            RpcMethod<Q, R> method, RpcHandler<Q, R> handler) {
+        environment.getTransport().registerHandler(method, request -> {
+            CompletableFuture<R> response;
+            try {
+                response = handler.handleRequest(request);
+            } catch (RpcException refusal) {
+                response = CompletableFuture.failedFuture(refusal);
+            }
+            response.whenComplete((_, failure) -> recordFailure(failure));
+            return response;
+        });
+    }
+
+    private void recordFailure(@Nullable Throwable failure) {
+        if (failure != null && Futures.unwrapFailure(failure) instanceof RpcException refusal) {
+            if (refusal.getStatus() == RpcStatus.OVERLOADED) {
+                context.getMetrics().recordOverloadedRequest();
+            } else if (refusal.getStatus() == RpcStatus.MOVED) {
+                context.getMetrics().recordMovedRequest();
+            }
+        }
+    }
+
+    private PartitionReads getReads(long partitionId) {
+        return getReplica(partitionId).getReads();
+    }
+
+    private PartitionReplica getReplica(long partitionId) {
+        return getReplicas().getServingStateMachine(partitionId);
+    }
+
+    private LocalReplicas<PartitionReplica> getReplicas() {
+        return Objects.requireNonNull(replicas, "the log service has not started");
+    }
+}

@@ -1,0 +1,209 @@
+package com.worthwise.log;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.consensus.RaftGroup;
+import com.worthwise.log.feed.ChangeTail;
+import com.worthwise.log.feed.FeedBatch;
+import com.worthwise.log.feed.StateWaiters;
+import com.worthwise.log.state.AppliedState;
+import com.worthwise.log.state.PartitionQueries;
+import com.worthwise.log.state.PartitionReader;
+import com.worthwise.log.state.PartitionState;
+import com.worthwise.log.write.LogClock;
+import com.worthwise.protocol.message.CheckVersionsRequest;
+import com.worthwise.protocol.message.CheckVersionsResponse;
+import com.worthwise.protocol.message.FetchChangesRequest;
+import com.worthwise.protocol.message.FetchChangesResponse;
+import com.worthwise.protocol.message.FetchDocumentsRequest;
+import com.worthwise.protocol.message.FetchDocumentsResponse;
+import com.worthwise.protocol.message.GetDocumentRequest;
+import com.worthwise.protocol.message.GetDocumentResponse;
+import com.worthwise.protocol.message.GetPartitionRequest;
+import com.worthwise.protocol.message.GetPartitionResponse;
+import com.worthwise.protocol.message.ListDocumentsRequest;
+import com.worthwise.protocol.message.ListDocumentsResponse;
+import com.worthwise.protocol.message.ScanDocumentsRequest;
+import com.worthwise.protocol.message.ScanDocumentsResponse;
+import com.worthwise.runtime.disk.DiskException;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/**
+ * Serves the reads of one replica. Thread-safe. Rows are read from snapshots on the worker pool, so a read waits for the
+ * group's event loop only during its read barrier.
+ */
+final class PartitionReads {
+    private static final int MAX_RUNNING_READ_COUNT = 8192;
+    private static final long MAX_WAIT_MILLIS = 60_000;
+    /** How long a read by key waits for a follower to apply its {@code min_version}. */
+    private static final long MIN_VERSION_WAIT_MILLIS = 200;
+
+    private final LogContext context;
+    private final RaftGroup group;
+    private final PartitionState state;
+    private final ChangeTail tail;
+    private final StateWaiters waiters;
+    private final LogClock logClock;
+    private final AtomicInteger runningReadCount = new AtomicInteger();
+
+    PartitionReads(
+            LogContext context,
+            RaftGroup group,
+            PartitionState state,
+            ChangeTail tail,
+            StateWaiters waiters,
+            LogClock logClock) {
+        this.context = context;
+        this.group = group;
+        this.state = state;
+        this.tail = tail;
+        this.waiters = waiters;
+        this.logClock = logClock;
+    }
+
+    CompletableFuture<CheckVersionsResponse> checkVersions(CheckVersionsRequest request) {
+        return readLinearizably(request.getWorkspaceKey(), reader -> {
+            CheckVersionsResponse.Builder response = PartitionQueries.checkVersions(reader, request);
+            AppliedState applied = state.getApplied();
+            // A split that was applied during the read has taken the workspace's shards out of this descriptor.
+            applied.requireKey(request.getWorkspaceKey());
+            if (applied.partition().getEpoch() > request.getKnownEpoch()) {
+                response.setPartition(applied.partition());
+            }
+            return response.setLogTimeMillis(logClock.getLogTimeMillis()).build();
+        });
+    }
+
+    CompletableFuture<GetDocumentResponse> getDocument(GetDocumentRequest request) {
+        ByteString key = request.getDocumentKey();
+        return readLinearizably(key, reader -> PartitionQueries.getDocument(reader, key));
+    }
+
+    CompletableFuture<ListDocumentsResponse> listDocuments(ListDocumentsRequest request) {
+        return readLinearizably(request.getWorkspaceKey(), reader -> PartitionQueries.listDocuments(reader, request));
+    }
+
+    /** Also answers for a partition that is not initialized, with epoch 0. */
+    CompletableFuture<GetPartitionResponse> getPartition(GetPartitionRequest request) {
+        return request.getLinearizable()
+                ? group.awaitReadBarrier().thenApply(_ -> createPartitionResponse())
+                : CompletableFuture.completedFuture(createPartitionResponse());
+    }
+
+    CompletableFuture<FetchChangesResponse> fetchChanges(FetchChangesRequest request) {
+        AppliedState current = state.getApplied();
+        current.requireReadable();
+        current.requireRange(request.getRange());
+        long afterVersion = request.getAfterVersion();
+        Predicate<AppliedState> hasNews = applied -> applied.getAppliedVersion() > afterVersion
+                || (applied.getAppliedVersion() == afterVersion
+                        && applied.partition().getEpoch() > request.getKnownEpoch());
+        long maxWaitMillis = Math.min(Integer.toUnsignedLong(request.getMaxWaitMillis()), MAX_WAIT_MILLIS);
+        return readWhen(hasNews, maxWaitMillis, afterVersion, () -> {
+            FetchChangesResponse response = FeedBatch.readBatch(state, tail, request)
+                    .addAllMemberAddresses(group.getMembership().listAddresses())
+                    .build();
+            context.getMetrics().recordFeedBatch(response);
+            return response;
+        });
+    }
+
+    CompletableFuture<FetchDocumentsResponse> fetchDocuments(FetchDocumentsRequest request) {
+        return readAtVersion(
+                request.getMinVersion(),
+                applied -> request.getDocumentKeysList().forEach(applied::requireKey),
+                reader -> PartitionQueries.fetchDocuments(reader, request));
+    }
+
+    CompletableFuture<ScanDocumentsResponse> scanDocuments(ScanDocumentsRequest request) {
+        return readAtVersion(
+                request.getMinVersion(),
+                applied -> applied.requireRange(request.getRange()),
+                reader -> PartitionQueries.scanDocuments(reader, request));
+    }
+
+    private GetPartitionResponse createPartitionResponse() {
+        AppliedState applied = state.getApplied();
+        return GetPartitionResponse.newBuilder()
+                .setPartition(applied.partition())
+                .setAppliedVersion(applied.getAppliedVersion())
+                .addAllMemberAddresses(group.getMembership().listAddresses())
+                .setLeaderAddress(group.getLeaderAddress())
+                .build();
+    }
+
+    private <R> CompletableFuture<R> readLinearizably(ByteString key, Function<PartitionReader, R> query) {
+        CompletableFuture<R> result = admitRead();
+        group.awaitReadBarrier().whenComplete((_, failure) -> {
+            if (failure != null) {
+                runningReadCount.decrementAndGet();
+                result.completeExceptionally(RpcException.fromFailure(failure));
+                return;
+            }
+            context.getEnvironment()
+                    .getWorkerExecutor()
+                    .execute(() ->
+                            runRead(result, () -> state.readSnapshot(applied -> applied.requireKey(key), query)));
+        });
+        return result;
+    }
+
+    private <R> CompletableFuture<R> readAtVersion(
+            long minVersion, Consumer<AppliedState> rangeCheck, Function<PartitionReader, R> query) {
+        // Checked before the wait too: a version of a child partition may never be reached here.
+        rangeCheck.accept(state.getApplied());
+        return readWhen(
+                applied -> applied.getAppliedVersion() >= minVersion,
+                MIN_VERSION_WAIT_MILLIS,
+                minVersion,
+                () -> state.readSnapshot(rangeCheck, query));
+    }
+
+    private <R> CompletableFuture<R> readWhen(
+            Predicate<AppliedState> condition, long maxWaitMillis, long minVersion, Supplier<R> read) {
+        CompletableFuture<R> result = admitRead();
+        waiters.runWhen(
+                condition,
+                maxWaitMillis,
+                () -> runRead(result, () -> {
+                    long appliedVersion = state.getApplied().getAppliedVersion();
+                    if (!group.isServing() || appliedVersion < minVersion) {
+                        throw new RpcException(
+                                RpcStatus.UNAVAILABLE,
+                                "replica of partitionId=" + group.getGroupId() + " cannot serve version=" + minVersion
+                                        + ": appliedVersion=" + appliedVersion + " serving=" + group.isServing());
+                    }
+                    return read.get();
+                }));
+        return result;
+    }
+
+    private <R> CompletableFuture<R> admitRead() {
+        if (runningReadCount.incrementAndGet() > MAX_RUNNING_READ_COUNT) {
+            runningReadCount.decrementAndGet();
+            throw new RpcException(
+                    RpcStatus.OVERLOADED,
+                    "partitionId=" + group.getGroupId() + " has " + MAX_RUNNING_READ_COUNT + " reads running");
+        }
+        return new CompletableFuture<>();
+    }
+
+    private <R> void runRead(CompletableFuture<R> result, Supplier<R> read) {
+        try {
+            result.complete(read.get());
+        } catch (DiskException e) {
+            result.completeExceptionally(new RpcException(RpcStatus.UNAVAILABLE, "read failed: " + e.getMessage()));
+            group.reportDiskFailure(e);
+        } catch (RuntimeException e) {
+            result.completeExceptionally(e);
+        } finally {
+            runningReadCount.decrementAndGet();
+        }
+    }
+}

@@ -1,0 +1,274 @@
+package com.worthwise.log;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.consensus.RaftGroup;
+import com.worthwise.consensus.ReplicaStatus;
+import com.worthwise.consensus.StateMachine;
+import com.worthwise.log.feed.ChangeTail;
+import com.worthwise.log.feed.StateWaiters;
+import com.worthwise.log.message.LogCommand;
+import com.worthwise.log.message.PositionRow;
+import com.worthwise.log.state.AppliedState;
+import com.worthwise.log.state.AppliedWrites;
+import com.worthwise.log.state.LogTables;
+import com.worthwise.log.state.PartitionState;
+import com.worthwise.log.state.RowPurger;
+import com.worthwise.log.write.LeaderWriter;
+import com.worthwise.log.write.LogClock;
+import com.worthwise.log.write.WriteStatistics;
+import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.message.ChangePartitionRequest;
+import com.worthwise.protocol.message.PartitionDescriptor;
+import com.worthwise.protocol.message.PartitionReplicaStatus;
+import com.worthwise.protocol.message.Replica;
+import com.worthwise.runtime.Futures;
+import com.worthwise.runtime.disk.Database;
+import com.worthwise.runtime.disk.DiskException;
+import com.worthwise.runtime.rpc.RpcException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One local replica of a partition. It connects the Raft group to the state, the feed and, while it leads, the writer.
+ * The {@link StateMachine} callbacks run on the group's event loop, and the other methods on any thread.
+ */
+final class PartitionReplica implements StateMachine {
+    private static final Logger LOGGER = LoggerFactory.getLogger(PartitionReplica.class);
+    private static final Duration PERIODIC_TASK_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration PURGE_STEP_INTERVAL = Duration.ofMillis(2);
+
+    private final LogContext context;
+    private final RaftGroup group;
+    private final Database database;
+    private final PartitionState state;
+    private final LogClock logClock;
+    private final ChangeTail tail = new ChangeTail();
+    private final StateWaiters waiters;
+    private final PartitionReads reads;
+    private final RowPurger purger;
+    private volatile @Nullable LeaderWriter writer;
+    private volatile long sizeBytes;
+    private boolean purgeScheduled;
+    private int commandBytes;
+
+    PartitionReplica(LogContext context, RaftGroup group, Database database) {
+        this.context = context;
+        this.group = group;
+        this.database = database;
+        state = new PartitionState(group.getGroupId(), database, new StateListener());
+        logClock = context.takeClock(group.getGroupId());
+        logClock.observePosition(state.getApplied().position());
+        waiters = new StateWaiters(context.getEnvironment(), state::getApplied);
+        reads = new PartitionReads(context, group, state, tail, waiters, logClock);
+        purger = new RowPurger(database, compaction -> context.submitCompaction(() -> runOnDatabase(compaction)));
+        sizeBytes = database.getSizeBytes();
+        context.addReplica(this);
+        group.getEventLoop().scheduleRepeatedly(PERIODIC_TASK_INTERVAL, this::runPeriodicTasks);
+        schedulePurge();
+    }
+
+    PartitionReads getReads() {
+        return reads;
+    }
+
+    RaftGroup getGroup() {
+        return group;
+    }
+
+    PartitionDescriptor getPartition() {
+        return state.getApplied().partition();
+    }
+
+    /** Returns the writer, or throws NOT_LEADER. */
+    LeaderWriter getWriter() {
+        LeaderWriter current = writer;
+        if (current == null) {
+            throw group.createNotLeaderException();
+        }
+        return current;
+    }
+
+    long getBacklogChunkCount() {
+        LeaderWriter current = writer;
+        return current == null ? 0 : current.getBacklogChunkCount();
+    }
+
+    CompletableFuture<PartitionDescriptor> changePartition(ChangePartitionRequest request) {
+        LeaderWriter current = getWriter();
+        CompletableFuture<Object> proposal = new CompletableFuture<>();
+        group.getEventLoop().execute(() -> Futures.forwardOutcome(current.proposeChange(request), proposal));
+        return proposal.thenApply(result -> {
+            if (result instanceof RpcException rejection) {
+                throw rejection;
+            }
+            return (PartitionDescriptor) result;
+        });
+    }
+
+    /** Adds what only the state machine knows to the group's {@code status}. */
+    PartitionReplicaStatus createHeartbeatStatus(ReplicaStatus status) {
+        AppliedState applied = state.getApplied();
+        PartitionReplicaStatus.Builder heartbeat = status.toHeartbeatStatus()
+                .setAppliedVersion(applied.getAppliedVersion())
+                .setSizeBytes(sizeBytes);
+        LeaderWriter current = writer;
+        heartbeat.setLeader(status.leader() && current != null);
+        if (status.leader() && current != null) {
+            WriteStatistics.Rates rates = current.getRates();
+            heartbeat
+                    .setPartition(applied.partition())
+                    .setWritesPerSecond(rates.writesPerSecond())
+                    .setBusiestWorkspaceKey(rates.busiestWorkspaceKey())
+                    .setBusiestWorkspaceWritesPerSecond(rates.busiestWritesPerSecond());
+        }
+        return heartbeat.build();
+    }
+
+    @Override
+    public long getAppliedIndex() {
+        return state.getApplied().position().getAppliedIndex();
+    }
+
+    @Override
+    public Object applyCommand(long index, ByteString bytes) {
+        LogCommand command = LogTables.parseMessage(LogCommand.parser(), bytes);
+        commandBytes = bytes.size();
+        Object result = command.hasChange() ? applyChange(index, command) : state.applyWrites(index, command);
+        PositionRow position = state.getApplied().position();
+        logClock.observePosition(position);
+        tail.evictChanges(position.getLogTimeMillis(), context.getFeedCacheBytesPerReplica());
+        waiters.releaseWaiters();
+        return result;
+    }
+
+    @Override
+    public ByteString createCopyRequest() {
+        return state.createCopyRequest();
+    }
+
+    @Override
+    public ByteString readCopyPage(ByteString request) {
+        return state.readCopyPage(request);
+    }
+
+    @Override
+    public boolean applyCopyPage(ByteString page) {
+        tail.clear();
+        boolean complete = state.applyCopyPage(page);
+        if (complete) {
+            logClock.observePosition(state.getApplied().position());
+        }
+        return complete;
+    }
+
+    @Override
+    public void onLeadershipAcquired(long term) {
+        logClock.startLeading(state.getApplied().position());
+        LeaderWriter newWriter = new LeaderWriter(context.getWriteContext(), group, state, logClock);
+        if (context.isVersionSkipDue(group.getGroupId())) {
+            newWriter.proposeVersionSkip().thenRun(() -> context.setVersionSkipDue(group.getGroupId(), false));
+        }
+        writer = newWriter;
+    }
+
+    @Override
+    public void onLeadershipLost() {
+        LeaderWriter previous = writer;
+        writer = null;
+        if (previous != null) {
+            previous.close();
+        }
+    }
+
+    @Override
+    public void onClosed() {
+        waiters.close();
+        context.removeReplica(this);
+    }
+
+    private Object applyChange(long index, LogCommand command) {
+        PartitionDescriptor partition;
+        try {
+            partition = state.applyChange(index, command, group.getAppliedMembership());
+        } catch (RpcException rejection) {
+            return rejection;
+        }
+        LeaderWriter current = writer;
+        if (current != null) {
+            current.recordChange();
+            LOGGER.info(
+                    "partition changed: partitionId={} epoch={} change={} range={}",
+                    partition.getPartitionId(),
+                    partition.getEpoch(),
+                    command.getChange().getChangeCase(),
+                    KeyRanges.formatRange(partition.getRange()));
+        }
+        return partition;
+    }
+
+    private void runPeriodicTasks() {
+        runOnDatabase(() -> sizeBytes = database.getSizeBytes());
+        LeaderWriter current = writer;
+        if (current != null) {
+            current.runPeriodicTasks();
+        }
+    }
+
+    private void schedulePurge() {
+        if (purgeScheduled) {
+            return;
+        }
+        purgeScheduled = true;
+        group.getEventLoop().schedule(PURGE_STEP_INTERVAL, () -> {
+            purgeScheduled = false;
+            runOnDatabase(() -> {
+                AppliedState applied = state.getApplied();
+                if (!applied.copying() && purger.runStep(applied.partition().getRange())) {
+                    schedulePurge();
+                }
+            });
+        });
+    }
+
+    private void runOnDatabase(Runnable task) {
+        try {
+            task.run();
+        } catch (DiskException e) {
+            group.reportDiskFailure(e);
+        }
+    }
+
+    private final class StateListener implements PartitionState.Listener {
+        @Override
+        public void onVersionsAssigned(long afterVersion, PositionRow position, AppliedWrites writes) {
+            tail.appendChanges(
+                    afterVersion,
+                    position.getAppliedVersion(),
+                    position.getLogTimeMillis(),
+                    writes.changes(),
+                    commandBytes);
+            LeaderWriter current = writer;
+            if (current != null) {
+                current.recordWrites(writes);
+            }
+        }
+
+        @Override
+        public void onPurgeQueued() {
+            schedulePurge();
+        }
+
+        @Override
+        public void createChild(long childPartitionId, List<Replica> members, Consumer<Database> initializer) {
+            group.createChildReplica(childPartitionId, members, childDatabase -> {
+                initializer.accept(childDatabase);
+                context.putChildClock(childPartitionId, logClock.createChildClock());
+            });
+        }
+    }
+}

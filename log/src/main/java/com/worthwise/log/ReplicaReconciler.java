@@ -1,0 +1,141 @@
+package com.worthwise.log;
+
+import com.worthwise.consensus.LocalReplicas;
+import com.worthwise.consensus.ReplicaStatus;
+import com.worthwise.protocol.ControlMethods;
+import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.message.Assignment;
+import com.worthwise.protocol.message.HeartbeatRequest;
+import com.worthwise.protocol.message.HeartbeatResponse;
+import com.worthwise.protocol.message.LocatePartitionRequest;
+import com.worthwise.protocol.message.PartitionDescriptor;
+import com.worthwise.protocol.message.PartitionLocation;
+import com.worthwise.routing.ControllerLink;
+import com.worthwise.routing.NodeContext;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Reports this node's partition replicas in heartbeats, and acts on differences from the controller's assignments: it
+ * recreates a missing replica, and asks the group whether an unassigned one was removed. Runs on the heartbeat loop.
+ */
+final class ReplicaReconciler implements ControllerLink.Participant {
+    private static final long RECOVERY_INTERVAL_MILLIS = 1000;
+    /** A parent that is about to apply the split creates the child from hard links, which beats a copy. */
+    private static final long PARENT_WAIT_MILLIS = 10_000;
+
+    private static final long REMOVAL_CHECK_INTERVAL_MILLIS = 3000;
+    /** The time that the controller has for adding a new learner to its group. */
+    private static final long NEW_LEARNER_WAIT_MILLIS = 30_000;
+
+    private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(1);
+
+    private final NodeContext context;
+    private final LocalReplicas<PartitionReplica> replicas;
+    /** For each partition that differed in the last response, the time of the next action. */
+    private Map<Long, Long> recoveryMillisByPartition = new HashMap<>();
+
+    private Map<Long, Long> removalCheckMillisByReplica = new HashMap<>();
+
+    ReplicaReconciler(NodeContext context, LocalReplicas<PartitionReplica> replicas) {
+        this.context = context;
+        this.replicas = replicas;
+    }
+
+    @Override
+    public void addToHeartbeat(HeartbeatRequest.Builder heartbeat) {
+        for (ReplicaStatus status : replicas.listStatuses()) {
+            PartitionReplica replica = replicas.findStateMachine(status.groupId());
+            heartbeat.addPartitionReplicas(
+                    replica == null ? status.toHeartbeatStatus().build() : replica.createHeartbeatStatus(status));
+        }
+    }
+
+    @Override
+    public void handleHeartbeatResponse(HeartbeatResponse response) {
+        Map<Long, Assignment> assignments = new HashMap<>();
+        response.getAssignmentsList()
+                .forEach(assignment -> assignments.put(assignment.getLocation().getPartitionId(), assignment));
+        List<ReplicaStatus> statuses = replicas.listStatuses();
+        long nowMillis = context.environment().getClock().getMonotonicMillis();
+        recoverMissingReplicas(response.getAssignmentsList(), statuses, nowMillis);
+        checkUnassignedReplicas(assignments, statuses, nowMillis);
+    }
+
+    private void recoverMissingReplicas(List<Assignment> assignments, List<ReplicaStatus> statuses, long nowMillis) {
+        String address = context.environment().getAddress();
+        Map<Long, Long> nextMillis = new HashMap<>();
+        for (Assignment assignment : assignments) {
+            long partitionId = assignment.getLocation().getPartitionId();
+            if (replicas.findStateMachine(partitionId) != null
+                    || assignment.getMembersList().stream()
+                            .noneMatch(member -> member.getAddress().equals(address))) {
+                continue;
+            }
+            boolean hasParent = hasUnsplitParent(assignment.getLocation(), statuses);
+            long dueMillis = recoveryMillisByPartition.getOrDefault(
+                    partitionId, nowMillis + (hasParent ? PARENT_WAIT_MILLIS : 0));
+            if (!hasParent) {
+                dueMillis = Math.min(dueMillis, nowMillis + RECOVERY_INTERVAL_MILLIS);
+            }
+            if (nowMillis >= dueMillis) {
+                replicas.recoverReplica(partitionId, assignment.getMembersList());
+                dueMillis = nowMillis + RECOVERY_INTERVAL_MILLIS;
+            }
+            nextMillis.put(partitionId, dueMillis);
+        }
+        recoveryMillisByPartition = nextMillis;
+    }
+
+    private boolean hasUnsplitParent(PartitionLocation child, List<ReplicaStatus> statuses) {
+        for (ReplicaStatus status : statuses) {
+            PartitionReplica replica = replicas.findStateMachine(status.groupId());
+            if (replica != null
+                    && replica.getPartition().getEpoch() != 0
+                    && KeyRanges.containsRange(replica.getPartition().getRange(), child.getRange())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void checkUnassignedReplicas(
+            Map<Long, Assignment> assignments, List<ReplicaStatus> statuses, long nowMillis) {
+        Map<Long, Long> nextMillis = new HashMap<>();
+        for (ReplicaStatus status : statuses) {
+            Assignment assignment = assignments.getOrDefault(status.groupId(), Assignment.getDefaultInstance());
+            if (assignment.getMembersList().stream().anyMatch(member -> member.getReplicaId() == status.replicaId())) {
+                continue;
+            }
+            boolean member = status.membership().listMembers().stream()
+                    .anyMatch(replica -> replica.getReplicaId() == status.replicaId());
+            long dueMillis = removalCheckMillisByReplica.getOrDefault(
+                    status.replicaId(), nowMillis + (member ? REMOVAL_CHECK_INTERVAL_MILLIS : NEW_LEARNER_WAIT_MILLIS));
+            if (nowMillis >= dueMillis) {
+                deleteIfRemoved(status.groupId());
+                dueMillis = nowMillis + REMOVAL_CHECK_INTERVAL_MILLIS;
+            }
+            nextMillis.put(status.replicaId(), dueMillis);
+        }
+        removalCheckMillisByReplica = nextMillis;
+    }
+
+    /** Looks up the current members first, because all those that the replica knows can have left. */
+    private void deleteIfRemoved(long partitionId) {
+        PartitionReplica replica = replicas.findStateMachine(partitionId);
+        PartitionDescriptor partition =
+                replica == null ? PartitionDescriptor.getDefaultInstance() : replica.getPartition();
+        LocatePartitionRequest request = LocatePartitionRequest.newBuilder()
+                .setKey(partition.getRange().getStartKey())
+                .build();
+        context.controllerLink()
+                .getController()
+                .callAnyReplica(ControlMethods.LOCATE_PARTITION, request, LOOKUP_TIMEOUT, LOOKUP_TIMEOUT)
+                .exceptionally(_ -> PartitionLocation.getDefaultInstance())
+                .thenCompose(location -> replicas.deleteReplicaIfRemoved(
+                        partitionId,
+                        location.getPartitionId() == partitionId ? location.getMemberAddressesList() : List.of()));
+    }
+}

@@ -1,0 +1,151 @@
+package com.worthwise.log.feed;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.log.message.DocumentRow;
+import com.worthwise.log.message.WorkspaceRow;
+import com.worthwise.log.state.AppliedState;
+import com.worthwise.log.state.Changes;
+import com.worthwise.log.state.PartitionQueries;
+import com.worthwise.log.state.PartitionReader;
+import com.worthwise.log.state.PartitionState;
+import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.message.Change;
+import com.worthwise.protocol.message.DocumentHeader;
+import com.worthwise.protocol.message.FetchChangesRequest;
+import com.worthwise.protocol.message.FetchChangesResponse;
+import com.worthwise.protocol.message.Role;
+import java.util.function.Function;
+
+/** Builds the answer to one feed request, with bounded work. For use by one thread. */
+public final class FeedBatch {
+    private static final int MAX_SCANNED_CHANGE_COUNT = 32_768;
+
+    private final PartitionState state;
+    private final FetchChangesRequest request;
+    private final FetchChangesResponse.Builder response;
+    private long remainingBytes;
+
+    private FeedBatch(PartitionState state, FetchChangesRequest request) {
+        this.state = state;
+        this.request = request;
+        remainingBytes = PartitionQueries.limitResponseBytes(request.getMaxBytes());
+        response = FetchChangesResponse.newBuilder()
+                .setAfterVersion(request.getAfterVersion())
+                .setThroughVersion(request.getAfterVersion())
+                .setRange(request.getRange());
+    }
+
+    /** Returns the batch for {@code request}, whose {@code after_version} the replica has applied. */
+    public static FetchChangesResponse.Builder readBatch(
+            PartitionState state, ChangeTail tail, FetchChangesRequest request) {
+        AppliedState applied = state.getApplied();
+        applied.requireReadable();
+        applied.requireRange(request.getRange());
+        FeedBatch batch = new FeedBatch(state, request);
+        batch.response.setSourceAppliedVersion(applied.getAppliedVersion());
+        batch.addFromTail(tail, applied.getAppliedVersion());
+        if (batch.response.getThroughVersion() == applied.getAppliedVersion()) {
+            batch.response.setThroughLogTimeMillis(applied.position().getLogTimeMillis());
+        } else if (batch.response.getThroughVersion() == request.getAfterVersion()) {
+            batch.readSnapshot(batch::addFromIndex);
+        }
+        if (applied.partition().getEpoch() > request.getKnownEpoch()) {
+            batch.response.setPartition(applied.partition());
+        }
+        return batch.response;
+    }
+
+    private void addFromTail(ChangeTail tail, long appliedVersion) {
+        int scannedCount = 0;
+        for (ChangeTail.Segment segment : tail.listSegments(request.getAfterVersion(), appliedVersion)) {
+            if (segment.afterVersion() > response.getThroughVersion() || scannedCount >= MAX_SCANNED_CHANGE_COUNT) {
+                return;
+            }
+            response.setThroughLogTimeMillis(segment.logTimeMillis());
+            for (Change change : segment.changes()) {
+                if (change.getVersion() > request.getAfterVersion() && isInRange(change)) {
+                    addTailChange(change);
+                    if (remainingBytes <= 0) {
+                        response.setThroughVersion(change.getVersion());
+                        return;
+                    }
+                }
+            }
+            response.setThroughVersion(segment.throughVersion());
+            scannedCount += segment.changes().size();
+        }
+    }
+
+    private boolean isInRange(Change change) {
+        return change.getKind() == Change.Kind.WORKSPACE_DELETION
+                ? KeyRanges.isOverlapping(Keys.getPrefixRange(change.getKey()), request.getRange())
+                : KeyRanges.containsKey(request.getRange(), change.getKey());
+    }
+
+    private void addTailChange(Change change) {
+        if (change.getKind() != Change.Kind.DOCUMENT || change.hasPageText() || !request.getIncludeText()) {
+            addChange(change);
+            return;
+        }
+        // A patch does not carry the text. If a later change has replaced that text, the patch is skipped.
+        readSnapshot(reader -> {
+            ByteString key = change.getKey();
+            if (reader.readDocument(key).getTextVersion() == change.getTextVersion()) {
+                return addChange(
+                        change.toBuilder().setPageText(reader.readText(key)).build());
+            }
+            return markSkipped(reader);
+        });
+    }
+
+    private FetchChangesResponse.Builder addFromIndex(PartitionReader reader) {
+        PartitionReader.ScanEnd end =
+                reader.scanChanges(request.getAfterVersion(), request.getRange(), (version, key, row) -> {
+                    addIndexChange(reader, version, key, row);
+                    return remainingBytes > 0;
+                });
+        return markSkipped(reader).setThroughVersion(end.throughVersion()).setThroughLogTimeMillis(end.logTimeMillis());
+    }
+
+    private void addIndexChange(PartitionReader reader, long version, ByteString key, DocumentRow row) {
+        if (row.getVersion() != 0) {
+            boolean withText = request.getIncludeText() && row.hasHeader();
+            addChange(Changes.createDocumentChange(key, row, withText ? reader.readText(key) : null));
+            return;
+        }
+        WorkspaceRow workspace = reader.readWorkspace(key);
+        if (workspace.getDeletedVersion() == version) {
+            addChange(Changes.createDeletionChange(key, workspace));
+        }
+    }
+
+    private FetchChangesResponse.Builder markSkipped(PartitionReader reader) {
+        return response.setMayHaveSkipped(true)
+                .setSourceAppliedVersion(reader.readPosition().getAppliedVersion());
+    }
+
+    private FetchChangesResponse.Builder addChange(Change change) {
+        Change selected = change.getKind() == Change.Kind.DOCUMENT ? selectFields(change) : change;
+        remainingBytes -= selected.getSerializedSize();
+        return response.addChanges(selected);
+    }
+
+    private Change selectFields(Change document) {
+        Change.Builder change = document.toBuilder();
+        if (!request.getIncludeText()) {
+            change.clearPageText();
+        }
+        DocumentHeader header = document.getHeader();
+        if (request.getStore() == Role.TEXT) {
+            change.clearReaders().setHeader(DocumentHeader.newBuilder().setChunkList(header.getChunkList()));
+        } else if (request.getStore() == Role.VECTOR) {
+            change.setHeader(header.toBuilder().clearTitle());
+        }
+        return change.build();
+    }
+
+    private void readSnapshot(Function<PartitionReader, FetchChangesResponse.Builder> query) {
+        state.readSnapshot(applied -> applied.requireRange(request.getRange()), query);
+    }
+}

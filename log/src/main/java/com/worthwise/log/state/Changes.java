@@ -1,0 +1,58 @@
+package com.worthwise.log.state;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.log.message.DocumentRow;
+import com.worthwise.log.message.WorkspaceRow;
+import com.worthwise.protocol.message.Change;
+import com.worthwise.protocol.message.WorkspaceState;
+import org.jspecify.annotations.Nullable;
+
+/** Converts stored rows to the messages that other roles receive. */
+public final class Changes {
+    private Changes() {}
+
+    /** Returns the whole document, with {@code pageText} unless it is null, or the tombstone. */
+    public static Change createDocumentChange(ByteString key, DocumentRow row, @Nullable ByteString pageText) {
+        Change.Builder change =
+                Change.newBuilder().setKey(key).setVersion(row.getVersion()).setLogTimeMillis(row.getLogTimeMillis());
+        if (!row.hasHeader()) {
+            return change.setKind(Change.Kind.DOCUMENT_TOMBSTONE).build();
+        }
+        if (pageText != null) {
+            change.setPageText(pageText);
+        }
+        return change.setHeader(row.getHeader())
+                .addAllReaders(row.getReaders().getValuesList())
+                .setTextVersion(row.getTextVersion())
+                .build();
+    }
+
+    public static Change createDeletionChange(ByteString workspaceKey, WorkspaceRow row) {
+        return Change.newBuilder()
+                .setKind(Change.Kind.WORKSPACE_DELETION)
+                .setKey(workspaceKey)
+                .setVersion(row.getDeletedVersion())
+                .setLogTimeMillis(row.getDeletedLogTimeMillis())
+                .build();
+    }
+
+    /** Returns true if the workspace was deleted and has not been reopened. */
+    public static boolean isDeleted(WorkspaceRow row) {
+        return row.getDeletedVersion() > row.getOpenedVersion();
+    }
+
+    static WorkspaceState createWorkspaceState(WorkspaceRow row) {
+        return WorkspaceState.newBuilder()
+                .setLatestVersion(row.getLatestVersion())
+                .setDeleted(isDeleted(row))
+                .setDeletedVersion(row.getDeletedVersion())
+                .setDocumentCount(row.getDocumentCount())
+                .setChunkCount(row.getChunkCount())
+                .build();
+    }
+
+    /** Returns {@code row}, or the absent row if a deletion of {@code workspace} has removed it. */
+    static DocumentRow hideIfDeleted(DocumentRow row, WorkspaceRow workspace) {
+        return row.getVersion() > workspace.getDeletedVersion() ? row : DocumentRow.getDefaultInstance();
+    }
+}

@@ -1,0 +1,165 @@
+package com.worthwise.log.state;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import com.google.protobuf.UnsafeByteOperations;
+import com.worthwise.log.message.DocumentRow;
+import com.worthwise.log.message.PurgeRow;
+import com.worthwise.log.message.WorkspaceRow;
+import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.message.KeyRange;
+import com.worthwise.runtime.disk.Table;
+import com.worthwise.runtime.disk.WriteBatch;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The tables of a partition replica and the encoding of their rows. Integers are big-endian.
+ *
+ * <pre>
+ * rows     workspace key -> WorkspaceRow
+ *          document key  -> live version, or 0 in a tombstone (8 bytes) | DocumentRow
+ * texts    document key  -> compressed page
+ * changes  version (8 bytes) -> log time (8 bytes) | document or workspace key
+ * purges   workspace key -> PurgeRow
+ * control  the fixed keys below
+ * </pre>
+ */
+public final class LogTables {
+    static final Table ROWS = new Table("rows", Table.Layout.SMALL_VALUES);
+    static final Table TEXTS = new Table("texts", Table.Layout.LARGE_VALUES);
+    static final Table CHANGES = new Table("changes", Table.Layout.QUEUE);
+    static final Table PURGES = new Table("purges", Table.Layout.QUEUE);
+    static final Table CONTROL = new Table("control", Table.Layout.SMALL_VALUES);
+
+    public static final List<Table> ALL = List.of(ROWS, TEXTS, CHANGES, PURGES, CONTROL);
+
+    static final byte[] POSITION_KEY = "position".getBytes(StandardCharsets.US_ASCII);
+    static final byte[] PARTITION_KEY = "partition".getBytes(StandardCharsets.US_ASCII);
+    /** Present while a state copy is unfinished. The value is its CopyCursor. */
+    static final byte[] COPY_KEY = "copy".getBytes(StandardCharsets.US_ASCII);
+    /** Present while the change index has entries outside the range. The value is the next version to examine. */
+    static final byte[] SWEEP_KEY = "sweep".getBytes(StandardCharsets.US_ASCII);
+
+    static final byte[] UNBOUNDED = {};
+
+    private LogTables() {}
+
+    /** Parses a message whose {@code bytes} fields share {@code source}. */
+    public static <M> M parseMessage(Parser<M> parser, ByteString source) {
+        CodedInputStream input = source.newCodedInput();
+        input.enableAliasing(true);
+        try {
+            return parser.parseFrom(input);
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("cannot parse a log message of " + source.size() + " bytes", e);
+        }
+    }
+
+    /** Parses a stored value. An absent one gives the default message. */
+    static <M> M parseValue(Parser<M> parser, byte @Nullable [] value) {
+        return parseMessage(parser, value == null ? ByteString.EMPTY : UnsafeByteOperations.unsafeWrap(value));
+    }
+
+    static DocumentRow decodeDocument(byte @Nullable [] value) {
+        return value == null
+                ? DocumentRow.getDefaultInstance()
+                : parseMessage(
+                        DocumentRow.parser(),
+                        UnsafeByteOperations.unsafeWrap(value, Long.BYTES, value.length - Long.BYTES));
+    }
+
+    /** Decodes a key of the change index, the log time of its value, or the live version of a document row. */
+    static long decodeLong(byte[] bytes) {
+        return ByteBuffer.wrap(bytes).getLong();
+    }
+
+    static byte[] encodeLong(long value) {
+        return ByteBuffer.allocate(Long.BYTES).putLong(value).array();
+    }
+
+    static ByteString decodeChangeKey(byte[] changeValue) {
+        return UnsafeByteOperations.unsafeWrap(changeValue, Long.BYTES, changeValue.length - Long.BYTES);
+    }
+
+    /** Returns true for a workspace key and false for a document key. */
+    static boolean isWorkspaceKey(ByteString key) {
+        return Keys.isWorkspaceBoundary(key);
+    }
+
+    /**
+     * Replaces a document's row, text and index entry.
+     *
+     * @param newText the text of a live document, or null if the stored text stays
+     */
+    static void putDocument(
+            WriteBatch batch, byte[] key, DocumentRow stored, DocumentRow row, @Nullable ByteString newText) {
+        batch.put(ROWS, key, encodeDocument(row));
+        moveIndexEntry(batch, key, stored.getVersion(), row.getVersion(), row.getLogTimeMillis());
+        if (!row.hasHeader()) {
+            if (stored.hasHeader()) {
+                batch.delete(TEXTS, key);
+            }
+        } else if (newText != null) {
+            batch.put(TEXTS, key, newText.toByteArray());
+        }
+    }
+
+    /** Replaces a workspace's row and index entries, and returns true if that queued a purge. */
+    static boolean putWorkspace(WriteBatch batch, byte[] key, WorkspaceRow stored, WorkspaceRow row) {
+        batch.put(ROWS, key, row.toByteArray());
+        moveIndexEntry(batch, key, stored.getOpenedVersion(), row.getOpenedVersion(), row.getOpenedLogTimeMillis());
+        moveIndexEntry(batch, key, stored.getDeletedVersion(), row.getDeletedVersion(), row.getDeletedLogTimeMillis());
+        if (row.getDeletedVersion() == stored.getDeletedVersion()) {
+            return false;
+        }
+        batch.put(PURGES, key, PurgeRow.getDefaultInstance().toByteArray());
+        return true;
+    }
+
+    /** Deletes the rows outside {@code range}, and queues the removal of their index entries. */
+    static void deleteForeignRows(WriteBatch batch, KeyRange range) {
+        for (Table table : List.of(ROWS, TEXTS, PURGES)) {
+            if (!range.getStartKey().isEmpty()) {
+                batch.deleteRange(table, UNBOUNDED, range.getStartKey().toByteArray());
+            }
+            if (!range.getEndKey().isEmpty()) {
+                batch.deleteRange(table, range.getEndKey().toByteArray(), UNBOUNDED);
+            }
+        }
+        batch.put(CONTROL, SWEEP_KEY, encodeLong(0));
+    }
+
+    private static void moveIndexEntry(
+            WriteBatch batch, byte[] key, long oldVersion, long newVersion, long logTimeMillis) {
+        if (oldVersion == newVersion) {
+            return;
+        }
+        if (oldVersion != 0) {
+            batch.delete(CHANGES, encodeLong(oldVersion));
+        }
+        byte[] value = ByteBuffer.allocate(Long.BYTES + key.length)
+                .putLong(logTimeMillis)
+                .put(key)
+                .array();
+        batch.put(CHANGES, encodeLong(newVersion), value);
+    }
+
+    private static byte[] encodeDocument(DocumentRow row) {
+        byte[] value = new byte[Long.BYTES + row.getSerializedSize()];
+        ByteBuffer.wrap(value).putLong(row.hasHeader() ? row.getVersion() : 0);
+        try {
+            row.writeTo(CodedOutputStream.newInstance(value, Long.BYTES, value.length - Long.BYTES));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return value;
+    }
+}

@@ -1,0 +1,169 @@
+package com.worthwise.log.state;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import com.worthwise.log.message.DocumentRow;
+import com.worthwise.log.message.WorkspaceRow;
+import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.message.Change;
+import com.worthwise.protocol.message.CheckVersionsRequest;
+import com.worthwise.protocol.message.CheckVersionsResponse;
+import com.worthwise.protocol.message.FetchDocumentsRequest;
+import com.worthwise.protocol.message.FetchDocumentsResponse;
+import com.worthwise.protocol.message.GetDocumentResponse;
+import com.worthwise.protocol.message.KeyRange;
+import com.worthwise.protocol.message.ListDocumentsRequest;
+import com.worthwise.protocol.message.ListDocumentsResponse;
+import com.worthwise.protocol.message.ScanDocumentsRequest;
+import com.worthwise.protocol.message.ScanDocumentsResponse;
+import com.worthwise.runtime.disk.DatabaseReader;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Answers reads by key from one state. The caller has checked the range. Each answer takes bounded work. */
+public final class PartitionQueries {
+    private static final int MAX_SCANNED_ROW_COUNT = 16_384;
+    private static final int MAX_RESPONSE_BYTES = 16 << 20;
+    private static final int DEFAULT_RESPONSE_BYTES = 1 << 20;
+
+    private PartitionQueries() {}
+
+    /** Returns the size at which a response ends, for a request's {@code max_bytes}. */
+    public static long limitResponseBytes(int requestedBytes) {
+        return requestedBytes == 0
+                ? DEFAULT_RESPONSE_BYTES
+                : Math.min(Integer.toUnsignedLong(requestedBytes), MAX_RESPONSE_BYTES);
+    }
+
+    public static CheckVersionsResponse.Builder checkVersions(PartitionReader reader, CheckVersionsRequest request) {
+        List<byte[]> keys = new ArrayList<>(1 + request.getDocumentKeysCount());
+        keys.add(request.getWorkspaceKey().toByteArray());
+        for (int index = 0; index < request.getDocumentKeysCount(); index++) {
+            keys.add(request.getDocumentKeys(index).toByteArray());
+        }
+        List<byte @Nullable []> values = reader.getDatabase().getValues(LogTables.ROWS, keys);
+        WorkspaceRow workspace = LogTables.parseValue(WorkspaceRow.parser(), values.getFirst());
+        CheckVersionsResponse.Builder response =
+                CheckVersionsResponse.newBuilder().setWorkspace(Changes.createWorkspaceState(workspace));
+        for (int index = 1; index < values.size(); index++) {
+            byte[] value = values.get(index);
+            long version = value == null ? 0 : LogTables.decodeLong(value);
+            response.addVersions(version > workspace.getDeletedVersion() ? version : 0);
+        }
+        return response;
+    }
+
+    public static GetDocumentResponse getDocument(PartitionReader reader, ByteString key) {
+        GetDocumentResponse.Builder response = GetDocumentResponse.newBuilder()
+                .setWorkspace(Changes.createWorkspaceState(reader.readWorkspace(Keys.getWorkspaceKey(key))));
+        DocumentRow row = reader.readDocument(key);
+        if (row.hasHeader()) {
+            response.setDocument(Changes.createDocumentChange(key, row, reader.readText(key)));
+            if (row.hasSource()) {
+                response.setSourceVersion(row.getSource().getSourceVersion());
+            }
+        }
+        return response.build();
+    }
+
+    public static ListDocumentsResponse listDocuments(PartitionReader reader, ListDocumentsRequest request) {
+        ByteString workspaceKey = request.getWorkspaceKey();
+        WorkspaceRow workspace = reader.readWorkspace(workspaceKey);
+        ListDocumentsResponse.Builder response =
+                ListDocumentsResponse.newBuilder().setWorkspace(Changes.createWorkspaceState(workspace));
+        if (workspace.getDocumentCount() == 0) {
+            return response.build();
+        }
+        ByteString lastKey =
+                Keys.compareKeys(request.getAfterKey(), workspaceKey) > 0 ? request.getAfterKey() : workspaceKey;
+        if (!lastKey.startsWith(workspaceKey)) {
+            return response.build();
+        }
+        ByteString startKey = lastKey.concat(ByteString.copyFrom(new byte[1]));
+        ByteString endKey = Keys.getPrefixRange(workspaceKey).getEndKey();
+        int limit = Math.max(1, request.getLimit());
+        try (DatabaseReader.Cursor cursor = openRowCursor(reader, startKey, endKey)) {
+            for (int scannedCount = 0; cursor.advance(); scannedCount++) {
+                byte[] value = cursor.getValue();
+                boolean live = LogTables.decodeLong(value) > workspace.getDeletedVersion();
+                if (scannedCount == MAX_SCANNED_ROW_COUNT || (live && response.getEntriesCount() == limit)) {
+                    return response.setNextAfterKey(lastKey).build();
+                }
+                lastKey = UnsafeByteOperations.unsafeWrap(cursor.getKey());
+                if (live) {
+                    response.addEntries(createListEntry(lastKey, LogTables.decodeDocument(value)));
+                }
+            }
+        }
+        return response.build();
+    }
+
+    public static FetchDocumentsResponse fetchDocuments(PartitionReader reader, FetchDocumentsRequest request) {
+        FetchDocumentsResponse.Builder response = FetchDocumentsResponse.newBuilder();
+        long remainingBytes = limitResponseBytes(request.getMaxBytes());
+        int keyCount = Math.min(request.getDocumentKeysCount(), MAX_SCANNED_ROW_COUNT);
+        int processedCount = 0;
+        while (processedCount < keyCount && remainingBytes > 0) {
+            ByteString key = request.getDocumentKeys(processedCount++);
+            DocumentRow row = reader.readDocument(key);
+            if (row.hasHeader()) {
+                Change change = Changes.createDocumentChange(key, row, reader.readText(key));
+                response.addDocuments(change);
+                remainingBytes -= change.getSerializedSize();
+            }
+        }
+        return response.setProcessedCount(processedCount).build();
+    }
+
+    public static ScanDocumentsResponse scanDocuments(PartitionReader reader, ScanDocumentsRequest request) {
+        ScanDocumentsResponse.Builder response = ScanDocumentsResponse.newBuilder();
+        KeyRange range = request.getRange();
+        WorkspaceRow workspace = WorkspaceRow.getDefaultInstance();
+        if (!Keys.isWorkspaceBoundary(range.getStartKey())) {
+            ByteString workspaceKey = Keys.getWorkspaceKey(range.getStartKey());
+            workspace = reader.readWorkspace(workspaceKey);
+            if (workspace.getDeletedVersion() != 0) {
+                response.addChanges(Changes.createDeletionChange(workspaceKey, workspace));
+            }
+        }
+        long remainingBytes = limitResponseBytes(request.getMaxBytes());
+        try (DatabaseReader.Cursor cursor = openRowCursor(reader, range.getStartKey(), range.getEndKey())) {
+            for (int scannedCount = 0; cursor.advance(); scannedCount++) {
+                ByteString key = UnsafeByteOperations.unsafeWrap(cursor.getKey());
+                if (scannedCount == MAX_SCANNED_ROW_COUNT || remainingBytes <= 0) {
+                    return response.setNextKey(key).build();
+                }
+                Change change = null;
+                if (LogTables.isWorkspaceKey(key)) {
+                    workspace = LogTables.parseValue(WorkspaceRow.parser(), cursor.getValue());
+                    change = workspace.getDeletedVersion() == 0 ? null : Changes.createDeletionChange(key, workspace);
+                } else {
+                    DocumentRow row = LogTables.decodeDocument(cursor.getValue());
+                    if (row.getVersion() > workspace.getDeletedVersion()) {
+                        boolean withText = request.getIncludeText() && row.hasHeader();
+                        change = Changes.createDocumentChange(key, row, withText ? reader.readText(key) : null);
+                    }
+                }
+                if (change != null) {
+                    response.addChanges(change);
+                    remainingBytes -= change.getSerializedSize();
+                }
+            }
+        }
+        return response.build();
+    }
+
+    private static DatabaseReader.Cursor openRowCursor(PartitionReader reader, ByteString startKey, ByteString endKey) {
+        return reader.getDatabase().openCursor(LogTables.ROWS, startKey.toByteArray(), endKey.toByteArray());
+    }
+
+    private static ListDocumentsResponse.Entry createListEntry(ByteString key, DocumentRow row) {
+        ListDocumentsResponse.Entry.Builder entry =
+                ListDocumentsResponse.Entry.newBuilder().setDocumentKey(key).setVersion(row.getVersion());
+        if (row.hasSource()) {
+            entry.setSourceVersion(row.getSource().getSourceVersion());
+        }
+        return entry.build();
+    }
+}

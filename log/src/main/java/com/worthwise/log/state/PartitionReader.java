@@ -1,0 +1,103 @@
+package com.worthwise.log.state;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import com.worthwise.log.message.DocumentRow;
+import com.worthwise.log.message.PositionRow;
+import com.worthwise.log.message.WorkspaceRow;
+import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.message.KeyRange;
+import com.worthwise.protocol.message.PartitionDescriptor;
+import com.worthwise.runtime.disk.DatabaseReader;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Reads the rows of one unchanging state, for one request on one thread. An absent row is the default message. */
+public final class PartitionReader {
+    private static final int MAX_SCANNED_INDEX_ENTRY_COUNT = 16_384;
+
+    private final DatabaseReader database;
+    private final Map<ByteString, WorkspaceRow> workspaces = new HashMap<>();
+
+    /** Receives entries of the change index. */
+    public interface ChangeVisitor {
+        /** Returns false to end the scan after this entry. {@code document} is absent for a workspace key. */
+        boolean visitChange(long version, ByteString key, DocumentRow document);
+    }
+
+    /** The end of a scan of the change index: every later version has at least {@code logTimeMillis}. */
+    public record ScanEnd(long throughVersion, long logTimeMillis) {}
+
+    PartitionReader(DatabaseReader database) {
+        this.database = database;
+    }
+
+    public PositionRow readPosition() {
+        return LogTables.parseValue(PositionRow.parser(), database.getValue(LogTables.CONTROL, LogTables.POSITION_KEY));
+    }
+
+    public WorkspaceRow readWorkspace(ByteString workspaceKey) {
+        return workspaces.computeIfAbsent(
+                workspaceKey,
+                key -> LogTables.parseValue(
+                        WorkspaceRow.parser(), database.getValue(LogTables.ROWS, key.toByteArray())));
+    }
+
+    /** Returns the live document or tombstone, unless a workspace deletion has removed it. */
+    public DocumentRow readDocument(ByteString documentKey) {
+        return Changes.hideIfDeleted(
+                LogTables.decodeDocument(database.getValue(LogTables.ROWS, documentKey.toByteArray())),
+                readWorkspace(Keys.getWorkspaceKey(documentKey)));
+    }
+
+    /** Returns the compressed text of a live document. */
+    public ByteString readText(ByteString documentKey) {
+        byte[] text = database.getValue(LogTables.TEXTS, documentKey.toByteArray());
+        if (text == null) {
+            throw new IllegalStateException("live document has no text: key=" + KeyRanges.formatKey(documentKey));
+        }
+        return UnsafeByteOperations.unsafeWrap(text);
+    }
+
+    /**
+     * Visits, in version order, a bounded number of the latest changes above {@code afterVersion}: those of the
+     * documents in {@code range} and of the workspaces that overlap it.
+     */
+    public ScanEnd scanChanges(long afterVersion, KeyRange range, ChangeVisitor visitor) {
+        try (DatabaseReader.Cursor cursor =
+                database.openCursor(LogTables.CHANGES, LogTables.encodeLong(afterVersion + 1), LogTables.UNBOUNDED)) {
+            for (int scannedCount = 1; cursor.advance(); scannedCount++) {
+                long version = LogTables.decodeLong(cursor.getKey());
+                byte[] value = cursor.getValue();
+                if (!visitIndexEntry(version, LogTables.decodeChangeKey(value), range, visitor)
+                        || scannedCount == MAX_SCANNED_INDEX_ENTRY_COUNT) {
+                    return new ScanEnd(version, LogTables.decodeLong(value));
+                }
+            }
+        }
+        PositionRow position = readPosition();
+        return new ScanEnd(position.getAppliedVersion(), position.getLogTimeMillis());
+    }
+
+    PartitionDescriptor readPartition() {
+        return LogTables.parseValue(
+                PartitionDescriptor.parser(), database.getValue(LogTables.CONTROL, LogTables.PARTITION_KEY));
+    }
+
+    DatabaseReader getDatabase() {
+        return database;
+    }
+
+    private boolean visitIndexEntry(long version, ByteString key, KeyRange range, ChangeVisitor visitor) {
+        if (LogTables.isWorkspaceKey(key)) {
+            return !KeyRanges.isOverlapping(Keys.getPrefixRange(key), range)
+                    || visitor.visitChange(version, key, DocumentRow.getDefaultInstance());
+        }
+        if (!KeyRanges.containsKey(range, key)) {
+            return true;
+        }
+        DocumentRow document = readDocument(key);
+        return document.getVersion() != version || visitor.visitChange(version, key, document);
+    }
+}

@@ -1,0 +1,206 @@
+package com.worthwise.log.state;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.consensus.Membership;
+import com.worthwise.log.message.CopyPage;
+import com.worthwise.log.message.LogCommand;
+import com.worthwise.log.message.PositionRow;
+import com.worthwise.protocol.message.ChangePartitionRequest;
+import com.worthwise.protocol.message.PartitionDescriptor;
+import com.worthwise.protocol.message.Replica;
+import com.worthwise.runtime.disk.Database;
+import com.worthwise.runtime.disk.WriteBatch;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * The deterministic state machine of one partition replica. Each command is one write batch that includes the applied
+ * index. The group's event loop calls the methods that write; {@link #getApplied}, {@link #readSnapshot} and {@link
+ * #readCopyPage} are thread-safe.
+ */
+public final class PartitionState {
+    /** More versions than a replica can be behind by, and few enough for 2^17 forced recoveries below 2^53. */
+    private static final long SKIPPED_VERSION_COUNT = 1L << 36;
+
+    private static final long CHILD_APPLIED_INDEX = 1;
+
+    private final long partitionId;
+    private final Database database;
+    private final Listener listener;
+    private final WorkspaceCache workspaceCache = new WorkspaceCache();
+    private volatile AppliedState applied;
+
+    /** Receives the effects of commands, on the group's event loop. */
+    public interface Listener {
+        /** Is called before {@link #getApplied} includes the versions in ({@code afterVersion}, {@code position}]. */
+        void onVersionsAssigned(long afterVersion, PositionRow position, AppliedWrites writes);
+
+        /** There is work for the {@link RowPurger}. */
+        void onPurgeQueued();
+
+        /** Must pass a copy of the database to {@code initializer} and make it the child's replica, durably. */
+        void createChild(long childPartitionId, List<Replica> members, Consumer<Database> initializer);
+    }
+
+    public PartitionState(long partitionId, Database database, Listener listener) {
+        this.partitionId = partitionId;
+        this.database = database;
+        this.listener = listener;
+        applied = loadAppliedState(0);
+    }
+
+    public AppliedState getApplied() {
+        return applied;
+    }
+
+    /** Applies a command without a partition change. */
+    public AppliedWrites applyWrites(long index, LogCommand command) {
+        long afterVersion = applied.getAppliedVersion();
+        PositionRow.Builder position = advancePosition(index, command);
+        WriteBatch batch = new WriteBatch();
+        AppliedWrites writes = AppliedWrites.NONE;
+        boolean purgeQueued = false;
+        if (command.getOperationsCount() > 0) {
+            WriteTransaction transaction =
+                    new WriteTransaction(database, workspaceCache, afterVersion, position.getLogTimeMillis());
+            writes = transaction.applyOperations(
+                    command.getOperationsList(), applied.partition().getRange());
+            purgeQueued = transaction.writeRows(batch);
+            position.setAppliedVersion(transaction.getLastVersion());
+        } else if (command.getSkipVersions()) {
+            position.setAppliedVersion(afterVersion + SKIPPED_VERSION_COUNT);
+        }
+        PositionRow newPosition = position.build();
+        writeBatch(database, batch, newPosition);
+        if (newPosition.getAppliedVersion() != afterVersion) {
+            listener.onVersionsAssigned(afterVersion, newPosition, writes);
+        }
+        publishState(newPosition, applied.partition());
+        if (purgeQueued) {
+            listener.onPurgeQueued();
+        }
+        return writes;
+    }
+
+    /** Applies a partition change and returns the new descriptor. It throws REJECTED after applying a refused one. */
+    public PartitionDescriptor applyChange(long index, LogCommand command, Membership membership) {
+        PositionRow position = advancePosition(index, command).build();
+        ChangePartitionRequest request = command.getChange();
+        WriteBatch batch = new WriteBatch();
+        ShardTableEditor.Result result;
+        try {
+            result = new ShardTableEditor(applied.partition()).applyChange(request, membership);
+        } catch (RpcException rejection) {
+            writeBatch(database, batch, position);
+            publishState(position, applied.partition());
+            throw rejection;
+        }
+        PartitionDescriptor child = result.child();
+        if (child != null) {
+            listener.createChild(
+                    child.getPartitionId(),
+                    request.getSplitPartition().getChildMembersList(),
+                    childDatabase -> initializeChild(childDatabase, child, position));
+            LogTables.deleteForeignRows(batch, result.partition().getRange());
+            workspaceCache.clear();
+        }
+        batch.put(LogTables.CONTROL, LogTables.PARTITION_KEY, result.partition().toByteArray());
+        // Published first: a reader whose snapshot lacks the child's rows must fail its range check.
+        publishState(position, result.partition());
+        writeBatch(database, batch, position);
+        if (child != null) {
+            listener.onPurgeQueued();
+        }
+        return result.partition();
+    }
+
+    /**
+     * Runs {@code query} on a consistent snapshot that is at least as recent as {@link #getApplied} was at the call.
+     *
+     * @param rangeCheck is given a descriptor at least as recent as the snapshot, and throws if the query needs keys
+     *     outside it
+     */
+    public <R> R readSnapshot(Consumer<AppliedState> rangeCheck, Function<PartitionReader, R> query) {
+        AppliedState before = applied;
+        before.requireReadable();
+        try (Database.Snapshot snapshot = database.createSnapshot()) {
+            AppliedState after = applied;
+            if (after.copyPageCount() != before.copyPageCount()) {
+                throw new RpcException(RpcStatus.UNAVAILABLE, "partitionId=" + partitionId + " began a state copy");
+            }
+            rangeCheck.accept(after);
+            return query.apply(new PartitionReader(snapshot));
+        }
+    }
+
+    /** Returns a reader of the current rows, for use within one task of the group's event loop. */
+    public PartitionReader createLoopReader() {
+        return new PartitionReader(database);
+    }
+
+    public ByteString createCopyRequest() {
+        return StateCopy.readCursor(database).toByteString();
+    }
+
+    public ByteString readCopyPage(ByteString request) {
+        try (Database.Snapshot snapshot = database.createSnapshot()) {
+            return StateCopy.readPage(snapshot, request).toByteString();
+        }
+    }
+
+    /** Writes a page of a state copy, and returns true if it was the last. */
+    public boolean applyCopyPage(ByteString page) {
+        applied = new AppliedState(applied.position(), applied.partition(), true, applied.copyPageCount() + 1);
+        workspaceCache.clear();
+        StateCopy.writePage(database, LogTables.parseMessage(CopyPage.parser(), page));
+        applied = loadAppliedState(applied.copyPageCount());
+        if (!applied.copying()) {
+            listener.onPurgeQueued();
+        }
+        return !applied.copying();
+    }
+
+    private AppliedState loadAppliedState(long copyPageCount) {
+        PartitionReader reader = new PartitionReader(database);
+        return new AppliedState(
+                reader.readPosition(),
+                reader.readPartition().toBuilder().setPartitionId(partitionId).build(),
+                StateCopy.isUnfinished(database),
+                copyPageCount);
+    }
+
+    private PositionRow.Builder advancePosition(long index, LogCommand command) {
+        if (applied.copying()) {
+            throw new IllegalStateException(
+                    "partitionId=" + partitionId + " cannot apply index=" + index + " during a state copy");
+        }
+        PositionRow position = applied.position();
+        return position.toBuilder()
+                .setAppliedIndex(index)
+                .setLogTimeMillis(Math.max(position.getLogTimeMillis(), command.getLogTimeMillis()))
+                .setWallClockMillis(command.getWallClockMillis())
+                .setNearBacklogBound(command.getNearBacklogBound());
+    }
+
+    private void publishState(PositionRow position, PartitionDescriptor partition) {
+        applied = new AppliedState(position, partition, false, applied.copyPageCount());
+    }
+
+    private static void initializeChild(Database childDatabase, PartitionDescriptor child, PositionRow position) {
+        WriteBatch batch = new WriteBatch();
+        LogTables.deleteForeignRows(batch, child.getRange());
+        batch.put(LogTables.CONTROL, LogTables.PARTITION_KEY, child.toByteArray());
+        writeBatch(
+                childDatabase,
+                batch,
+                position.toBuilder().setAppliedIndex(CHILD_APPLIED_INDEX).build());
+    }
+
+    private static void writeBatch(Database target, WriteBatch batch, PositionRow position) {
+        batch.put(LogTables.CONTROL, LogTables.POSITION_KEY, position.toByteArray());
+        target.write(batch);
+    }
+}

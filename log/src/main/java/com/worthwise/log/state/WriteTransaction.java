@@ -1,0 +1,326 @@
+package com.worthwise.log.state;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.log.message.DocumentRow;
+import com.worthwise.log.message.SourceVersion;
+import com.worthwise.log.message.WorkspaceRow;
+import com.worthwise.protocol.ChunkList;
+import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.message.Change;
+import com.worthwise.protocol.message.DocumentHeader;
+import com.worthwise.protocol.message.KeyRange;
+import com.worthwise.protocol.message.PatchDocument;
+import com.worthwise.protocol.message.PutDocument;
+import com.worthwise.protocol.message.StringList;
+import com.worthwise.protocol.message.WriteOperation;
+import com.worthwise.protocol.message.WriteResult;
+import com.worthwise.protocol.message.WriteResult.Outcome;
+import com.worthwise.runtime.disk.DatabaseReader;
+import com.worthwise.runtime.disk.WriteBatch;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Evaluates the operations of one command. It reads all rows with one call, and writes each changed row once, however
+ * many operations touch it.
+ */
+final class WriteTransaction {
+    private static final StringList DEFAULT_READERS =
+            StringList.newBuilder().addValues("*").build();
+
+    private final DatabaseReader database;
+    private final WorkspaceCache workspaceCache;
+    private final long logTimeMillis;
+    private final Map<ByteString, Workspace> workspaces = new LinkedHashMap<>();
+    private final Map<ByteString, Document> documents = new LinkedHashMap<>();
+    private final List<Change> changes = new ArrayList<>();
+    private final List<ByteString> replacedChunkLists = new ArrayList<>();
+    private long lastVersion;
+
+    WriteTransaction(DatabaseReader database, WorkspaceCache workspaceCache, long lastVersion, long logTimeMillis) {
+        this.database = database;
+        this.workspaceCache = workspaceCache;
+        this.lastVersion = lastVersion;
+        this.logTimeMillis = logTimeMillis;
+    }
+
+    long getLastVersion() {
+        return lastVersion;
+    }
+
+    /** Applies {@code operations} in order, in memory. A key outside {@code range} gets MOVED. */
+    AppliedWrites applyOperations(List<WriteOperation> operations, KeyRange range) {
+        List<@Nullable Target> targets = loadTargets(operations, range);
+        List<WriteResult> results = new ArrayList<>(operations.size());
+        for (int index = 0; index < operations.size(); index++) {
+            WriteOperation operation = operations.get(index);
+            results.add(
+                    switch (targets.get(index)) {
+                        case Document document -> applyToDocument(operation, document);
+                        case Workspace workspace ->
+                            operation.hasPutWorkspace()
+                                    ? openWorkspace(operation, workspace)
+                                    : deleteWorkspace(operation, workspace);
+                        case null -> createResult(Outcome.MOVED, 0);
+                    });
+        }
+        return new AppliedWrites(results, changes, replacedChunkLists);
+    }
+
+    /** Adds the changed rows to {@code batch} and to the cache, and returns true if that queued a purge. */
+    boolean writeRows(WriteBatch batch) {
+        for (Document document : documents.values()) {
+            if (document.row.getVersion() != document.stored.getVersion()) {
+                LogTables.putDocument(batch, document.key, document.stored, document.row, document.newText);
+            }
+        }
+        boolean purgeQueued = false;
+        for (Workspace workspace : workspaces.values()) {
+            if (workspace.row.getLatestVersion() != workspace.stored.getLatestVersion()) {
+                purgeQueued |= LogTables.putWorkspace(batch, workspace.key, workspace.stored, workspace.row);
+            }
+            workspaceCache.putRow(workspace.key, workspace.row);
+        }
+        return purgeQueued;
+    }
+
+    private List<@Nullable Target> loadTargets(List<WriteOperation> operations, KeyRange range) {
+        List<@Nullable Target> targets = new ArrayList<>(operations.size());
+        List<Target> unloaded = new ArrayList<>();
+        for (WriteOperation operation : operations) {
+            ByteString key = operation.getKey();
+            targets.add(KeyRanges.containsKey(range, key) ? findTarget(key, unloaded) : null);
+        }
+        if (!unloaded.isEmpty()) {
+            List<byte[]> keys = new ArrayList<>(unloaded.size());
+            unloaded.forEach(target -> keys.add(target.key));
+            List<byte @Nullable []> values = database.getValues(LogTables.ROWS, keys);
+            for (int index = 0; index < keys.size(); index++) {
+                unloaded.get(index).loadRow(values.get(index));
+            }
+        }
+        return targets;
+    }
+
+    private Target findTarget(ByteString key, List<Target> unloaded) {
+        ByteString workspaceKey = Keys.getWorkspaceKey(key);
+        Workspace workspace = workspaces.get(workspaceKey);
+        if (workspace == null) {
+            workspace = new Workspace(workspaceKey);
+            workspaces.put(workspaceKey, workspace);
+            WorkspaceRow cached = workspaceCache.findRow(workspaceKey);
+            if (cached == null) {
+                unloaded.add(workspace);
+            } else {
+                workspace.stored = cached;
+                workspace.row = cached;
+            }
+        }
+        if (workspaceKey.size() == key.size()) {
+            return workspace;
+        }
+        Document document = documents.get(key);
+        if (document == null) {
+            document = new Document(key, workspace);
+            documents.put(key, document);
+            unloaded.add(document);
+        }
+        return document;
+    }
+
+    private WriteResult openWorkspace(WriteOperation operation, Workspace workspace) {
+        WorkspaceRow row = workspace.row;
+        if (Changes.isDeleted(row)) {
+            if (operation.getIfVersion() != row.getDeletedVersion()) {
+                return createResult(Outcome.WORKSPACE_DELETED, row.getDeletedVersion());
+            }
+        } else if (row.getLatestVersion() != 0) {
+            return createResult(Outcome.APPLIED, row.getLatestVersion());
+        } else if (operation.hasIfVersion()) {
+            return createResult(Outcome.VERSION_MISMATCH, 0);
+        }
+        workspace.row = row.toBuilder()
+                .setLatestVersion(++lastVersion)
+                .setOpenedVersion(lastVersion)
+                .setOpenedLogTimeMillis(logTimeMillis)
+                .build();
+        return createResult(Outcome.APPLIED, lastVersion);
+    }
+
+    private WriteResult deleteWorkspace(WriteOperation operation, Workspace workspace) {
+        WorkspaceRow row = workspace.row;
+        if (Changes.isDeleted(row)) {
+            return createResult(Outcome.APPLIED, row.getDeletedVersion());
+        }
+        if (operation.hasIfVersion() && operation.getIfVersion() != row.getLatestVersion()) {
+            return createResult(Outcome.VERSION_MISMATCH, row.getLatestVersion());
+        }
+        workspace.row = row.toBuilder()
+                .setLatestVersion(++lastVersion)
+                .setDeletedVersion(lastVersion)
+                .setDeletedLogTimeMillis(logTimeMillis)
+                .clearDocumentCount()
+                .clearChunkCount()
+                .build();
+        changes.add(Changes.createDeletionChange(operation.getKey(), workspace.row));
+        replacedChunkLists.add(ByteString.EMPTY);
+        return createResult(Outcome.APPLIED, lastVersion);
+    }
+
+    private WriteResult applyToDocument(WriteOperation operation, Document document) {
+        WorkspaceRow workspace = document.workspace.row;
+        if (Changes.isDeleted(workspace)) {
+            return createResult(Outcome.WORKSPACE_DELETED, workspace.getDeletedVersion());
+        }
+        DocumentRow previous = Changes.hideIfDeleted(document.row, workspace);
+        WriteResult earlyResult = checkConditions(operation, previous);
+        if (earlyResult != null) {
+            return earlyResult;
+        }
+        DocumentRow.Builder row = previous.toBuilder().setVersion(++lastVersion).setLogTimeMillis(logTimeMillis);
+        if (operation.hasSourceVersion()) {
+            row.setSource(SourceVersion.newBuilder()
+                    .setSourceVersion(operation.getSourceVersion())
+                    .setOperationDigest(operation.getOperationDigest())
+                    .setFirstVersion(lastVersion));
+        }
+        if (operation.hasPut()) {
+            applyPut(operation.getPut(), document, previous, row);
+        } else if (operation.hasPatch()) {
+            applyPatch(operation.getPatch(), row);
+        } else {
+            row.clearHeader().clearTextVersion();
+        }
+        document.row = row.build();
+        document.workspace.row = workspace.toBuilder()
+                .setLatestVersion(lastVersion)
+                .setDocumentCount(
+                        workspace.getDocumentCount() + countDocuments(document.row) - countDocuments(previous))
+                .setChunkCount(workspace.getChunkCount() + countChunks(document.row) - countChunks(previous))
+                .build();
+        ByteString text = operation.hasPut() ? operation.getPut().getPageText() : null;
+        changes.add(Changes.createDocumentChange(operation.getKey(), document.row, text));
+        replacedChunkLists.add(previous.getHeader().getChunkList());
+        return createResult(Outcome.APPLIED, lastVersion);
+    }
+
+    /** Returns the result of an operation that must not change the document, or null. */
+    private static @Nullable WriteResult checkConditions(WriteOperation operation, DocumentRow previous) {
+        // The source version comes first, so that the retry of a conditional write gets the first attempt's result.
+        if (operation.hasSourceVersion() && previous.hasSource()) {
+            SourceVersion source = previous.getSource();
+            if (operation.getSourceVersion() < source.getSourceVersion()) {
+                return createResult(Outcome.STALE_SOURCE_VERSION, 0);
+            }
+            if (operation.getSourceVersion() == source.getSourceVersion()) {
+                return operation.getOperationDigest().equals(source.getOperationDigest())
+                        ? createResult(Outcome.APPLIED, source.getFirstVersion())
+                        : createResult(Outcome.SOURCE_VERSION_CONFLICT, 0);
+            }
+        }
+        long liveVersion = previous.hasHeader() ? previous.getVersion() : 0;
+        if (operation.hasIfVersion() && (liveVersion == 0 || operation.getIfVersion() != liveVersion)) {
+            return createResult(Outcome.VERSION_MISMATCH, liveVersion);
+        }
+        return operation.hasPatch() && liveVersion == 0 ? createResult(Outcome.NOT_FOUND, 0) : null;
+    }
+
+    private void applyPut(PutDocument put, Document document, DocumentRow previous, DocumentRow.Builder row) {
+        row.setHeader(put.getHeader());
+        if (put.hasReaders()) {
+            row.setReaders(put.getReaders());
+        } else if (!previous.hasReaders()) {
+            row.setReaders(DEFAULT_READERS);
+        }
+        // Equal chunk lists can still differ in the whitespace between chunks, so they only select what to compare.
+        boolean textUnchanged = previous.hasHeader()
+                && previous.getHeader().getChunkList().equals(put.getHeader().getChunkList())
+                && put.getPageText().equals(readText(document));
+        if (!textUnchanged) {
+            document.newText = put.getPageText();
+            row.setTextVersion(lastVersion);
+        }
+    }
+
+    private static void applyPatch(PatchDocument patch, DocumentRow.Builder row) {
+        DocumentHeader.Builder header = row.getHeader().toBuilder();
+        if (patch.hasTitle()) {
+            header.setTitle(patch.getTitle());
+        }
+        if (patch.hasAttributes()) {
+            header.clearAttributes().addAllAttributes(patch.getAttributes().getAttributesList());
+        }
+        if (patch.hasReaders()) {
+            row.setReaders(patch.getReaders());
+        }
+        row.setHeader(header);
+    }
+
+    private ByteString readText(Document document) {
+        return document.newText != null
+                ? document.newText
+                : new PartitionReader(database).readText(ByteString.copyFrom(document.key));
+    }
+
+    private static int countDocuments(DocumentRow row) {
+        return row.hasHeader() ? 1 : 0;
+    }
+
+    private static int countChunks(DocumentRow row) {
+        return ChunkList.countChunks(row.getHeader().getChunkList());
+    }
+
+    private static WriteResult createResult(Outcome outcome, long version) {
+        return WriteResult.newBuilder().setOutcome(outcome).setVersion(version).build();
+    }
+
+    /** A row as it is stored and as the operations so far have left it. */
+    private abstract static sealed class Target permits Workspace, Document {
+        final byte[] key;
+
+        Target(ByteString key) {
+            this.key = key.toByteArray();
+        }
+
+        abstract void loadRow(byte @Nullable [] value);
+    }
+
+    private static final class Workspace extends Target {
+        WorkspaceRow stored = WorkspaceRow.getDefaultInstance();
+        WorkspaceRow row = stored;
+
+        Workspace(ByteString key) {
+            super(key);
+        }
+
+        @Override
+        void loadRow(byte @Nullable [] value) {
+            stored = LogTables.parseValue(WorkspaceRow.parser(), value);
+            row = stored;
+        }
+    }
+
+    private static final class Document extends Target {
+        final Workspace workspace;
+        DocumentRow stored = DocumentRow.getDefaultInstance();
+        DocumentRow row = stored;
+
+        @Nullable
+        ByteString newText;
+
+        Document(ByteString key, Workspace workspace) {
+            super(key);
+            this.workspace = workspace;
+        }
+
+        @Override
+        void loadRow(byte @Nullable [] value) {
+            stored = LogTables.decodeDocument(value);
+            row = stored;
+        }
+    }
+}

@@ -1,0 +1,150 @@
+package com.worthwise.log.write;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.log.message.DocumentRow;
+import com.worthwise.log.state.Changes;
+import com.worthwise.log.state.PartitionReader;
+import com.worthwise.log.state.PartitionState;
+import com.worthwise.protocol.ChunkList;
+import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.message.KeyRange;
+import com.worthwise.protocol.message.WriteOperation;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Decides, before an entry is proposed, which of its puts the backlog bounds refuse. Owned by the group's event loop.
+ *
+ * <p>Far from every bound a put costs one addition. Near one, the put is compared with the stored document and with the
+ * unapplied operations, so that exactly the puts that add a chunk count and are refused.
+ */
+final class BacklogAdmission {
+    /** The headroom below which chunks are counted exactly. */
+    private static final long EXACT_HEADROOM_CHUNK_COUNT = 65_536;
+    /**
+     * A workspace may hold this multiple of the partition's unused capacity. As the partition fills, the limit falls to
+     * zero and reaches the heaviest workspace first.
+     */
+    private static final long UNUSED_CAPACITY_FACTOR = 4;
+
+    private final WriteLimits limits;
+    private final PartitionState state;
+    private final BacklogTracker tracker;
+    private final Deque<Reservation> reservations = new ArrayDeque<>();
+
+    BacklogAdmission(WriteLimits limits, PartitionState state, BacklogTracker tracker) {
+        this.limits = limits;
+        this.state = state;
+        this.tracker = tracker;
+    }
+
+    /** Starts the admission of one entry. Release the result when the entry has applied or failed. */
+    Reservation openReservation() {
+        long partitionChunkCount = tracker.getChunkCount();
+        for (Reservation reservation : reservations) {
+            partitionChunkCount += reservation.chunkCount;
+        }
+        long minVersion = state.getApplied().getAppliedVersion() - limits.maxStoreLagVersions() + 1;
+        Reservation reservation = new Reservation(partitionChunkCount, tracker.listLaggingRanges(minVersion));
+        reservations.addLast(reservation);
+        return reservation;
+    }
+
+    /** Returns true if a leader without backlog reports could soon admit a put beyond a bound. */
+    boolean isNearBound() {
+        long chunkCount = tracker.getChunkCount();
+        return computeWorkspaceLimit(chunkCount) - chunkCount <= EXACT_HEADROOM_CHUNK_COUNT;
+    }
+
+    private long computeWorkspaceLimit(long partitionChunkCount) {
+        return Math.min(
+                limits.maxWorkspaceChunkCount(),
+                UNUSED_CAPACITY_FACTOR * (limits.maxPartitionChunkCount() - partitionChunkCount));
+    }
+
+    /** The chunks that the admitted puts of one unapplied entry can add. */
+    final class Reservation {
+        private final long earlierChunkCount;
+        private final List<KeyRange> laggingRanges;
+        private final Map<ByteString, Long> chunkCountsByWorkspace = new HashMap<>();
+        private final Map<ByteString, ByteString> chunkListsByDocument = new HashMap<>();
+        private long chunkCount;
+
+        private Reservation(long earlierChunkCount, List<KeyRange> laggingRanges) {
+            this.earlierChunkCount = earlierChunkCount;
+            this.laggingRanges = laggingRanges;
+        }
+
+        /** Returns false if {@code operation} is a put that adds a chunk to a full backlog. */
+        boolean admitOperation(WriteOperation operation) {
+            if (!operation.hasPut() && !operation.hasDelete()) {
+                return true;
+            }
+            ByteString chunkList = operation.getPut().getHeader().getChunkList();
+            long partitionChunkCount = earlierChunkCount + chunkCount;
+            long workspaceLimit = computeWorkspaceLimit(partitionChunkCount);
+            if (workspaceLimit - partitionChunkCount > EXACT_HEADROOM_CHUNK_COUNT && laggingRanges.isEmpty()) {
+                chunkCount += ChunkList.countChunks(chunkList);
+                return true;
+            }
+            ByteString key = operation.getKey();
+            ByteString workspaceKey = Keys.getWorkspaceKey(key);
+            long headroom = isLagging(key) ? 0 : workspaceLimit - countWorkspaceChunks(workspaceKey);
+            long addedCount = ChunkList.countChunks(chunkList);
+            if (addedCount > 0 && headroom <= EXACT_HEADROOM_CHUNK_COUNT) {
+                addedCount = countAddedChunks(operation, workspaceKey);
+                if (addedCount < 0) {
+                    return true;
+                }
+                if (addedCount > 0 && headroom <= 0) {
+                    return false;
+                }
+            }
+            chunkCount += addedCount;
+            chunkCountsByWorkspace.merge(workspaceKey, addedCount, Long::sum);
+            chunkListsByDocument.put(key, chunkList);
+            return true;
+        }
+
+        void release() {
+            reservations.remove(this);
+        }
+
+        private boolean isLagging(ByteString key) {
+            return laggingRanges.stream().anyMatch(range -> KeyRanges.containsKey(range, key));
+        }
+
+        private long countWorkspaceChunks(ByteString workspaceKey) {
+            long count = tracker.getChunkCount(workspaceKey);
+            for (Reservation reservation : reservations) {
+                count += reservation.chunkCountsByWorkspace.getOrDefault(workspaceKey, 0L);
+            }
+            return count;
+        }
+
+        /** Returns the chunks that {@code put} adds, or -1 if the state machine will leave the document unchanged. */
+        private int countAddedChunks(WriteOperation put, ByteString workspaceKey) {
+            ByteString chunkList = put.getPut().getHeader().getChunkList();
+            PartitionReader reader = state.createLoopReader();
+            DocumentRow stored = reader.readDocument(put.getKey());
+            boolean superseded = put.hasSourceVersion()
+                    && stored.hasSource()
+                    && put.getSourceVersion() <= stored.getSource().getSourceVersion();
+            boolean mismatched = put.hasIfVersion() && put.getIfVersion() < stored.getVersion();
+            if (superseded || mismatched || Changes.isDeleted(reader.readWorkspace(workspaceKey))) {
+                return -1;
+            }
+            for (Reservation reservation : reservations.reversed()) {
+                ByteString unapplied = reservation.chunkListsByDocument.get(put.getKey());
+                if (unapplied != null) {
+                    return BacklogTracker.countAddedChunks(unapplied, chunkList);
+                }
+            }
+            return BacklogTracker.countAddedChunks(stored.getHeader().getChunkList(), chunkList);
+        }
+    }
+}

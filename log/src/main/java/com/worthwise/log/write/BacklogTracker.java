@@ -1,0 +1,144 @@
+package com.worthwise.log.write;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.log.state.AppliedState;
+import com.worthwise.log.state.AppliedWrites;
+import com.worthwise.protocol.ChunkHash;
+import com.worthwise.protocol.ChunkList;
+import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.message.Change;
+import com.worthwise.protocol.message.KeyRange;
+import com.worthwise.protocol.message.ReportBacklogRequest;
+import com.worthwise.protocol.message.Role;
+import com.worthwise.protocol.message.ShardDescriptor;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** The backlog of every store shard of a partition, during one leadership. Owned by the group's event loop. */
+final class BacklogTracker {
+    /** Up to this many comparisons, searching the old chunk list is cheaper than building sets. */
+    private static final int MAX_SEARCHED_PAIR_COUNT = 4096;
+
+    private final NavigableMap<ByteString, ShardBacklog> vectorShardsByStartKey = new TreeMap<>(Keys::compareKeys);
+    private Map<Long, ShardBacklog> shardsById = new LinkedHashMap<>();
+
+    BacklogTracker(AppliedState applied) {
+        updateShards(applied);
+    }
+
+    /** Returns the number of distinct hashes in {@code newList} that {@code oldList} lacks. */
+    static int countAddedChunks(ByteString oldList, ByteString newList) {
+        ChunkList oldChunks = new ChunkList(oldList);
+        ChunkList newChunks = new ChunkList(newList);
+        int chunkCount = newChunks.getChunkCount();
+        if ((long) chunkCount * (chunkCount + oldChunks.getChunkCount()) > MAX_SEARCHED_PAIR_COUNT) {
+            Set<ChunkHash> added = newChunks.collectHashes();
+            added.removeAll(oldChunks.collectHashes());
+            return added.size();
+        }
+        int addedCount = 0;
+        for (int index = 0; index < chunkCount; index++) {
+            ChunkHash hash = newChunks.getHash(index);
+            if (oldChunks.findChunk(hash) < 0 && newChunks.findChunk(hash) == index) {
+                addedCount++;
+            }
+        }
+        return addedCount;
+    }
+
+    /** Follows the shard table of {@code applied}, and keeps what is known of the shards that remain. */
+    void updateShards(AppliedState applied) {
+        Map<Long, ShardBacklog> previous = shardsById;
+        shardsById = new LinkedHashMap<>();
+        vectorShardsByStartKey.clear();
+        for (ShardDescriptor shard : applied.partition().getShardsList()) {
+            ShardBacklog backlog = Objects.requireNonNullElseGet(
+                    previous.get(shard.getShardId()), () -> new ShardBacklog(shard, applied.getAppliedVersion()));
+            backlog.setShard(shard);
+            shardsById.put(shard.getShardId(), backlog);
+            if (shard.getStore() == Role.VECTOR) {
+                vectorShardsByStartKey.put(shard.getRange().getStartKey(), backlog);
+            }
+        }
+    }
+
+    /** Forgets all reports, so that skipped versions do not count as a store's lag. */
+    void resetShards(AppliedState applied) {
+        shardsById.clear();
+        updateShards(applied);
+    }
+
+    void handleReport(ReportBacklogRequest report, long nowMillis) {
+        ShardBacklog backlog = shardsById.get(report.getShardId());
+        if (backlog != null
+                && backlog.getShard().getReplicasList().stream()
+                        .anyMatch(replica -> replica.getReplicaId() == report.getReplicaId())) {
+            backlog.handleReport(report, nowMillis);
+        }
+    }
+
+    /** Returns true if every vector shard has reported. */
+    boolean hasAllReports() {
+        return vectorShardsByStartKey.values().stream().allMatch(ShardBacklog::hasReport);
+    }
+
+    /** Adds the new chunks of applied puts, and cancels the backlog of deleted workspaces. */
+    void recordWrites(AppliedWrites writes) {
+        for (int index = 0; index < writes.changes().size(); index++) {
+            Change change = writes.changes().get(index);
+            if (change.getKind() == Change.Kind.WORKSPACE_DELETION) {
+                vectorShardsByStartKey
+                        .values()
+                        .forEach(shard -> shard.removeWorkspace(change.getVersion(), change.getKey()));
+            } else if (change.getTextVersion() == change.getVersion()) {
+                int addedCount = countAddedChunks(
+                        writes.replacedChunkLists().get(index),
+                        change.getHeader().getChunkList());
+                if (addedCount > 0) {
+                    Objects.requireNonNull(vectorShardsByStartKey.floorEntry(change.getKey()))
+                            .getValue()
+                            .addChunks(change.getVersion(), Keys.getWorkspaceKey(change.getKey()), addedCount);
+                }
+            }
+        }
+    }
+
+    long getChunkCount() {
+        long chunkCount = 0;
+        for (ShardBacklog shard : vectorShardsByStartKey.values()) {
+            chunkCount += Math.max(0, shard.getChunkCount());
+        }
+        return chunkCount;
+    }
+
+    long getChunkCount(ByteString workspaceKey) {
+        KeyRange range = Keys.getPrefixRange(workspaceKey);
+        ByteString firstKey = Objects.requireNonNullElse(vectorShardsByStartKey.floorKey(workspaceKey), workspaceKey);
+        long chunkCount = 0;
+        for (ShardBacklog shard : vectorShardsByStartKey.tailMap(firstKey).values()) {
+            if (!KeyRanges.isOverlapping(shard.getShard().getRange(), range)) {
+                break;
+            }
+            chunkCount += Math.max(0, shard.getChunkCount(workspaceKey));
+        }
+        return chunkCount;
+    }
+
+    /** Returns the ranges of the shards, of any store, whose best replica has not applied {@code minVersion}. */
+    List<KeyRange> listLaggingRanges(long minVersion) {
+        List<KeyRange> ranges = new ArrayList<>();
+        for (ShardBacklog shard : shardsById.values()) {
+            if (shard.getAppliedVersion() < minVersion) {
+                ranges.add(shard.getShard().getRange());
+            }
+        }
+        return ranges;
+    }
+}

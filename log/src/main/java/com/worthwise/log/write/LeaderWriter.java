@@ -1,0 +1,282 @@
+package com.worthwise.log.write;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.consensus.RaftGroup;
+import com.worthwise.log.message.LogCommand;
+import com.worthwise.log.state.AppliedState;
+import com.worthwise.log.state.AppliedWrites;
+import com.worthwise.log.state.PartitionState;
+import com.worthwise.log.write.WriteQueue.QueuedWrite;
+import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.message.Change;
+import com.worthwise.protocol.message.ChangePartitionRequest;
+import com.worthwise.protocol.message.ReportBacklogRequest;
+import com.worthwise.protocol.message.WriteOperation;
+import com.worthwise.protocol.message.WriteRequest;
+import com.worthwise.protocol.message.WriteResponse;
+import com.worthwise.protocol.message.WriteResult;
+import com.worthwise.protocol.message.WriteResult.Outcome;
+import com.worthwise.runtime.Clock;
+import com.worthwise.runtime.Futures;
+import com.worthwise.runtime.disk.DiskException;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Proposes the commands of one leadership of a partition. {@link #submitWrite}, {@link #submitReport}, {@link
+ * #getRates} and {@link #getBacklogChunkCount} are thread-safe. The rest runs on the group's event loop.
+ *
+ * <p>A write to an idle partition is proposed at once. Under load, entries are proposed at multiples of the linger on
+ * the monotonic clock, so that the partitions of a node share their fsyncs.
+ */
+public final class LeaderWriter {
+    private static final int MAX_UNAPPLIED_ENTRY_COUNT = 8;
+    private static final Duration REPORT_TIMEOUT = Duration.ofMillis(750);
+    private static final long MIN_TICK_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
+
+    private final WriteContext context;
+    private final RaftGroup group;
+    private final PartitionState state;
+    private final Clock clock;
+    private final LogClock logClock;
+    private final WriteQueue queue;
+    private final WriteStatistics statistics;
+    private final BacklogTracker tracker;
+    private final BacklogAdmission admission;
+    private volatile long backlogChunkCount;
+    private boolean collectingReports;
+    /** True if the queue's requests wait for reports or for an entry to apply, rather than for a timer. */
+    private boolean blocked;
+
+    private int unappliedEntryCount;
+    private long lastProposalNanos;
+
+    public LeaderWriter(WriteContext context, RaftGroup group, PartitionState state, LogClock logClock) {
+        this.context = context;
+        this.group = group;
+        this.state = state;
+        this.logClock = logClock;
+        clock = context.clock();
+        queue = new WriteQueue(context.limits().maxQueuedBytes());
+        statistics = new WriteStatistics(clock.getMonotonicMillis());
+        tracker = new BacklogTracker(state.getApplied());
+        admission = new BacklogAdmission(context.limits(), state, tracker);
+        lastProposalNanos = clock.getMonotonicNanos() - MIN_TICK_INTERVAL_NANOS;
+        collectingReports = state.getApplied().position().getNearBacklogBound() && !tracker.hasAllReports();
+        if (collectingReports) {
+            group.getEventLoop().schedule(REPORT_TIMEOUT, this::finishCollectingReports);
+        }
+    }
+
+    /** Queues {@code request}, or throws a definite refusal. */
+    public CompletableFuture<WriteResponse> submitWrite(WriteRequest request) {
+        state.getApplied().requireReadable();
+        request.getOperationsList().forEach(LeaderWriter::requireWellFormed);
+        CompletableFuture<WriteResponse> response = new CompletableFuture<>();
+        if (queue.addWrite(request, response, clock.getMonotonicMillis())) {
+            group.getEventLoop().execute(this::proposeQueuedWrites);
+        }
+        return response;
+    }
+
+    public void submitReport(ReportBacklogRequest report) {
+        group.getEventLoop().execute(() -> {
+            tracker.handleReport(report, clock.getMonotonicMillis());
+            if (collectingReports && tracker.hasAllReports()) {
+                finishCollectingReports();
+            }
+        });
+    }
+
+    public WriteStatistics.Rates getRates() {
+        return statistics.getRates();
+    }
+
+    public long getBacklogChunkCount() {
+        return backlogChunkCount;
+    }
+
+    /** Proposes a partition change. The result is the new descriptor, or the {@link RpcException} that rejects it. */
+    public CompletableFuture<Object> proposeChange(ChangePartitionRequest request) {
+        return proposeCommand(LogCommand.newBuilder().setChange(request), Object.class);
+    }
+
+    /** Moves the version counter past the versions that a forced recovery can have lost. */
+    public CompletableFuture<Void> proposeVersionSkip() {
+        return proposeCommand(LogCommand.newBuilder().setSkipVersions(true), AppliedWrites.class)
+                .thenRun(() -> tracker.resetShards(state.getApplied()));
+    }
+
+    /** Accounts for the writes of a command that has just been applied. */
+    public void recordWrites(AppliedWrites writes) {
+        tracker.recordWrites(writes);
+        for (Change change : writes.changes()) {
+            statistics.recordWrite(Keys.getWorkspaceKey(change.getKey()));
+        }
+    }
+
+    /** Accounts for a partition change that has just been applied. */
+    public void recordChange() {
+        tracker.updateShards(state.getApplied());
+    }
+
+    /** Advances the statistics and, on an idle partition, the log time. Call it once a second. */
+    public void runPeriodicTasks() {
+        statistics.advanceWindow(clock.getMonotonicMillis());
+        backlogChunkCount = tracker.getChunkCount();
+        if (unappliedEntryCount == 0 && clock.getMonotonicNanos() - lastProposalNanos >= MIN_TICK_INTERVAL_NANOS) {
+            proposeCommand(LogCommand.newBuilder(), AppliedWrites.class);
+        }
+    }
+
+    /** Refuses the requests that have not been proposed. The group decides the outcome of the others. */
+    public void close() {
+        queue.close(group.createNotLeaderException());
+    }
+
+    private void finishCollectingReports() {
+        collectingReports = false;
+        resumeProposing();
+    }
+
+    private void resumeProposing() {
+        if (blocked) {
+            proposeQueuedWrites();
+        }
+    }
+
+    private void proposeQueuedWrites() {
+        do {
+            blocked = collectingReports || unappliedEntryCount >= MAX_UNAPPLIED_ENTRY_COUNT;
+            List<QueuedWrite> writes = blocked ? List.of() : queue.takeEntry();
+            if (writes.isEmpty()) {
+                return;
+            }
+            proposeEntry(writes);
+        } while (queue.hasFullEntry());
+        long lingerNanos = Math.max(1, context.limits().linger().toNanos());
+        long delayNanos = lingerNanos - Math.floorMod(clock.getMonotonicNanos(), lingerNanos);
+        group.getEventLoop().schedule(Duration.ofNanos(delayNanos), this::proposeQueuedWrites);
+    }
+
+    private void proposeEntry(List<QueuedWrite> writes) {
+        BacklogAdmission.Reservation reservation = admission.openReservation();
+        LogCommand.Builder command = LogCommand.newBuilder();
+        // For each operation in order, its refusal, or null if it is in the command.
+        List<@Nullable Outcome> refusals = new ArrayList<>();
+        try {
+            for (QueuedWrite write : writes) {
+                for (WriteOperation operation : write.request().getOperationsList()) {
+                    Outcome refusal = findRefusal(operation, reservation);
+                    refusals.add(refusal);
+                    if (refusal == null) {
+                        command.addOperations(operation);
+                    }
+                }
+            }
+        } catch (DiskException e) {
+            reservation.release();
+            failWrites(writes, new RpcException(RpcStatus.UNAVAILABLE, "admission failed: " + e.getMessage()));
+            group.reportDiskFailure(e);
+            return;
+        }
+        if (command.getOperationsCount() == 0) {
+            reservation.release();
+            completeWrites(writes, refusals, List.of());
+            return;
+        }
+        context.metrics().recordEntry(command.getOperationsCount());
+        unappliedEntryCount++;
+        CompletableFuture<AppliedWrites> proposal = proposeCommand(command, AppliedWrites.class);
+        // Not a task of the loop, which discards its tasks when the replica closes.
+        proposal.whenComplete((applied, failure) -> {
+            if (failure == null) {
+                // The tracker has just counted these chunks, and no admission may count them twice.
+                reservation.release();
+                completeWrites(writes, refusals, applied.results());
+            } else {
+                failWrites(writes, RpcException.fromFailure(failure));
+            }
+        });
+        Futures.handleOnLoop(
+                proposal, group.getEventLoop(), _ -> finishEntry(reservation), _ -> finishEntry(reservation));
+    }
+
+    private void finishEntry(BacklogAdmission.Reservation reservation) {
+        reservation.release();
+        unappliedEntryCount--;
+        resumeProposing();
+    }
+
+    private @Nullable Outcome findRefusal(WriteOperation operation, BacklogAdmission.Reservation reservation) {
+        // The state machine checks the range again, because a split can be ordered before this entry.
+        if (!KeyRanges.containsKey(state.getApplied().partition().getRange(), operation.getKey())) {
+            return Outcome.MOVED;
+        }
+        if (operation.hasPut() && context.diskNearlyFull().getAsBoolean()) {
+            return Outcome.DISK_FULL;
+        }
+        return reservation.admitOperation(operation) ? null : Outcome.BACKLOG_FULL;
+    }
+
+    private <R> CompletableFuture<R> proposeCommand(LogCommand.Builder command, Class<R> resultType) {
+        lastProposalNanos = clock.getMonotonicNanos();
+        command.setLogTimeMillis(logClock.getLogTimeMillis())
+                .setWallClockMillis(clock.getWallClockMillis())
+                .setNearBacklogBound(admission.isNearBound());
+        return group.proposeCommand(command.build().toByteString(), resultType);
+    }
+
+    private void completeWrites(List<QueuedWrite> writes, List<@Nullable Outcome> refusals, List<WriteResult> results) {
+        AppliedState applied = state.getApplied();
+        Iterator<@Nullable Outcome> nextRefusal = refusals.iterator();
+        Iterator<WriteResult> nextResult = results.iterator();
+        for (QueuedWrite write : writes) {
+            WriteResponse.Builder response = WriteResponse.newBuilder();
+            for (int index = 0; index < write.request().getOperationsCount(); index++) {
+                Outcome refusal = nextRefusal.next();
+                WriteResult result = refusal == null
+                        ? nextResult.next()
+                        : WriteResult.newBuilder().setOutcome(refusal).build();
+                response.addResults(result);
+                context.metrics().recordOutcome(result.getOutcome());
+                if (result.getOutcome() == Outcome.MOVED) {
+                    response.setPartition(applied.partition());
+                }
+            }
+            write.response().complete(response.build());
+        }
+    }
+
+    private static void failWrites(List<QueuedWrite> writes, RpcException failure) {
+        writes.forEach(write -> write.response().completeExceptionally(failure));
+    }
+
+    /** An operation that the state machine cannot evaluate would halt every replica, so it never enters the log. */
+    private static void requireWellFormed(WriteOperation operation) {
+        ByteString key = operation.getKey();
+        boolean wellFormed;
+        try {
+            wellFormed = switch (operation.getKindCase()) {
+                case PUT, PATCH, DELETE -> Keys.getDocumentKey(key).size() == key.size();
+                case PUT_WORKSPACE, DELETE_WORKSPACE ->
+                    Keys.getWorkspaceKey(key).size() == key.size();
+                case KIND_NOT_SET -> false;
+            };
+        } catch (IndexOutOfBoundsException _) {
+            wellFormed = false;
+        }
+        if (!wellFormed) {
+            throw new RpcException(
+                    RpcStatus.REJECTED,
+                    "malformed operation: kind=" + operation.getKindCase() + " key=" + KeyRanges.formatKey(key));
+        }
+    }
+}

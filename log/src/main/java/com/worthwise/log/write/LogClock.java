@@ -1,0 +1,68 @@
+package com.worthwise.log.write;
+
+import com.worthwise.log.message.PositionRow;
+import com.worthwise.runtime.Clock;
+
+/**
+ * Estimates a partition's log time as an offset from the monotonic clock. The offset never decreases. The group's event
+ * loop updates it, and any thread reads it.
+ *
+ * <p>A command is applied after it was stamped, so each one gives a lower bound of the offset. That bound is tight only
+ * if the replica has followed a leader in real time. Otherwise a new leader also consults the wall clock.
+ */
+public final class LogClock {
+    private static final long REAL_TIME_TOLERANCE_MILLIS = 250;
+    private static final long REAL_TIME_SPAN_MILLIS = 900;
+    /** Covers the delay between stamping a command and applying it here, so that a failover loses no time. */
+    private static final long TAKEOVER_MARGIN_MILLIS = 20;
+
+    private final Clock clock;
+    private volatile long offsetMillis;
+    private boolean followedInRealTime;
+    private long spanOffsetMillis;
+    private long spanStartMillis;
+
+    public LogClock(Clock clock) {
+        this.clock = clock;
+        spanStartMillis = clock.getMonotonicMillis();
+        offsetMillis = -spanStartMillis;
+        spanOffsetMillis = offsetMillis;
+    }
+
+    public long getLogTimeMillis() {
+        return clock.getMonotonicMillis() + offsetMillis;
+    }
+
+    /** Returns the clock of a child partition, which continues this one. */
+    public LogClock createChildClock() {
+        LogClock child = new LogClock(clock);
+        child.offsetMillis = offsetMillis;
+        child.followedInRealTime = followedInRealTime;
+        return child;
+    }
+
+    /** Takes in the position after a command, a state copy or a restart. */
+    public void observePosition(PositionRow position) {
+        long nowMillis = clock.getMonotonicMillis();
+        long observedOffsetMillis = position.getLogTimeMillis() - nowMillis;
+        offsetMillis = Math.max(offsetMillis, observedOffsetMillis);
+        if (Math.abs(observedOffsetMillis - spanOffsetMillis) > REAL_TIME_TOLERANCE_MILLIS) {
+            spanOffsetMillis = observedOffsetMillis;
+            spanStartMillis = nowMillis;
+        } else if (nowMillis - spanStartMillis >= REAL_TIME_SPAN_MILLIS) {
+            followedInRealTime = true;
+        }
+    }
+
+    /** Accounts for the time since {@code position}, the last command of earlier leaders. */
+    public void startLeading(PositionRow position) {
+        long newOffsetMillis = offsetMillis + TAKEOVER_MARGIN_MILLIS;
+        if (!followedInRealTime) {
+            long elapsedMillis = clock.getWallClockMillis() - position.getWallClockMillis();
+            newOffsetMillis =
+                    Math.max(newOffsetMillis, position.getLogTimeMillis() + elapsedMillis - clock.getMonotonicMillis());
+        }
+        offsetMillis = newOffsetMillis;
+        followedInRealTime = true;
+    }
+}

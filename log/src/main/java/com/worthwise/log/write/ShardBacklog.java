@@ -1,0 +1,156 @@
+package com.worthwise.log.write;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.protocol.message.ReportBacklogRequest;
+import com.worthwise.protocol.message.ShardDescriptor;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the leader knows of one store shard: its best replica's report, plus the chunks accepted above that report's
+ * version. Owned by the group's event loop.
+ */
+final class ShardBacklog {
+    /** After this time without a newer report from the best replica, any replica that is as far replaces it. */
+    private static final long REPORT_LIFETIME_MILLIS = 2000;
+
+    private static final int MAX_ADDITION_COUNT = 65_536;
+    private static final int MERGED_WORKSPACE_COUNT = 1024;
+
+    private final Deque<Addition> additions = new ArrayDeque<>();
+    private final Map<ByteString, Long> addedCountsByWorkspace = new HashMap<>();
+    private final Map<ByteString, Long> reportedCountsByWorkspace = new HashMap<>();
+    private ShardDescriptor shard;
+    private long addedCount;
+    private long reportedCount;
+    private long appliedVersion;
+    private @Nullable Long reportingReplicaId;
+    private long reportMillis;
+
+    /** New chunks that a report includes from {@code version} on. */
+    private record Addition(long version, ByteString workspaceKey, long chunkCount) {}
+
+    /** Until its first report, the shard counts as having applied {@code assumedVersion} with no pending chunk. */
+    ShardBacklog(ShardDescriptor shard, long assumedVersion) {
+        this.shard = shard;
+        appliedVersion = assumedVersion;
+    }
+
+    ShardDescriptor getShard() {
+        return shard;
+    }
+
+    void setShard(ShardDescriptor newShard) {
+        shard = newShard;
+    }
+
+    boolean hasReport() {
+        return reportingReplicaId != null;
+    }
+
+    long getAppliedVersion() {
+        return appliedVersion;
+    }
+
+    long getChunkCount() {
+        return reportedCount + addedCount;
+    }
+
+    long getChunkCount(ByteString workspaceKey) {
+        return reportedCountsByWorkspace.getOrDefault(workspaceKey, 0L)
+                + addedCountsByWorkspace.getOrDefault(workspaceKey, 0L);
+    }
+
+    /** Records a put at {@code version}. Versions must not decrease. */
+    void addChunks(long version, ByteString workspaceKey, long chunkCount) {
+        if (additions.size() == MAX_ADDITION_COUNT) {
+            mergeAdditions();
+        }
+        appendAddition(new Addition(version, copyKey(workspaceKey), chunkCount));
+    }
+
+    /** Cancels the backlog of a workspace that was deleted at {@code version}, until a report reflects that. */
+    void removeWorkspace(long version, ByteString workspaceKey) {
+        long chunkCount = getChunkCount(workspaceKey);
+        if (chunkCount > 0) {
+            addChunks(version, workspaceKey, -chunkCount);
+        }
+    }
+
+    /** Adopts {@code report} if it is from the best replica: the one that is furthest and has the least backlog. */
+    void handleReport(ReportBacklogRequest report, long nowMillis) {
+        if (reportingReplicaId != null) {
+            boolean replaceable =
+                    reportingReplicaId == report.getReplicaId() || nowMillis - reportMillis > REPORT_LIFETIME_MILLIS;
+            if (report.getAppliedVersion() < appliedVersion
+                    || (!replaceable && report.getPendingCount() > estimatePendingCount(report.getAppliedVersion()))) {
+                return;
+            }
+        }
+        reportingReplicaId = report.getReplicaId();
+        reportMillis = nowMillis;
+        appliedVersion = report.getAppliedVersion();
+        reportedCount = report.getPendingCount();
+        reportedCountsByWorkspace.clear();
+        for (ReportBacklogRequest.WorkspaceBacklog workspace : report.getWorkspacesList()) {
+            reportedCountsByWorkspace.put(workspace.getWorkspaceKey(), workspace.getPendingCount());
+        }
+        while (!additions.isEmpty() && additions.getFirst().version() <= appliedVersion) {
+            Addition addition = additions.removeFirst();
+            adjustAddedCounts(addition.workspaceKey(), -addition.chunkCount());
+        }
+    }
+
+    private long estimatePendingCount(long version) {
+        long pendingCount = reportedCount;
+        for (Addition addition : additions) {
+            if (addition.version() > version) {
+                break;
+            }
+            pendingCount += addition.chunkCount();
+        }
+        return pendingCount;
+    }
+
+    /** Bounds the memory while the shard is down: one addition for each heavy workspace, and one for all others. */
+    private void mergeAdditions() {
+        long version = additions.getLast().version();
+        Map<ByteString, Long> counts = new LinkedHashMap<>();
+        additions.forEach(addition -> counts.merge(addition.workspaceKey(), addition.chunkCount(), Long::sum));
+        List<Addition> heaviest = counts.entrySet().stream()
+                .map(entry -> new Addition(version, entry.getKey(), entry.getValue()))
+                .sorted(Comparator.comparingLong(addition -> -Math.abs(addition.chunkCount())))
+                .limit(MERGED_WORKSPACE_COUNT)
+                .toList();
+        long totalCount = addedCount;
+        additions.clear();
+        addedCountsByWorkspace.clear();
+        addedCount = 0;
+        heaviest.forEach(this::appendAddition);
+        appendAddition(new Addition(version, ByteString.EMPTY, totalCount - addedCount));
+    }
+
+    private void appendAddition(Addition addition) {
+        additions.addLast(addition);
+        adjustAddedCounts(addition.workspaceKey(), addition.chunkCount());
+    }
+
+    private void adjustAddedCounts(ByteString workspaceKey, long delta) {
+        addedCount += delta;
+        addedCountsByWorkspace.compute(workspaceKey, (_, count) -> {
+            long sum = (count == null ? 0 : count) + delta;
+            return sum == 0 ? null : sum;
+        });
+    }
+
+    /** A slice of a command would keep the whole command in memory. */
+    private static ByteString copyKey(ByteString key) {
+        return ByteString.copyFrom(key.asReadOnlyByteBuffer());
+    }
+}

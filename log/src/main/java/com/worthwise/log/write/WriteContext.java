@@ -1,0 +1,15 @@
+package com.worthwise.log.write;
+
+import com.worthwise.protocol.message.WriteResult;
+import com.worthwise.runtime.Clock;
+import java.util.function.BooleanSupplier;
+
+/** What the writers of all partitions of a node share. */
+public record WriteContext(Clock clock, WriteLimits limits, BooleanSupplier diskNearlyFull, Metrics metrics) {
+    /** The events of the write path that are counted. */
+    public interface Metrics {
+        void recordEntry(int operationCount);
+
+        void recordOutcome(WriteResult.Outcome outcome);
+    }
+}
