@@ -1,6 +1,8 @@
 package com.worthwise.protocol;
 
 import com.google.protobuf.Empty;
+import com.worthwise.protocol.message.CopyRowsRequest;
+import com.worthwise.protocol.message.CopyRowsResponse;
 import com.worthwise.protocol.message.FindSplitKeyRequest;
 import com.worthwise.protocol.message.FindSplitKeyResponse;
 import com.worthwise.protocol.message.GetChunkTextsRequest;
@@ -44,6 +46,10 @@ public final class StoreMethods {
     /** Any store. Returns when the compaction has finished. */
     public static final RpcMethod<ReplicaRequest, Empty> COMPACT_REPLICA =
             new RpcMethod<>(406, "compact_replica", ReplicaRequest.parser(), Empty.parser());
+
+    /** Any store. The replica must have caught up, and may be retired. */
+    public static final RpcMethod<CopyRowsRequest, CopyRowsResponse> COPY_ROWS =
+            new RpcMethod<>(407, "copy_rows", CopyRowsRequest.parser(), CopyRowsResponse.parser());
 
     private StoreMethods() {}
 }

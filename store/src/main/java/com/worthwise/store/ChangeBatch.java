@@ -30,7 +30,6 @@ public record ChangeBatch(
      * @param firstVersion the version of the document's first change in this batch, which {@code change} may replace
      * @param firstLogTimeMillis the log time of that first change
      */
-    @SuppressWarnings("ArrayRecordComponent") // The arrays are those that the database takes and returns.
     public record DocumentChange(
             Change change, byte[] key, byte @Nullable [] previousRow, long firstVersion, long firstLogTimeMillis) {
         public boolean isTombstone() {

@@ -1,0 +1,53 @@
+package com.worthwise.store;
+
+import com.worthwise.protocol.LogMethods;
+import com.worthwise.protocol.message.ReportBacklogRequest;
+import com.worthwise.routing.PartitionRoute;
+import com.worthwise.runtime.Clock;
+import com.worthwise.runtime.Futures;
+import java.time.Duration;
+
+/** Reports the applied version and pending counts of a serving replica to the partition's leader, on its loop. */
+final class BacklogReporter {
+    private static final long UNCHANGED_INTERVAL_MILLIS = 1000;
+    private static final Duration ATTEMPT_TIMEOUT = Duration.ofMillis(500);
+    private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+    private final Clock clock;
+    private final ReplicaHandle replica;
+    private ReportBacklogRequest lastReport = ReportBacklogRequest.getDefaultInstance();
+    private long nextReportMillis = Long.MIN_VALUE;
+    private boolean reporting;
+
+    BacklogReporter(Clock clock, ReplicaHandle replica) {
+        this.clock = clock;
+        this.replica = replica;
+    }
+
+    /** Sends a report unless one is in flight, or an equal one was sent recently. */
+    void reportBacklog(Store store) {
+        long nowMillis = clock.getMonotonicMillis();
+        long pendingCount = store.getPendingCount();
+        boolean changed = lastReport.getAppliedVersion() != replica.getAppliedVersion()
+                || lastReport.getPendingCount() != pendingCount;
+        if (reporting || (!changed && nowMillis < nextReportMillis)) {
+            return;
+        }
+        PartitionRoute route = replica.getRoute();
+        ReportBacklogRequest.Builder report = ReportBacklogRequest.newBuilder()
+                .setPartitionId(route.getPartitionId())
+                .setShardId(replica.getShard().getShardId())
+                .setReplicaId(replica.getReplicaId())
+                .setAppliedVersion(replica.getAppliedVersion())
+                .setPendingCount(pendingCount);
+        store.addWorkspaceBacklogs(report);
+        lastReport = report.build();
+        nextReportMillis = nowMillis + UNCHANGED_INTERVAL_MILLIS;
+        reporting = true;
+        Futures.handleOnLoop(
+                route.getClient().callLeader(LogMethods.REPORT_BACKLOG, lastReport, ATTEMPT_TIMEOUT, TIMEOUT),
+                replica.getLoop(),
+                _ -> reporting = false,
+                _ -> reporting = false);
+    }
+}

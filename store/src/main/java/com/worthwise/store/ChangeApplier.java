@@ -1,0 +1,158 @@
+package com.worthwise.store;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.protocol.ChunkList;
+import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.message.Change;
+import com.worthwise.protocol.message.FetchChangesResponse;
+import com.worthwise.protocol.message.Freshness;
+import com.worthwise.protocol.message.KeyRange;
+import com.worthwise.protocol.message.ReplicaCheckpoint;
+import com.worthwise.runtime.disk.WriteBatch;
+import com.worthwise.store.ChangeBatch.DocumentChange;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Applies feed batches to one replica, on its loop, under the start-position, range and version guards. */
+final class ChangeApplier {
+    private final ReplicaDatabase database;
+    private final KeyRange range;
+    private final Store store;
+    private final WorkspaceDeleter deleter;
+    private final StoreMetrics metrics;
+    private long appliedChangeCount;
+
+    /** The last change of one document in a batch, and the first one. */
+    private record ChangeSpan(Change first, Change last) {}
+
+    ChangeApplier(
+            ReplicaDatabase database, KeyRange range, Store store, WorkspaceDeleter deleter, StoreMetrics metrics) {
+        this.database = database;
+        this.range = range;
+        this.store = store;
+        this.deleter = deleter;
+        this.metrics = metrics;
+    }
+
+    long getAppliedChangeCount() {
+        return appliedChangeCount;
+    }
+
+    /** Applies {@code batch} atomically, or has no effect unless it starts at the applied version and has this range. */
+    void applyBatch(FetchChangesResponse batch) {
+        ReplicaCheckpoint previous = database.getCheckpoint();
+        if (batch.getAfterVersion() != previous.getAppliedVersion()
+                || batch.getThroughVersion() < batch.getAfterVersion()
+                || !batch.getRange().equals(range)) {
+            metrics.fencedBatches.increment();
+            return;
+        }
+        ReplicaCheckpoint.Builder next = advanceCheckpoint(previous, batch);
+        if (batch.getChangesCount() == 0) {
+            database.updateCheckpoint(next.build());
+            return;
+        }
+        Map<ByteString, Long> deletionVersions = new LinkedHashMap<>();
+        List<DocumentChange> changes = selectChanges(collapseChanges(batch, deletionVersions), deletionVersions);
+        List<ByteString> deletedWorkspaceKeys = List.copyOf(deletionVersions.keySet());
+        WriteBatch mutations = new WriteBatch();
+        Runnable afterDeletion = deleter.deleteWorkspaces(deletedWorkspaceKeys, mutations, next);
+        next.setChunkCount(next.getChunkCount() + countAddedChunks(changes));
+        // Behind the barrier, an earlier batch may have omitted the version that a change of this one replaces.
+        boolean catchingUp = batch.getMayHaveSkipped() || previous.getAppliedVersion() < previous.getBarrierVersion();
+        Runnable onCommit = store.applyChanges(
+                new ChangeBatch(deletedWorkspaceKeys, changes, previous.getFreshness(), catchingUp), mutations);
+        database.commitBatch(mutations, next.build(), onCommit);
+        afterDeletion.run();
+        int changeCount = changes.size() + deletedWorkspaceKeys.size();
+        appliedChangeCount += changeCount;
+        metrics.appliedChanges.increment(changeCount);
+        metrics.appliedBatches.increment();
+    }
+
+    private static ReplicaCheckpoint.Builder advanceCheckpoint(ReplicaCheckpoint previous, FetchChangesResponse batch) {
+        ReplicaCheckpoint.Builder next = previous.toBuilder().setAppliedVersion(batch.getThroughVersion());
+        if (batch.getMayHaveSkipped()) {
+            next.setBarrierVersion(Math.max(previous.getBarrierVersion(), batch.getSourceAppliedVersion()));
+        }
+        if (next.getAppliedVersion() >= next.getBarrierVersion()) {
+            next.setFreshness(Freshness.newBuilder()
+                    .setVersion(next.getAppliedVersion())
+                    .setLogTimeMillis(
+                            Math.max(previous.getFreshness().getLogTimeMillis(), batch.getThroughLogTimeMillis())));
+        }
+        return next;
+    }
+
+    /** Returns one span for each document in the order of their last changes, and fills {@code deletionVersions}. */
+    private Collection<ChangeSpan> collapseChanges(FetchChangesResponse batch, Map<ByteString, Long> deletionVersions) {
+        Map<ByteString, ChangeSpan> spans = LinkedHashMap.newLinkedHashMap(batch.getChangesCount());
+        for (Change change : batch.getChangesList()) {
+            boolean workspaceDeletion = change.getKind() == Change.Kind.WORKSPACE_DELETION;
+            if (workspaceDeletion
+                    ? !KeyRanges.isOverlapping(range, Keys.getPrefixRange(change.getKey()))
+                    : !KeyRanges.containsKey(range, change.getKey())) {
+                throw new IllegalStateException("the feed sent key " + KeyRanges.formatKey(change.getKey())
+                        + " for range " + KeyRanges.formatRange(range));
+            }
+            if (workspaceDeletion) {
+                deletionVersions.put(change.getKey(), change.getVersion());
+            } else {
+                ChangeSpan earlier = spans.remove(change.getKey());
+                spans.put(change.getKey(), new ChangeSpan(earlier == null ? change : earlier.first(), change));
+            }
+        }
+        return spans.values();
+    }
+
+    /** Reads the stored rows with one call, and returns the changes that are newer than those and than a deletion. */
+    private List<DocumentChange> selectChanges(Collection<ChangeSpan> spans, Map<ByteString, Long> deletionVersions) {
+        List<byte[]> keys = new ArrayList<>(spans.size());
+        for (ChangeSpan span : spans) {
+            keys.add(span.last().getKey().toByteArray());
+        }
+        List<byte @Nullable []> rows =
+                keys.isEmpty() ? List.of() : database.getDatabase().getValues(database.getDocumentTable(), keys);
+        List<DocumentChange> changes = new ArrayList<>(spans.size());
+        int index = 0;
+        for (ChangeSpan span : spans) {
+            Change change = span.last();
+            byte[] key = keys.get(index);
+            byte[] row = rows.get(index++);
+            Long deletionVersion =
+                    deletionVersions.isEmpty() ? null : deletionVersions.get(Keys.getWorkspaceKey(change.getKey()));
+            if (deletionVersion != null) {
+                if (change.getVersion() <= deletionVersion) {
+                    continue;
+                }
+                row = null;
+            }
+            if (row != null && change.getVersion() <= DocumentRows.getVersion(row)) {
+                metrics.fencedChanges.increment();
+            } else if (row != null || change.getKind() == Change.Kind.DOCUMENT) {
+                changes.add(new DocumentChange(
+                        change,
+                        key,
+                        row,
+                        span.first().getVersion(),
+                        span.first().getLogTimeMillis()));
+            }
+        }
+        return changes;
+    }
+
+    private static long countAddedChunks(List<DocumentChange> changes) {
+        long addedCount = 0;
+        for (DocumentChange change : changes) {
+            byte[] previousRow = change.previousRow();
+            addedCount += ChunkList.countChunks(change.change().getHeader().getChunkList())
+                    - (previousRow == null ? 0 : DocumentRows.getChunkCount(previousRow));
+        }
+        return addedCount;
+    }
+}

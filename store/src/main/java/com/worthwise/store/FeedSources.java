@@ -1,0 +1,74 @@
+package com.worthwise.store;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Chooses the log replica that one store replica fetches from. For use by one thread.
+ *
+ * <p>It stays with a member while that delivers changes, and prefers the one on this node. A member that is cut off
+ * looks like an idle partition, so every empty poll moves on to the next member. One that fails or lags is avoided for a
+ * time that doubles with each failure.
+ */
+final class FeedSources {
+    private static final long MIN_AVOIDANCE_MILLIS = 2000;
+    private static final long MAX_AVOIDANCE_MILLIS = 64_000;
+
+    private final String localAddress;
+    private final Map<String, Avoidance> avoidances = new HashMap<>();
+    private int memberIndex;
+    private boolean delivering = true;
+
+    private record Avoidance(long durationMillis, long endMillis) {}
+
+    /** {@code replicaId} spreads the store replicas of a partition over its members. */
+    FeedSources(String localAddress, long replicaId) {
+        this.localAddress = localAddress;
+        memberIndex = Math.floorMod(replicaId, 1 << 10);
+    }
+
+    String chooseAddress(List<String> members, long nowMillis) {
+        if (!avoidances.isEmpty()) {
+            avoidances.keySet().retainAll(members);
+        }
+        if (delivering && members.contains(localAddress) && !isAvoided(localAddress, nowMillis)) {
+            memberIndex = members.indexOf(localAddress);
+        }
+        for (int skipped = 0; skipped < members.size(); skipped++) {
+            memberIndex %= members.size();
+            if (!isAvoided(members.get(memberIndex), nowMillis)) {
+                break;
+            }
+            memberIndex++;
+        }
+        return members.get(memberIndex % members.size());
+    }
+
+    void recordDelivery(String address) {
+        delivering = true;
+        avoidances.remove(address);
+    }
+
+    void recordEmptyPoll(List<String> members, long nowMillis) {
+        delivering = false;
+        memberIndex++;
+        // If the one member in use were cut off, avoiding all others would hide new changes.
+        if (members.stream().filter(member -> !isAvoided(member, nowMillis)).count() < 2) {
+            avoidances.clear();
+        }
+    }
+
+    void recordFailure(String address, long nowMillis) {
+        Avoidance previous = avoidances.get(address);
+        long durationMillis =
+                previous == null ? MIN_AVOIDANCE_MILLIS : Math.min(MAX_AVOIDANCE_MILLIS, 2 * previous.durationMillis());
+        avoidances.put(address, new Avoidance(durationMillis, nowMillis + durationMillis));
+        memberIndex++;
+    }
+
+    private boolean isAvoided(String address, long nowMillis) {
+        Avoidance avoidance = avoidances.get(address);
+        return avoidance != null && nowMillis < avoidance.endMillis();
+    }
+}

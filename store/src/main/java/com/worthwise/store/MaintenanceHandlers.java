@@ -1,0 +1,198 @@
+package com.worthwise.store;
+
+import com.google.protobuf.Empty;
+import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.LogMethods;
+import com.worthwise.protocol.StoreMethods;
+import com.worthwise.protocol.message.CopyRowsRequest;
+import com.worthwise.protocol.message.CopyRowsResponse;
+import com.worthwise.protocol.message.FindSplitKeyRequest;
+import com.worthwise.protocol.message.FindSplitKeyResponse;
+import com.worthwise.protocol.message.KeyRange;
+import com.worthwise.protocol.message.ReplicaRequest;
+import com.worthwise.protocol.message.ScanDocumentsRequest;
+import com.worthwise.protocol.message.StoreReplicaStatus;
+import com.worthwise.protocol.message.VerifyReplicaRequest;
+import com.worthwise.protocol.message.VerifyReplicaResponse;
+import com.worthwise.routing.PartitionRoute;
+import com.worthwise.runtime.Futures;
+import com.worthwise.runtime.NodeEnvironment;
+import com.worthwise.runtime.disk.DatabaseReader.Cursor;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
+import com.worthwise.runtime.rpc.Transport;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+
+/** Serves the requests that are the same for every store: status, copying, verification, split keys and compaction. */
+final class MaintenanceHandlers {
+    private static final int MAX_RUNNING_REQUEST_COUNT = 256;
+    private static final Duration SCAN_ATTEMPT_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration SCAN_TIMEOUT = Duration.ofSeconds(8);
+
+    private final NodeEnvironment environment;
+    private final ReplicaRegistry registry;
+    private final int batchBytes;
+    private final AtomicInteger runningRequestCount = new AtomicInteger();
+
+    MaintenanceHandlers(NodeEnvironment environment, ReplicaRegistry registry) {
+        this.environment = environment;
+        this.registry = registry;
+        batchBytes = StoreSettings.getBatchBytes(environment.getSettings());
+    }
+
+    void registerHandlers() {
+        Transport transport = environment.getTransport();
+        transport.registerHandler(StoreMethods.GET_REPLICA_STATUS, this::getStatus);
+        transport.registerHandler(StoreMethods.COPY_ROWS, this::copyRows);
+        transport.registerHandler(StoreMethods.VERIFY_REPLICA, this::verifyReplica);
+        transport.registerHandler(StoreMethods.FIND_SPLIT_KEY, this::findSplitKey);
+        transport.registerHandler(StoreMethods.COMPACT_REPLICA, this::compactReplica);
+    }
+
+    private CompletableFuture<StoreReplicaStatus> getStatus(ReplicaRequest request) {
+        return startOnLoop(request.getReplicaId(), (replica, result) -> result.complete(replica.refreshStatus()));
+    }
+
+    private CompletableFuture<CopyRowsResponse> copyRows(CopyRowsRequest request) {
+        return startOnLoop(request.getReplicaId(), (replica, result) -> {
+            requireCaughtUp(replica);
+            requireRange(replica, request.getRange());
+            ReplicaDatabase database = replica.getReplicaDatabase();
+            ReplicaDatabase.View view = database.createView();
+            readInBackground(replica, view, () -> RowExporter.exportRows(database, view, request), result);
+        });
+    }
+
+    private CompletableFuture<VerifyReplicaResponse> verifyReplica(VerifyReplicaRequest request) {
+        return startOnLoop(request.getReplicaId(), (replica, result) -> {
+            ReadScheduler.requireNotRetired(replica);
+            Store store = requireCaughtUp(replica);
+            requireRange(replica, request.getRange());
+            if (replica.getFreshness().getVersion() < request.getMinVersion()) {
+                throw ReadScheduler.createUnavailableFailure(replica);
+            }
+            ReplicaDatabase database = replica.getReplicaDatabase();
+            ReplicaDatabase.View view = database.createView();
+            PartitionRoute route = replica.getRoute();
+            ScanDocumentsRequest scanRequest = ScanDocumentsRequest.newBuilder()
+                    .setPartitionId(route.getPartitionId())
+                    .setRange(request.getRange())
+                    .setMinVersion(view.checkpoint().getAppliedVersion())
+                    .setIncludeText(store.needsPageTextToCompare())
+                    .setMaxBytes(batchBytes)
+                    .build();
+            Futures.handleOnLoop(
+                    route.getClient()
+                            .callAnyReplica(LogMethods.SCAN_DOCUMENTS, scanRequest, SCAN_ATTEMPT_TIMEOUT, SCAN_TIMEOUT),
+                    replica.getLoop(),
+                    scan -> readInBackground(
+                            replica,
+                            view,
+                            () -> new RowVerifier(database, view, store).compareRows(request.getRange(), scan),
+                            result),
+                    failure -> {
+                        result.completeExceptionally(new RpcException(
+                                RpcStatus.UNAVAILABLE,
+                                "cannot scan partitionId=" + route.getPartitionId() + ": " + failure.getMessage()));
+                        view.rows().close();
+                    });
+        });
+    }
+
+    private CompletableFuture<FindSplitKeyResponse> findSplitKey(FindSplitKeyRequest request) {
+        return startOnLoop(request.getReplicaId(), (replica, result) -> {
+            ReadScheduler.requireNotRetired(replica);
+            requireCaughtUp(replica);
+            requireRange(replica, request.getRange());
+            ReplicaDatabase database = replica.getReplicaDatabase();
+            ReplicaDatabase.View view = database.createView();
+            readInBackground(
+                    replica,
+                    view,
+                    () -> {
+                        try (Cursor cursor = ReplicaDatabase.openCursor(
+                                view.rows(), database.getDocumentTable(), request.getRange())) {
+                            return SplitKeyFinder.findSplitKey(cursor, request.getBetweenWorkspaces());
+                        }
+                    },
+                    result);
+        });
+    }
+
+    private CompletableFuture<Empty> compactReplica(ReplicaRequest request) {
+        return startOnLoop(request.getReplicaId(), (replica, result) -> {
+            replica.getReplicaDatabase().writeCheckpoint();
+            replica.runInBackground(() -> {
+                replica.getReplicaDatabase().compactAllTables();
+                result.complete(Empty.getDefaultInstance());
+            });
+        });
+    }
+
+    /** Runs {@code handler} on the replica's loop. The result fails if it throws a refusal or the replica closes. */
+    private <R> CompletableFuture<R> startOnLoop(
+            long replicaId, BiConsumer<StoreReplica, CompletableFuture<R>> handler) {
+        StoreReplica replica = registry.getReplica(replicaId);
+        if (runningRequestCount.incrementAndGet() > MAX_RUNNING_REQUEST_COUNT) {
+            runningRequestCount.decrementAndGet();
+            throw new RpcException(
+                    RpcStatus.OVERLOADED, MAX_RUNNING_REQUEST_COUNT + " maintenance requests are running");
+        }
+        CompletableFuture<R> result = new CompletableFuture<>();
+        WaitingReads.Read closeListener = new WaitingReads.Read() {
+            @Override
+            public void tryResume() {
+                if (replica.isClosed()) {
+                    result.completeExceptionally(ReadScheduler.createUnavailableFailure(replica));
+                }
+            }
+
+            @Override
+            public boolean isWaitingForFeed() {
+                return false;
+            }
+        };
+        replica.getWaitingReads().addRead(closeListener);
+        result.whenComplete((_, _) -> {
+            replica.getWaitingReads().removeRead(closeListener);
+            runningRequestCount.decrementAndGet();
+        });
+        closeListener.tryResume();
+        replica.getLoop().execute(() -> {
+            try {
+                handler.accept(replica, result);
+            } catch (RpcException e) {
+                result.completeExceptionally(e);
+            }
+        });
+        return result;
+    }
+
+    /** Completes {@code result} with the outcome of {@code read}, and closes {@code view}, which it reads. */
+    private static <R> void readInBackground(
+            StoreReplica replica, ReplicaDatabase.View view, Supplier<R> read, CompletableFuture<R> result) {
+        replica.runInBackground(() -> {
+            ReadScheduler.completeWithRead(replica, read, result);
+            view.rows().close();
+        });
+    }
+
+    private static Store requireCaughtUp(StoreReplica replica) {
+        Store store = replica.getStore();
+        if (store == null || !replica.hasCaughtUp()) {
+            throw ReadScheduler.createUnavailableFailure(replica);
+        }
+        return store;
+    }
+
+    private static void requireRange(StoreReplica replica, KeyRange range) {
+        if (!KeyRanges.containsRange(replica.getRange(), range)) {
+            throw replica.createMovedFailure("range=" + KeyRanges.formatRange(replica.getRange())
+                    + " does not hold requestRange=" + KeyRanges.formatRange(range));
+        }
+    }
+}

@@ -1,0 +1,238 @@
+package com.worthwise.store;
+
+import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.message.ReadTarget;
+import com.worthwise.protocol.message.StoreReplicaStatus.State;
+import com.worthwise.runtime.EventLoop;
+import com.worthwise.runtime.disk.DiskException;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Admits the reads of one store on a node, and bounds their number. Thread-safe. */
+final class ReadScheduler implements ReadAdmission {
+    /** A gateway can learn of a cut-over just before the replica does, so even a read without a wait gets this long. */
+    private static final long MIN_EPOCH_WAIT_MILLIS = 50;
+
+    private static final long MAX_WAIT_MILLIS = 30_000;
+
+    private final StoreContext context;
+    private final ReplicaRegistry registry;
+    private final int maxReadCount;
+    private final AtomicInteger readCount = new AtomicInteger();
+
+    ReadScheduler(StoreContext context, ReplicaRegistry registry) {
+        this.context = context;
+        this.registry = registry;
+        maxReadCount = context.environment().getSettings().get(StoreSettings.MAX_QUEUED_READS);
+    }
+
+    @Override
+    public <S extends Store, R> CompletableFuture<R> submitRead(
+            Class<S> storeClass, ReadTarget target, ReadOperation<S, R> operation) {
+        try {
+            StoreReplica replica = registry.getReplica(target.getReplicaId());
+            requireNotRetired(replica);
+            S store = getStore(replica, storeClass);
+            if (!operation.isWithinRange(replica.getRange())) {
+                throw replica.createMovedFailure(
+                        "range=" + KeyRanges.formatRange(replica.getRange()) + " does not hold the keys");
+            }
+            acquireSlot();
+            replica.countRead();
+            return new AdmittedRead<>(replica, store, target, operation).start();
+        } catch (RpcException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    @Override
+    public <S extends Store, R> CompletableFuture<R> submitPeerRead(
+            Class<S> storeClass, long replicaId, Function<S, R> read) {
+        CompletableFuture<R> result = new CompletableFuture<>();
+        try {
+            StoreReplica replica = registry.getReplica(replicaId);
+            S store = getStore(replica, storeClass);
+            acquireSlot();
+            runRead(replica, () -> read.apply(store), result);
+        } catch (RpcException e) {
+            result.completeExceptionally(e);
+        }
+        return result;
+    }
+
+    /** Completes {@code result} with the outcome of {@code read}, and reports a disk failure to {@code replica}. */
+    static <R> void completeWithRead(StoreReplica replica, Supplier<R> read, CompletableFuture<R> result) {
+        try {
+            result.complete(read.get());
+        } catch (DiskException e) {
+            result.completeExceptionally(new RpcException(
+                    RpcStatus.UNAVAILABLE, "replicaId=" + replica.getReplicaId() + " cannot read: " + e.getMessage()));
+            replica.reportFailure(e);
+        } catch (RuntimeException e) {
+            result.completeExceptionally(e);
+        }
+    }
+
+    static void requireNotRetired(StoreReplica replica) {
+        if (replica.getState() == State.RETIRED) {
+            throw replica.createMovedFailure("is retired");
+        }
+    }
+
+    static RpcException createUnavailableFailure(StoreReplica replica) {
+        return new RpcException(
+                RpcStatus.UNAVAILABLE,
+                "replicaId=" + replica.getReplicaId() + " is not ready: state=" + replica.getState() + " epoch="
+                        + replica.getShard().getEpoch() + " freshnessVersion="
+                        + replica.getFreshness().getVersion());
+    }
+
+    private static <S extends Store> S getStore(StoreReplica replica, Class<S> storeClass) {
+        Store store = replica.getStore();
+        if (store == null) {
+            throw createUnavailableFailure(replica);
+        }
+        if (!storeClass.isInstance(store)) {
+            throw new RpcException(
+                    RpcStatus.REJECTED,
+                    "replicaId=" + replica.getReplicaId() + " belongs to store "
+                            + replica.getShard().getStore());
+        }
+        return storeClass.cast(store);
+    }
+
+    private void acquireSlot() {
+        if (readCount.incrementAndGet() > maxReadCount) {
+            readCount.decrementAndGet();
+            context.metrics().refusedReads.increment();
+            throw new RpcException(
+                    RpcStatus.OVERLOADED,
+                    "the store holds " + StoreSettings.MAX_QUEUED_READS.key() + "=" + maxReadCount + " reads");
+        }
+    }
+
+    /** Runs a read that holds a slot, and releases the slot. */
+    private <R> void runRead(StoreReplica replica, Supplier<R> read, CompletableFuture<R> result) {
+        context.environment().getWorkerExecutor().execute(() -> {
+            completeWithRead(replica, read, result);
+            readCount.decrementAndGet();
+        });
+    }
+
+    /** A read that holds a slot, from its epoch check until it runs or is refused. */
+    private final class AdmittedRead<S extends Store, R> implements WaitingReads.Read {
+        private final CompletableFuture<R> result = new CompletableFuture<>();
+        private final AtomicBoolean decided = new AtomicBoolean();
+        private final StoreReplica replica;
+        private final S store;
+        private final ReadTarget target;
+        private final ReadOperation<S, R> operation;
+        private volatile EventLoop.@Nullable ScheduledTask timeoutTask;
+        private volatile boolean timedOut;
+
+        AdmittedRead(StoreReplica replica, S store, ReadTarget target, ReadOperation<S, R> operation) {
+            this.replica = replica;
+            this.store = store;
+            this.target = target;
+            this.operation = operation;
+        }
+
+        CompletableFuture<R> start() {
+            tryResume();
+            if (!decided.get()) {
+                long waitMillis = Math.min(MAX_WAIT_MILLIS, Integer.toUnsignedLong(target.getMaxWaitMillis()));
+                Duration timeout =
+                        Duration.ofMillis(hasEpoch() ? waitMillis : Math.max(waitMillis, MIN_EPOCH_WAIT_MILLIS));
+                replica.getWaitingReads().addRead(this);
+                timeoutTask = context.environment().getTimer().schedule(timeout, () -> {
+                    timedOut = true;
+                    tryResume();
+                });
+                // The replica can have advanced between the first check and the registration.
+                tryResume();
+                if (decided.get()) {
+                    stopWaiting();
+                } else if (isWaitingForFeed()) {
+                    replica.skipLinger();
+                }
+            }
+            return result;
+        }
+
+        @Override
+        public void tryResume() {
+            try {
+                if (isReady() && claimDecision()) {
+                    runRead(replica, this::readRows, result);
+                }
+            } catch (RpcException e) {
+                if (claimDecision()) {
+                    readCount.decrementAndGet();
+                    result.completeExceptionally(e);
+                }
+            }
+        }
+
+        @Override
+        public boolean isWaitingForFeed() {
+            return !hasEpoch() || replica.getFreshness().getVersion() < target.getMinVersion();
+        }
+
+        /** Returns whether the read can run now, or throws its refusal. */
+        private boolean isReady() {
+            requireNotFenced();
+            if (!hasEpoch()) {
+                if (timedOut || replica.getStore() == null || !replica.hasCaughtUp()) {
+                    throw createUnavailableFailure(replica);
+                }
+                return false;
+            }
+            long minVersion = target.getMinVersion();
+            return timedOut
+                    || minVersion == 0
+                    || target.getMaxWaitMillis() == 0
+                    || (replica.getFreshness().getVersion() >= minVersion
+                            && operation.reflectsVersion(store, minVersion));
+        }
+
+        private boolean hasEpoch() {
+            return replica.getState() == State.SERVING && replica.getShard().getEpoch() >= target.getShardEpoch();
+        }
+
+        private void requireNotFenced() {
+            requireNotRetired(replica);
+            long epoch = replica.getShard().getEpoch();
+            if (epoch > target.getShardEpoch() && replica.getState() == State.SERVING) {
+                throw replica.createMovedFailure("requestEpoch=" + target.getShardEpoch() + " currentEpoch=" + epoch);
+            }
+        }
+
+        private R readRows() {
+            requireNotFenced();
+            return operation.readRows(store, replica.getFreshness());
+        }
+
+        private boolean claimDecision() {
+            if (!decided.compareAndSet(false, true)) {
+                return false;
+            }
+            stopWaiting();
+            return true;
+        }
+
+        private void stopWaiting() {
+            EventLoop.ScheduledTask task = timeoutTask;
+            if (task != null) {
+                task.cancel();
+                replica.getWaitingReads().removeRead(this);
+            }
+        }
+    }
+}

@@ -1,0 +1,82 @@
+package com.worthwise.store;
+
+import com.worthwise.runtime.EventLoop;
+import com.worthwise.runtime.NodeEnvironment;
+import com.worthwise.runtime.disk.DiskException;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/** The loop of one replica. A {@link DiskException} in a task closes that replica instead of halting the node. */
+final class ReplicaLoop implements EventLoop {
+    private final EventLoop delegate;
+    private final Executor backgroundExecutor;
+    private final Consumer<DiskException> onFailure;
+    private volatile boolean closed;
+
+    /** {@code onFailure} runs on the loop. */
+    ReplicaLoop(NodeEnvironment environment, String name, Consumer<DiskException> onFailure) {
+        delegate = environment.createEventLoop(name);
+        backgroundExecutor = environment.getBackgroundExecutor();
+        this.onFailure = onFailure;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        delegate.execute(() -> runTask(task));
+    }
+
+    @Override
+    public ScheduledTask schedule(Duration delay, Runnable task) {
+        return delegate.schedule(delay, () -> runTask(task));
+    }
+
+    @Override
+    public boolean isCurrentThread() {
+        return delegate.isCurrentThread();
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        delegate.close();
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    void runInBackground(Runnable task) {
+        backgroundExecutor.execute(() -> runTask(task));
+    }
+
+    /** Runs {@code task} on the background pool and then, unless it failed, {@code onCompletion} on the loop. */
+    void runInBackground(Runnable task, Runnable onCompletion) {
+        runInBackground(() -> {
+            task.run();
+            execute(onCompletion);
+        });
+    }
+
+    void reportFailure(DiskException failure) {
+        if (failure.getKind() == DiskException.Kind.CLOSED || closed) {
+            return;
+        }
+        if (isCurrentThread()) {
+            // No later task may run on state that the failed task left half updated.
+            onFailure.accept(failure);
+        } else {
+            execute(() -> onFailure.accept(failure));
+        }
+    }
+
+    private void runTask(Runnable task) {
+        try {
+            if (!closed) {
+                task.run();
+            }
+        } catch (DiskException e) {
+            reportFailure(e);
+        }
+    }
+}

@@ -1,0 +1,179 @@
+package com.worthwise.store;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.protocol.StoreMethods;
+import com.worthwise.protocol.message.CopyRowsRequest;
+import com.worthwise.protocol.message.CopyRowsResponse;
+import com.worthwise.protocol.message.Freshness;
+import com.worthwise.protocol.message.Replica;
+import com.worthwise.protocol.message.ReplicaCheckpoint;
+import com.worthwise.protocol.message.ReplicaManifest;
+import com.worthwise.protocol.message.ShardDescriptor;
+import com.worthwise.runtime.Futures;
+import com.worthwise.runtime.disk.Table;
+import com.worthwise.runtime.disk.WriteBatch;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Fills an empty replica with the rows of its range from another replica, on the replica's loop.
+ *
+ * <p>Each response holds whole documents from a snapshot of its own, so a source keeps no state and a copy continues
+ * from any source after any crash. The replica takes the lowest applied version of all responses, and the highest as its
+ * barrier. The feed then replays the versions between them, and the version guard drops what the rows already have. If
+ * no source answers, the rest counts as copied at version 0, which rebuilds it from the log.
+ */
+final class RowCopier {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RowCopier.class);
+    private static final Duration TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+    private static final long FIRST_RESPONSE_TIMEOUT_MILLIS = 1500;
+    private static final long LATER_RESPONSE_TIMEOUT_MILLIS = 20_000;
+
+    private final StoreContext context;
+    private final ReplicaLoop loop;
+    private final PartitionTracker tracker;
+    private final ReplicaDatabase database;
+    private final Runnable onFinished;
+    private final int batchBytes;
+    private int sourceIndex;
+    private int failureCount;
+    private long lastProgressMillis;
+    private float progress;
+
+    RowCopier(
+            StoreContext context,
+            ReplicaLoop loop,
+            PartitionTracker tracker,
+            ReplicaDatabase database,
+            Runnable onFinished) {
+        this.context = context;
+        this.loop = loop;
+        this.tracker = tracker;
+        this.database = database;
+        this.onFinished = onFinished;
+        batchBytes = StoreSettings.getBatchBytes(context.environment().getSettings());
+        lastProgressMillis = context.getNowMillis();
+    }
+
+    float getProgress() {
+        return progress;
+    }
+
+    /** Requests the next rows. Call it once from outside, when the start version is known. */
+    void requestRows() {
+        if (tracker.isRetired()) {
+            return;
+        }
+        List<Replica> sources = listSources();
+        if (sources.isEmpty() || tracker.getStartVersion() == 0) {
+            storeRows(CopyRowsResponse.getDefaultInstance());
+            return;
+        }
+        Replica source = sources.get(sourceIndex % sources.size());
+        ReplicaCheckpoint checkpoint = database.getCheckpoint();
+        CopyRowsRequest request = CopyRowsRequest.newBuilder()
+                .setReplicaId(source.getReplicaId())
+                .setRange(tracker.getRange())
+                .setStartKey(
+                        checkpoint.hasCopyNextKey()
+                                ? checkpoint.getCopyNextKey()
+                                : tracker.getRange().getStartKey())
+                .setMaxBytes(batchBytes)
+                .build();
+        long requestNanos = context.environment().getClock().getMonotonicNanos();
+        Futures.handleOnLoop(
+                context.environment()
+                        .getTransport()
+                        .call(source.getAddress(), StoreMethods.COPY_ROWS, request, TIMEOUT),
+                loop,
+                response -> handleResponse(response, requestNanos),
+                failure -> handleFailure(sources.size(), failure));
+    }
+
+    /** Returns the replicas that hold the range, the embedding owner first because it has the most vectors. */
+    private List<Replica> listSources() {
+        ReplicaManifest manifest = tracker.getManifest();
+        ShardDescriptor shard = manifest.hasSourceShard() ? manifest.getSourceShard() : manifest.getShard();
+        List<Replica> sources = new ArrayList<>(shard.getReplicasList());
+        sources.removeIf(replica -> replica.getReplicaId() == manifest.getReplicaId());
+        Collections.rotate(sources, (int) manifest.getReplicaId());
+        sources.sort(Comparator.comparing(replica -> replica.getReplicaId() != shard.getOwnerReplicaId()));
+        return sources;
+    }
+
+    private void handleResponse(CopyRowsResponse response, long requestNanos) {
+        failureCount = 0;
+        progress = Math.max(progress, response.getProgress());
+        context.metrics().copiedBytes.increment(response.getSerializedSize());
+        storeRows(response);
+        Duration delay = context.copyThrottle().chargeBytes(response.getSerializedSize(), requestNanos);
+        lastProgressMillis = context.getNowMillis() + delay.toMillis();
+        if (response.hasNextKey()) {
+            loop.schedule(delay, this::requestRows);
+        }
+    }
+
+    private void handleFailure(int sourceCount, Throwable failure) {
+        sourceIndex++;
+        long timeoutMillis = database.getCheckpoint().hasCopyNextKey()
+                ? LATER_RESPONSE_TIMEOUT_MILLIS
+                : FIRST_RESPONSE_TIMEOUT_MILLIS;
+        if (++failureCount % sourceCount != 0) {
+            requestRows();
+        } else if (context.getNowMillis() - lastProgressMillis < timeoutMillis) {
+            loop.schedule(RETRY_DELAY, this::requestRows);
+        } else if (!tracker.isRetired()) {
+            LOGGER.info(
+                    "rebuilding from the log, because no replica serves the range: replicaId={} lastFailure={}",
+                    tracker.getManifest().getReplicaId(),
+                    failure.getMessage());
+            storeRows(CopyRowsResponse.getDefaultInstance());
+        }
+    }
+
+    private void storeRows(CopyRowsResponse response) {
+        ReplicaCheckpoint.Builder next = mergeCheckpoints(database.getCheckpoint(), response.getCheckpoint());
+        WriteBatch mutations = new WriteBatch();
+        for (int tableIndex = 0; tableIndex < response.getTablesCount(); tableIndex++) {
+            Table table = database.getRangeTables().get(tableIndex);
+            CopyRowsResponse.TableRows rows = response.getTables(tableIndex);
+            for (int rowIndex = 0; rowIndex < rows.getKeysCount(); rowIndex++) {
+                byte[] value = rows.getValues(rowIndex).toByteArray();
+                mutations.put(table, rows.getKeys(rowIndex).toByteArray(), value);
+                if (tableIndex == 0) {
+                    next.setChunkCount(next.getChunkCount() + DocumentRows.getChunkCount(value));
+                }
+            }
+        }
+        if (response.hasNextKey()) {
+            next.setCopyNextKey(ByteString.copyFrom(response.getNextKey().asReadOnlyByteBuffer()));
+        } else {
+            next.clearCopyNextKey().setCopyFinished(true);
+        }
+        database.commitBatch(mutations, next.build(), () -> {});
+        if (next.getCopyFinished()) {
+            onFinished.run();
+        }
+    }
+
+    private static ReplicaCheckpoint.Builder mergeCheckpoints(ReplicaCheckpoint local, ReplicaCheckpoint source) {
+        ReplicaCheckpoint earlier = local.hasCopyNextKey() ? local : source;
+        return local.toBuilder()
+                .setAppliedVersion(Math.min(earlier.getAppliedVersion(), source.getAppliedVersion()))
+                .setBarrierVersion(Math.max(
+                        local.getBarrierVersion(), Math.max(source.getBarrierVersion(), source.getAppliedVersion())))
+                .setFreshness(Freshness.newBuilder()
+                        .setVersion(Math.min(
+                                earlier.getFreshness().getVersion(),
+                                source.getFreshness().getVersion()))
+                        .setLogTimeMillis(Math.min(
+                                earlier.getFreshness().getLogTimeMillis(),
+                                source.getFreshness().getLogTimeMillis())));
+    }
+}

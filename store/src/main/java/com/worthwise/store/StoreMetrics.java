@@ -1,0 +1,86 @@
+package com.worthwise.store;
+
+import com.worthwise.protocol.ShardTables;
+import com.worthwise.protocol.message.Role;
+import com.worthwise.protocol.message.StoreReplicaStatus;
+import com.worthwise.protocol.message.StoreReplicaStatus.State;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** The meters of one store on a node, tagged with the store's name. */
+final class StoreMetrics {
+    final Counter appliedChanges;
+    final Counter appliedBatches;
+    final Counter fencedBatches;
+    final Counter fencedChanges;
+    final Counter fencedRequests;
+    final Counter refusedReads;
+    final Counter sourceFailures;
+    final Counter copiedBytes;
+    final Counter diskFailures;
+    final Counter rebuilds;
+
+    private final MeterRegistry registry;
+    private final String storeName;
+
+    StoreMetrics(MeterRegistry registry, Role store) {
+        this.registry = registry;
+        storeName = ShardTables.formatRole(store);
+        appliedChanges = registerCounter("applied.changes", "Documents, tombstones and workspace deletions applied");
+        appliedBatches = registerCounter("applied.batches", "Feed batches that changed rows");
+        fencedBatches = registerCounter("fenced.batches", "Feed batches refused for their start position or range");
+        fencedChanges = registerCounter("fenced.changes", "Changes refused because the stored version is not lower");
+        fencedRequests = registerCounter("fenced.requests", "Reads refused for their epoch or range");
+        refusedReads = registerCounter("refused.reads", "Reads refused because the queue was full");
+        sourceFailures = registerCounter("feed.source.failures", "Times that a log replica failed or lagged");
+        copiedBytes = registerCounter("copied.bytes", "Bytes copied from other replicas");
+        diskFailures = registerCounter("disk.failures", "Times that a disk failure closed a replica");
+        rebuilds = registerCounter("rebuilds", "Times that a corrupt replica was deleted to be rebuilt");
+    }
+
+    /** Registers the gauges over {@code statuses}, which returns the status of each local replica of the store. */
+    void registerGauges(Supplier<Stream<StoreReplicaStatus>> statuses) {
+        Supplier<Stream<StoreReplicaStatus>> serving =
+                () -> statuses.get().filter(status -> status.getState() == State.SERVING);
+        registerGauge("replicas", "Replicas in any state", () -> statuses.get().count());
+        registerGauge(
+                "serving.replicas",
+                "Replicas that serve reads",
+                () -> serving.get().count());
+        registerGauge(
+                "lag.seconds",
+                "Highest lag of a serving replica, pending chunks included",
+                () -> serving.get()
+                                .mapToLong(StoreReplicaStatus::getLagMillis)
+                                .max()
+                                .orElse(0)
+                        / 1000.0);
+        registerGauge(
+                "chunks",
+                "Chunks in all replicas",
+                () -> statuses.get()
+                        .mapToLong(StoreReplicaStatus::getChunkCount)
+                        .sum());
+        registerGauge(
+                "size.bytes",
+                "Bytes of the files of all replicas",
+                () -> statuses.get().mapToLong(StoreReplicaStatus::getSizeBytes).sum());
+    }
+
+    private Counter registerCounter(String name, String description) {
+        return Counter.builder("worthwise.store." + name)
+                .description(description)
+                .tag("store", storeName)
+                .register(registry);
+    }
+
+    private void registerGauge(String name, String description, Supplier<Number> value) {
+        Gauge.builder("worthwise.store." + name, value)
+                .description(description)
+                .tag("store", storeName)
+                .register(registry);
+    }
+}

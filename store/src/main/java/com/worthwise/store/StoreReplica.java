@@ -1,0 +1,431 @@
+package com.worthwise.store;
+
+import com.worthwise.protocol.ShardTables;
+import com.worthwise.protocol.message.Freshness;
+import com.worthwise.protocol.message.KeyRange;
+import com.worthwise.protocol.message.ReplicaCheckpoint;
+import com.worthwise.protocol.message.ReplicaManifest;
+import com.worthwise.protocol.message.ShardDescriptor;
+import com.worthwise.protocol.message.StoreReplicaStatus;
+import com.worthwise.protocol.message.StoreReplicaStatus.State;
+import com.worthwise.routing.PartitionRoute;
+import com.worthwise.runtime.EventLoop;
+import com.worthwise.runtime.disk.Database;
+import com.worthwise.runtime.disk.DiskException;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
+import com.worthwise.runtime.settings.Settings;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One open replica. Its loop owns its state. After a disk failure it is closed, and a new instance replaces it.
+ *
+ * <pre>
+ * COPYING ─▶ CATCHING_UP ─▶ SERVING ─▶ RETIRED (from any state) ─▶ deleted after the grace period
+ *                 ▲▼           ▲
+ *            READY_FOR_CUT_OVER (a target of a transition)
+ * </pre>
+ */
+final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
+    private static final Logger LOGGER = LoggerFactory.getLogger(StoreReplica.class);
+    private static final Duration TICK_INTERVAL = Duration.ofMillis(250);
+    private static final long SAMPLE_INTERVAL_MILLIS = 1000;
+    private static final long MAX_CUT_OVER_LAG_MILLIS = 1000;
+
+    private final StoreContext context;
+    private final long replicaId;
+    private final ReplicaDatabase database;
+    private final Listener listener;
+    private final ReplicaLoop loop;
+    private final PartitionTracker tracker;
+    private final WaitingReads waitingReads = new WaitingReads();
+    private final BacklogReporter backlogReporter;
+    private final LongAdder readCount = new LongAdder();
+    private final CompletableFuture<@Nullable Void> closing = new CompletableFuture<>();
+
+    private volatile State state;
+    private volatile boolean caughtUp;
+    private volatile @Nullable Store store;
+    private volatile @Nullable FeedFollower feed;
+    private volatile StoreReplicaStatus status;
+    private @Nullable RowCopier copier;
+    private boolean readyToServe;
+    private boolean cutOverFlushStarted;
+    private boolean cutOverFlushFinished;
+    private long sampleMillis;
+    private long sampledChangeCount;
+
+    /** Learns, on the replica's loop, that the replica has closed itself. */
+    interface Listener {
+        void handleFailure(ReplicaManifest manifest, DiskException failure);
+
+        void handleRetirement(long replicaId);
+    }
+
+    StoreReplica(
+            StoreContext context,
+            ReplicaFiles files,
+            ReplicaManifest manifest,
+            ReplicaDatabase database,
+            Listener listener) {
+        this.context = context;
+        this.database = database;
+        this.listener = listener;
+        replicaId = manifest.getReplicaId();
+        String name = ShardTables.formatRole(context.factory().getRole()) + "-" + Long.toUnsignedString(replicaId);
+        loop = new ReplicaLoop(context.environment(), name, this::handleFailure);
+        tracker = new PartitionTracker(context, files, manifest, loop, this::handlePartitionChange);
+        backlogReporter = new BacklogReporter(context.environment().getClock(), this);
+        state = database.getCheckpoint().getCopyFinished() ? State.CATCHING_UP : State.COPYING;
+        status = describeClosedReplica(manifest).toBuilder().setState(state).build();
+        sampleMillis = context.getNowMillis();
+    }
+
+    static StoreReplicaStatus describeClosedReplica(ReplicaManifest manifest) {
+        return StoreReplicaStatus.newBuilder()
+                .setReplicaId(manifest.getReplicaId())
+                .setPartitionId(manifest.getLocation().getPartitionId())
+                .setShardId(manifest.getShard().getShardId())
+                .setState(State.CATCHING_UP)
+                .build();
+    }
+
+    void start() {
+        loop.execute(() -> {
+            tracker.requestStartVersion();
+            if (database.getCheckpoint().getCopyFinished()) {
+                openStore();
+            }
+            loop.scheduleRepeatedly(TICK_INTERVAL, this::runTick);
+            Settings settings = context.environment().getSettings();
+            RandomGenerator random = context.environment().createRandom();
+            scheduleWithJitter(settings.get(StoreSettings.FLUSH_INTERVAL), random, this::flushDatabase);
+            scheduleWithJitter(
+                    settings.get(StoreSettings.SCRUB_INTERVAL),
+                    random,
+                    onCompletion -> loop.runInBackground(getDatabase()::verifyChecksums, onCompletion));
+        });
+    }
+
+    /** Flushes and closes the replica. The future also completes if the flush fails. */
+    CompletableFuture<@Nullable Void> stopGracefully() {
+        loop.execute(() -> {
+            database.writeCheckpoint();
+            getDatabase().flush();
+            close();
+        });
+        return closing;
+    }
+
+    /** Returns the store, or null while the replica is copying and after it has closed. */
+    @Nullable
+    Store getStore() {
+        return store;
+    }
+
+    boolean isClosed() {
+        return loop.isClosed();
+    }
+
+    ReplicaDatabase getReplicaDatabase() {
+        return database;
+    }
+
+    /** Returns the status as of the last tick or change of state. */
+    StoreReplicaStatus getStatus() {
+        return status;
+    }
+
+    void countRead() {
+        readCount.increment();
+    }
+
+    WaitingReads getWaitingReads() {
+        return waitingReads;
+    }
+
+    void skipLinger() {
+        FeedFollower follower = feed;
+        if (follower != null) {
+            follower.skipLinger();
+        }
+    }
+
+    /** Returns the refusal of a request whose routing is outdated, with the newest descriptor that the replica has. */
+    RpcException createMovedFailure(String reason) {
+        context.metrics().fencedRequests.increment();
+        return new RpcException(
+                RpcStatus.MOVED,
+                "replicaId=" + replicaId + " " + reason,
+                tracker.getDescriptor().toByteString());
+    }
+
+    /** Computes the status now, on the loop. */
+    StoreReplicaStatus refreshStatus() {
+        ReplicaCheckpoint checkpoint = database.getCheckpoint();
+        StoreReplicaStatus.Builder next = status.toBuilder()
+                .setPartitionId(getRoute().getPartitionId())
+                .setShardId(getShard().getShardId())
+                .setState(state)
+                .setAppliedVersion(checkpoint.getAppliedVersion())
+                .setChunkCount(Math.max(0, checkpoint.getChunkCount()))
+                .setCopyProgress(checkpoint.getCopyFinished() ? 1 : copier == null ? 0 : copier.getProgress());
+        Store openStore = store;
+        FeedFollower follower = feed;
+        long changeCount = 0;
+        if (openStore != null && follower != null) {
+            long pendingCount = openStore.getPendingCount();
+            long pendingAgeMillis =
+                    pendingCount == 0 ? 0 : follower.estimateAgeMillis(openStore.getOldestPendingLogTimeMillis());
+            next.setPendingCount(pendingCount).setLagMillis(Math.max(follower.getLagMillis(), pendingAgeMillis));
+            changeCount = follower.getAppliedChangeCount();
+        }
+        long elapsedMillis = context.getNowMillis() - sampleMillis;
+        if (elapsedMillis >= SAMPLE_INTERVAL_MILLIS) {
+            next.setSizeBytes(getDatabase().getSizeBytes())
+                    .setChangesPerSecond((int) ((changeCount - sampledChangeCount) * 1000 / elapsedMillis))
+                    .setReadsPerSecond((int) (readCount.sumThenReset() * 1000 / elapsedMillis));
+            sampleMillis += elapsedMillis;
+            sampledChangeCount = changeCount;
+        }
+        status = next.build();
+        return status;
+    }
+
+    @Override
+    public long getReplicaId() {
+        return replicaId;
+    }
+
+    @Override
+    public KeyRange getRange() {
+        return tracker.getRange();
+    }
+
+    @Override
+    public EventLoop getLoop() {
+        return loop;
+    }
+
+    @Override
+    public Database getDatabase() {
+        return database.getDatabase();
+    }
+
+    @Override
+    public PartitionRoute getRoute() {
+        return tracker.getRoute();
+    }
+
+    @Override
+    public State getState() {
+        return state;
+    }
+
+    @Override
+    public boolean hasCaughtUp() {
+        return caughtUp;
+    }
+
+    @Override
+    public long getAppliedVersion() {
+        return database.getCheckpoint().getAppliedVersion();
+    }
+
+    @Override
+    public Freshness getFreshness() {
+        return database.getCheckpoint().getFreshness();
+    }
+
+    @Override
+    public ShardDescriptor getShard() {
+        return tracker.getManifest().getShard();
+    }
+
+    @Override
+    public boolean isTransitionTarget() {
+        return tracker.getManifest().hasSourceShard();
+    }
+
+    @Override
+    public @Nullable ShardDescriptor getSourceShard() {
+        return tracker.getSourceShard();
+    }
+
+    @Override
+    public boolean isOwner() {
+        return tracker.getStartVersion() >= 0
+                && !tracker.isRetired()
+                && !isTransitionTarget()
+                && getShard().getOwnerReplicaId() == replicaId;
+    }
+
+    @Override
+    public void recheckWaitingReads() {
+        waitingReads.resumeReads();
+    }
+
+    @Override
+    public void runInBackground(Runnable task) {
+        loop.runInBackground(task);
+    }
+
+    @Override
+    public void reportFailure(DiskException failure) {
+        loop.reportFailure(failure);
+    }
+
+    @Override
+    public void handleBatchApplied() {
+        if (state != State.SERVING) {
+            updateState(false);
+        }
+        waitingReads.resumeReads();
+    }
+
+    @Override
+    public boolean hasReadWaitingForFeed() {
+        return waitingReads.isAnyWaitingForFeed();
+    }
+
+    private void openStore() {
+        state = State.CATCHING_UP;
+        Store openStore = context.factory().openStore(this);
+        store = openStore;
+        FeedFollower follower = new FeedFollower(context, loop, tracker, database, openStore, this);
+        feed = follower;
+        follower.fetchChanges();
+        updateState(false);
+    }
+
+    private void handlePartitionChange() {
+        if (!database.getCheckpoint().getCopyFinished() && copier == null && tracker.getStartVersion() >= 0) {
+            copier = new RowCopier(context, loop, tracker, database, this::openStore);
+            loop.execute(copier::requestRows);
+        }
+        updateState(true);
+        waitingReads.resumeReads();
+    }
+
+    private void runTick() {
+        tracker.pollRoute();
+        updateState(false);
+        refreshStatus();
+        Store openStore = store;
+        if (state == State.SERVING && openStore != null) {
+            backlogReporter.reportBacklog(openStore);
+        }
+    }
+
+    private void updateState(boolean partitionChanged) {
+        State previous = state;
+        boolean hadCaughtUp = caughtUp;
+        state = computeState();
+        if (state != previous) {
+            LOGGER.info(
+                    "replica is {}: store={} replicaId={} shardId={} epoch={} appliedVersion={}",
+                    state,
+                    ShardTables.formatRole(getShard().getStore()),
+                    replicaId,
+                    getShard().getShardId(),
+                    getShard().getEpoch(),
+                    getAppliedVersion());
+            refreshStatus();
+            waitingReads.resumeReads();
+            if (state == State.RETIRED) {
+                scheduleDeletion();
+            }
+        }
+        Store openStore = store;
+        if (openStore != null && (partitionChanged || state != previous || caughtUp != hadCaughtUp)) {
+            openStore.handleReplicaChange();
+        }
+    }
+
+    private State computeState() {
+        Store openStore = store;
+        FeedFollower follower = feed;
+        if (tracker.isRetired()) {
+            return State.RETIRED;
+        }
+        if (openStore == null || follower == null) {
+            return State.COPYING;
+        }
+        if (!caughtUp) {
+            ReplicaCheckpoint checkpoint = database.getCheckpoint();
+            caughtUp = tracker.getStartVersion() >= 0
+                    && checkpoint.getAppliedVersion()
+                            >= Math.max(tracker.getStartVersion(), checkpoint.getBarrierVersion());
+        }
+        readyToServe = readyToServe || (caughtUp && openStore.isReadyToServe());
+        if (!readyToServe) {
+            return State.CATCHING_UP;
+        }
+        if (!isTransitionTarget()) {
+            return State.SERVING;
+        }
+        if (follower.getLagMillis() > MAX_CUT_OVER_LAG_MILLIS || !openStore.isReadyForCutOver()) {
+            return State.CATCHING_UP;
+        }
+        if (!cutOverFlushStarted) {
+            cutOverFlushStarted = true;
+            flushDatabase(() -> {
+                cutOverFlushFinished = true;
+                updateState(false);
+            });
+        }
+        return cutOverFlushFinished ? State.READY_FOR_CUT_OVER : State.CATCHING_UP;
+    }
+
+    private void flushDatabase(Runnable onCompletion) {
+        database.writeCheckpoint();
+        loop.runInBackground(getDatabase()::flush, onCompletion);
+    }
+
+    /** Repeats {@code task}, which takes its completion callback, at random times so that replicas do not coincide. */
+    private void scheduleWithJitter(Duration meanInterval, RandomGenerator random, Consumer<Runnable> task) {
+        long delayMillis = Math.max(1, (long) (meanInterval.toMillis() * random.nextDouble(0.5, 1.5)));
+        loop.schedule(
+                Duration.ofMillis(delayMillis),
+                () -> task.accept(() -> scheduleWithJitter(meanInterval, random, task)));
+    }
+
+    private void scheduleDeletion() {
+        // The target of an aborted transition has no successor that could pull from it.
+        Duration grace = isTransitionTarget()
+                ? Duration.ZERO
+                : context.environment().getSettings().get(StoreSettings.RETIREMENT_GRACE);
+        loop.schedule(grace, () -> {
+            close();
+            listener.handleRetirement(replicaId);
+        });
+    }
+
+    private void handleFailure(DiskException failure) {
+        close();
+        listener.handleFailure(tracker.getManifest(), failure);
+    }
+
+    private void close() {
+        Store openStore = store;
+        store = null;
+        if (state != State.RETIRED) {
+            state = State.CATCHING_UP;
+        }
+        status = status.toBuilder().setState(state).build();
+        loop.close();
+        waitingReads.resumeReads();
+        if (openStore != null) {
+            openStore.close();
+        }
+        getDatabase().close();
+        closing.complete(null);
+    }
+}

@@ -1,0 +1,50 @@
+package com.worthwise.store;
+
+import com.worthwise.runtime.settings.Setting;
+import com.worthwise.runtime.settings.Settings;
+import java.time.Duration;
+import java.util.List;
+
+/** The settings of the replica runtime, for all three stores. */
+public final class StoreSettings {
+    public static final Setting<Duration> FEED_LINGER = Setting.ofDuration(
+            "store.feed_linger",
+            "40ms",
+            "Time between two fetches of a replica that has caught up, so that batches are large. A read that waits for"
+                    + " a version ends it at once.");
+
+    public static final Setting<Long> BATCH_BYTES = Setting.ofSize(
+            "store.batch_size",
+            "2MiB",
+            "Approximate size of one response when a replica follows the log, copies rows or verifies them. Values above"
+                    + " 16MiB count as 16MiB.");
+
+    public static final Setting<Duration> FLUSH_INTERVAL = Setting.ofDuration(
+            "store.flush_interval", "30s", "Time between flushes of a replica, which bounds the replay after a crash.");
+
+    public static final Setting<Duration> SCRUB_INTERVAL = Setting.ofDuration(
+            "store.scrub_interval", "24h", "Mean time between checks of all checksums in the files of a replica.");
+
+    public static final Setting<Duration> RETIREMENT_GRACE = Setting.ofDuration(
+            "store.retirement_grace",
+            "20s",
+            "Time for which a replaced replica keeps its data, so that its successors can pull its last vectors.");
+
+    public static final Setting<Integer> MAX_QUEUED_READS = Setting.ofInteger(
+            "store.max_queued_reads",
+            2048,
+            1,
+            1_000_000,
+            "Reads that one store of a node holds, waiting or running, before it refuses more.");
+
+    public static final List<Setting<?>> ALL =
+            List.of(FEED_LINGER, BATCH_BYTES, FLUSH_INTERVAL, SCRUB_INTERVAL, RETIREMENT_GRACE, MAX_QUEUED_READS);
+
+    private static final int MAX_BATCH_BYTES = 16 << 20;
+
+    private StoreSettings() {}
+
+    static int getBatchBytes(Settings settings) {
+        return Math.clamp(settings.get(BATCH_BYTES), 1, MAX_BATCH_BYTES);
+    }
+}

@@ -1,0 +1,64 @@
+package com.worthwise.store.metadata;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.StoreMethods;
+import com.worthwise.protocol.message.Freshness;
+import com.worthwise.protocol.message.GetMetadataResponse;
+import com.worthwise.protocol.message.KeyRange;
+import com.worthwise.protocol.message.Role;
+import com.worthwise.runtime.disk.Table;
+import com.worthwise.runtime.rpc.Transport;
+import com.worthwise.store.ReadAdmission;
+import com.worthwise.store.ReadOperation;
+import com.worthwise.store.ReplicaHandle;
+import com.worthwise.store.Store;
+import com.worthwise.store.StoreFactory;
+import java.util.List;
+
+/** Plugs the metadata store into the replica runtime. */
+public final class MetadataStoreFactory implements StoreFactory {
+    @Override
+    public Role getRole() {
+        return Role.METADATA;
+    }
+
+    @Override
+    public Table getDocumentTable() {
+        return MetadataStore.DOCUMENTS;
+    }
+
+    @Override
+    public void registerHandlers(Transport transport, ReadAdmission admission) {
+        transport.registerHandler(
+                StoreMethods.GET_METADATA,
+                request -> admission.submitRead(
+                        MetadataStore.class, request.getTarget(), new MetadataRead(request.getDocumentKeysList())));
+    }
+
+    @Override
+    public Store openStore(ReplicaHandle replica) {
+        return new MetadataStore(replica.getDatabase());
+    }
+
+    private record MetadataRead(List<ByteString> documentKeys)
+            implements ReadOperation<MetadataStore, GetMetadataResponse> {
+        @Override
+        public boolean isWithinRange(KeyRange range) {
+            for (ByteString documentKey : documentKeys) {
+                if (!KeyRanges.containsKey(range, documentKey)) {
+                    return false;
+                }
+            }
+            return true;
+        }
+
+        @Override
+        public GetMetadataResponse readRows(MetadataStore store, Freshness freshness) {
+            return GetMetadataResponse.newBuilder()
+                    .setFreshness(freshness)
+                    .addAllRows(store.readRows(documentKeys))
+                    .build();
+        }
+    }
+}

@@ -1,0 +1,68 @@
+package com.worthwise.store.text;
+
+import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.StoreMethods;
+import com.worthwise.protocol.message.ChunkReference;
+import com.worthwise.protocol.message.Freshness;
+import com.worthwise.protocol.message.GetChunkTextsResponse;
+import com.worthwise.protocol.message.KeyRange;
+import com.worthwise.protocol.message.Role;
+import com.worthwise.runtime.disk.Table;
+import com.worthwise.runtime.rpc.Transport;
+import com.worthwise.store.ReadAdmission;
+import com.worthwise.store.ReadOperation;
+import com.worthwise.store.ReplicaHandle;
+import com.worthwise.store.Store;
+import com.worthwise.store.StoreFactory;
+import java.util.List;
+
+/** Plugs the text store into the replica runtime. */
+public final class TextStoreFactory implements StoreFactory {
+    @Override
+    public Role getRole() {
+        return Role.TEXT;
+    }
+
+    @Override
+    public Table getDocumentTable() {
+        return TextStore.DOCUMENTS;
+    }
+
+    @Override
+    public List<Table> getDetailTables() {
+        return List.of(TextStore.PAGES);
+    }
+
+    @Override
+    public void registerHandlers(Transport transport, ReadAdmission admission) {
+        transport.registerHandler(
+                StoreMethods.GET_CHUNK_TEXTS,
+                request -> admission.submitRead(
+                        TextStore.class, request.getTarget(), new ChunkRead(request.getChunksList())));
+    }
+
+    @Override
+    public Store openStore(ReplicaHandle replica) {
+        return new TextStore(replica.getDatabase());
+    }
+
+    private record ChunkRead(List<ChunkReference> chunks) implements ReadOperation<TextStore, GetChunkTextsResponse> {
+        @Override
+        public boolean isWithinRange(KeyRange range) {
+            for (ChunkReference chunk : chunks) {
+                if (!KeyRanges.containsKey(range, chunk.getDocumentKey())) {
+                    return false;
+                }
+            }
+            return true;
+        }
+
+        @Override
+        public GetChunkTextsResponse readRows(TextStore store, Freshness freshness) {
+            return GetChunkTextsResponse.newBuilder()
+                    .setFreshness(freshness)
+                    .addAllTexts(store.readChunks(chunks))
+                    .build();
+        }
+    }
+}

@@ -1,0 +1,5 @@
+/** The text store: the compressed page of each document, read by document and chunk hash. */
+@NullMarked
+package com.worthwise.store.text;
+
+import org.jspecify.annotations.NullMarked;
