@@ -4,7 +4,7 @@ import com.worthwise.embedder.fake.FakeEmbedding;
 import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.Chunker;
 import com.worthwise.testkit.workload.SearchResult.Hit;
-import it.unimi.dsi.fastutil.floats.FloatHeapPriorityQueue;
+import it.unimi.dsi.fastutil.doubles.DoubleHeapPriorityQueue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -89,7 +89,7 @@ public final class BruteForceSearch {
         private final List<Hit> hits;
         private final int capacity;
         private final float[] query;
-        private final FloatHeapPriorityQueue bestScores = new FloatHeapPriorityQueue();
+        private final DoubleHeapPriorityQueue bestScores = new DoubleHeapPriorityQueue();
         private volatile float threshold = Float.NEGATIVE_INFINITY;
 
         Ranking(Sample sample) {
@@ -121,10 +121,10 @@ public final class BruteForceSearch {
         private synchronized void addScore(float score) {
             bestScores.enqueue(score);
             if (bestScores.size() > capacity) {
-                bestScores.dequeueFloat();
+                bestScores.dequeueDouble();
             }
             if (bestScores.size() == capacity) {
-                threshold = bestScores.firstFloat();
+                threshold = (float) bestScores.firstDouble();
             }
         }
 
