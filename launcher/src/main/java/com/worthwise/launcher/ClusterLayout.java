@@ -1,5 +1,6 @@
 package com.worthwise.launcher;
 
+import com.worthwise.runtime.RuntimeSettings;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -146,7 +147,8 @@ record ClusterLayout(
     /** Returns the CA certificate if the nodes use TLS. */
     @Nullable
     String findCaFile() {
-        return settings.get("tls.ca_file");
+        String caFile = settings.getOrDefault(RuntimeSettings.TLS_CA_FILE.key(), "");
+        return caFile.isBlank() ? null : caFile;
     }
 
     String formatNodeUrl(Node node) {

@@ -3,6 +3,7 @@ package com.worthwise.launcher;
 import com.worthwise.client.WorthwiseClient;
 import com.worthwise.client.WorthwiseException;
 import com.worthwise.client.model.ClusterStatus;
+import com.worthwise.runtime.ClusterSecret;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,7 +30,7 @@ public final class LocalCluster {
     private static final String API_KEY_FILE_NAME = "api-key";
     private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
     private static final Duration FULL_HEALTH_TIMEOUT = Duration.ofSeconds(15);
-    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(15);
+    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(25);
     private static final Duration PORT_RELEASE_TIMEOUT = Duration.ofSeconds(5);
 
     private final Path directory;
@@ -67,6 +68,9 @@ public final class LocalCluster {
             if (containsCluster(directory)) {
                 throw new LaunchException(directory + " already holds a cluster");
             }
+            ClusterSecret secret =
+                    ClusterSecret.loadOrCreate(ProcessCommands.resolveSecretFile(cluster.directory, layout));
+            StateFiles.writeText(directory.resolve(API_KEY_FILE_NAME), secret.deriveAdministratorKey() + "\n");
             return cluster.saveLayout(layout);
         });
         return cluster;
@@ -98,6 +102,11 @@ public final class LocalCluster {
 
     public Map<String, String> getSettings() {
         return readLayout().settings();
+    }
+
+    /** Returns the saved settings together with those that the launcher supplies. */
+    public Map<String, String> computeNodeSettings() {
+        return new ProcessCommands(directory, readLayout()).computeSettings();
     }
 
     public Path getLogFile(String name) {
@@ -212,7 +221,7 @@ public final class LocalCluster {
         return processes.findProcess(name, readLayout().findPid(name));
     }
 
-    /** Sends SIGTERM, then SIGKILL after 15 s, and returns when the process has exited. */
+    /** Sends SIGTERM, then SIGKILL after 25 s, and returns when the process has exited. */
     public void stopNode(String name) {
         stopProcesses(List.of(name));
     }

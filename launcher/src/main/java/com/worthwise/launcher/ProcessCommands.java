@@ -1,5 +1,6 @@
 package com.worthwise.launcher;
 
+import com.worthwise.runtime.RuntimeSettings;
 import java.io.File;
 import java.io.IOException;
 import java.io.StringWriter;
@@ -8,15 +9,17 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /** Derives the command line and the configuration file of each process from the layout. */
 final class ProcessCommands {
     private static final String NODE_MAIN_CLASS = "com.worthwise.cli.WorthwiseMain";
     private static final String EMBEDDER_MAIN_CLASS = "com.worthwise.embedder.fake.FakeEmbedderMain";
-    private static final String SECRET_FILE_KEY = "security.secret_file";
+    private static final String SECRET_FILE_KEY = RuntimeSettings.SECRET_FILE.key();
 
     record Command(List<String> javaOptions, String mainClass, List<String> arguments) {}
 
@@ -81,18 +84,23 @@ final class ProcessCommands {
         return new Command(javaOptions, NODE_MAIN_CLASS, arguments);
     }
 
-    private String formatSettings() {
-        Properties settings = new Properties();
-        settings.setProperty("cluster.expected_node_count", Integer.toString(layout.initialNodeCount()));
-        settings.setProperty("storage.memory", resources.computeStorageMemory());
+    Map<String, String> computeSettings() {
+        Map<String, String> settings = new TreeMap<>();
+        settings.put("cluster.expected_node_count", Integer.toString(layout.initialNodeCount()));
+        settings.put(RuntimeSettings.STORAGE_MEMORY.key(), resources.computeStorageMemory());
         // A given document URL is also the default for queries: both must come from one model.
         if (!layout.settings().containsKey("embedder.document_url")) {
-            settings.setProperty("embedder.document_url", layout.formatEmbedderUrl() + "/documents/v1/embeddings");
-            settings.setProperty("embedder.query_url", layout.formatEmbedderUrl() + "/queries/v1/embeddings");
+            settings.put("embedder.document_url", layout.formatEmbedderUrl() + "/documents/v1/embeddings");
+            settings.put("embedder.query_url", layout.formatEmbedderUrl() + "/queries/v1/embeddings");
         }
         settings.putAll(layout.settings());
-        settings.setProperty(
-                SECRET_FILE_KEY, resolveSecretFile(directory, layout).toString());
+        settings.put(SECRET_FILE_KEY, resolveSecretFile(directory, layout).toString());
+        return settings;
+    }
+
+    private String formatSettings() {
+        Properties settings = new Properties();
+        settings.putAll(computeSettings());
         StringWriter text = new StringWriter();
         try {
             settings.store(

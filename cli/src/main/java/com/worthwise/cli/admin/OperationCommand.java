@@ -1,0 +1,123 @@
+package com.worthwise.cli.admin;
+
+import com.worthwise.cli.terminal.ClientCommand;
+import com.worthwise.cli.terminal.ProgressBar;
+import com.worthwise.cli.terminal.TerminalText;
+import com.worthwise.client.AdminClient;
+import com.worthwise.client.WorthwiseClient;
+import com.worthwise.client.model.Operation;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Starts an operation and follows it to its end. Interrupting the command does not stop the operation. */
+public abstract class OperationCommand extends ClientCommand {
+    private static final Duration UNLIMITED = Duration.ofDays(36_500);
+
+    @Option(names = "--no-wait", description = "Print the operation ID and return.")
+    private boolean noWait;
+
+    /** Returns the operation ID. */
+    abstract String startOperation(AdminClient admin);
+
+    @Override
+    protected final int runWithClient(WorthwiseClient client) throws InterruptedException {
+        String operationId = startOperation(client.getAdmin());
+        if (noWait) {
+            printResult(Map.of("operation_id", operationId), () -> "Started operation " + operationId + ".");
+            return 0;
+        }
+        Operation operation;
+        try (ProgressBar progress = new ProgressBar(getErrors())) {
+            operation = client.getAdmin()
+                    .waitForOperation(
+                            operationId,
+                            UNLIMITED,
+                            running -> progress.updateProgress(
+                                    running.progress(), Objects.toString(running.detail(), "")));
+        }
+        printResult(operation, () -> formatOperation(operation));
+        return operation.isSucceeded()
+                        && (operation.result() == null || operation.result().countDifferences() == 0)
+                ? 0
+                : 1;
+    }
+
+    /** Returns the outcome of an operation that has ended. */
+    public static String formatOperation(Operation operation) {
+        Operation.Verification result = operation.result();
+        if (result == null || !operation.isSucceeded()) {
+            String detail = Objects.toString(operation.detail(), "");
+            return "The " + Objects.toString(operation.kind(), "operation") + " " + operation.state()
+                    + (detail.isEmpty() ? "." : ": " + detail);
+        }
+        return "Checked " + TerminalText.formatCount(result.checkedDocumentCount(), "document") + ": "
+                + result.missingCount() + " missing, " + result.orphanedCount() + " orphaned, "
+                + result.mismatchedCount() + " mismatched.";
+    }
+
+    @Command(name = "split", description = "Split a workspace's largest shard of one store.")
+    public static final class Split extends OperationCommand {
+        @Option(
+                names = {"-w", "--workspace"},
+                required = true,
+                paramLabel = "ID",
+                description = "Workspace ID.")
+        private String workspaceId = "";
+
+        @Option(
+                names = "--store",
+                required = true,
+                paramLabel = "STORE",
+                description = "log, text, metadata or vector.")
+        private String store = "";
+
+        @Override
+        String startOperation(AdminClient admin) {
+            return admin.startSplit(store, workspaceId);
+        }
+    }
+
+    @Command(name = "verify", description = "Compare every store replica with the log. Exits with 1 on any difference.")
+    public static final class Verify extends OperationCommand {
+        @Option(
+                names = {"-w", "--workspace"},
+                paramLabel = "ID",
+                description = "Workspace ID. Default: all.")
+        private @Nullable String workspaceId;
+
+        @Override
+        String startOperation(AdminClient admin) {
+            return admin.startVerification(workspaceId);
+        }
+    }
+
+    @Command(name = "compact", description = "Release the disk space of deleted rows now.")
+    public static final class Compact extends OperationCommand {
+        @Option(
+                names = {"-w", "--workspace"},
+                paramLabel = "ID",
+                description = "Workspace ID. Default: all.")
+        private @Nullable String workspaceId;
+
+        @Override
+        String startOperation(AdminClient admin) {
+            return admin.startCompaction(workspaceId);
+        }
+    }
+
+    @Command(name = "drain", description = "Move every replica off a node and remove it from the cluster.")
+    public static final class Drain extends OperationCommand {
+        @Parameters(paramLabel = "NODE", description = "Node name, as status shows it.")
+        private String nodeName = "";
+
+        @Override
+        String startOperation(AdminClient admin) {
+            return admin.startDrain(nodeName);
+        }
+    }
+}

@@ -1,0 +1,80 @@
+package com.worthwise.cli.admin;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.worthwise.cli.terminal.ClientCommand;
+import com.worthwise.cli.terminal.TerminalText;
+import com.worthwise.client.Json;
+import com.worthwise.client.WorthwiseClient;
+import com.worthwise.client.model.ClusterStatus;
+import com.worthwise.client.model.Operation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(name = "status", description = "Show nodes, shards, lag and running operations.")
+public final class StatusCommand extends ClientCommand {
+    @Option(
+            names = {"-w", "--workspace"},
+            paramLabel = "ID",
+            description = "Show only the shards of this workspace.")
+    private @Nullable String workspaceId;
+
+    @Override
+    protected int runWithClient(WorthwiseClient client) {
+        JsonNode status = client.getAdmin().getClusterStatusJson(workspaceId);
+        printResult(status, () -> formatStatus(Json.MAPPER.convertValue(status, ClusterStatus.class)));
+        return 0;
+    }
+
+    private static String formatStatus(ClusterStatus status) {
+        List<List<String>> nodes = new ArrayList<>(List.of(List.of("NODE", "ROLES", "STATE", "ADDRESS")));
+        for (ClusterStatus.Node node : status.nodes()) {
+            nodes.add(List.of(
+                    node.name(), String.join(",", node.roles()), node.state(), Objects.toString(node.address(), "")));
+        }
+        List<List<String>> shards = new ArrayList<>(List.of(
+                List.of("STORE", "SHARD", "EPOCH", "LEADER", "VERSION", "CHUNKS", "PENDING", "LAG_MS", "REPLICAS")));
+        status.shards().forEach(shard -> shards.add(formatShard(shard)));
+        List<List<String>> operations = new ArrayList<>(List.of(List.of("OPERATION", "KIND", "PROGRESS", "DETAIL")));
+        for (Operation operation : status.operations()) {
+            operations.add(List.of(
+                    Objects.toString(operation.operationId(), ""),
+                    Objects.toString(operation.kind(), ""),
+                    Math.round(100 * operation.progress()) + "%",
+                    Objects.toString(operation.detail(), "")));
+        }
+        return Stream.of(nodes, shards, operations)
+                        .filter(table -> table.size() > 1)
+                        .map(table -> TerminalText.formatTable(table) + "\n\n")
+                        .collect(Collectors.joining())
+                + (status.isHealthy()
+                        ? "Healthy: every node is up and every replica serves."
+                        : "Degraded: a node is not up or a replica does not serve.");
+    }
+
+    private static List<String> formatShard(ClusterStatus.Shard shard) {
+        String replicas = shard.replicas().stream()
+                .map(replica -> replica.node() + (replica.isServing() ? "" : " (" + replica.state() + ")"))
+                .collect(Collectors.joining(", "));
+        return List.of(
+                shard.store(),
+                shard.shardId(),
+                Long.toString(shard.epoch()),
+                Objects.toString(shard.leader(), "-"),
+                formatMaximum(shard, ClusterStatus.Replica::appliedVersion),
+                formatMaximum(shard, ClusterStatus.Replica::chunkCount),
+                formatMaximum(shard, ClusterStatus.Replica::pendingCount),
+                formatMaximum(shard, ClusterStatus.Replica::lagMs),
+                replicas);
+    }
+
+    private static String formatMaximum(ClusterStatus.Shard shard, ToLongFunction<ClusterStatus.Replica> field) {
+        return Long.toString(shard.replicas().stream().mapToLong(field).max().orElse(0));
+    }
+}

@@ -1,0 +1,2 @@
+/** Commands that configure and run nodes. */
+package com.worthwise.cli.cluster;

@@ -1,0 +1,68 @@
+package com.worthwise.cli.document;
+
+import com.worthwise.cli.terminal.TerminalText;
+import com.worthwise.cli.terminal.TextInput;
+import com.worthwise.cli.terminal.WorkspaceCommand;
+import com.worthwise.client.WorthwiseClient;
+import com.worthwise.client.model.DocumentWrite;
+import com.worthwise.client.model.WriteOperation;
+import com.worthwise.client.model.WriteResult;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "put", description = "Create or replace a document.")
+public final class PutCommand extends WorkspaceCommand {
+    @Parameters(paramLabel = "DOCUMENT_ID", description = "Document ID.")
+    private String documentId = "";
+
+    @Option(names = "--text", paramLabel = "TEXT", description = "The text. Default: --file, or else standard input.")
+    private @Nullable String text;
+
+    @Option(names = "--file", paramLabel = "FILE", description = "A UTF-8 file with the text.")
+    private @Nullable Path file;
+
+    @Mixin
+    private HeaderOptions header = new HeaderOptions();
+
+    @Option(names = "--if-version", paramLabel = "N", description = "Fail unless the document is at this version.")
+    private @Nullable Long ifVersion;
+
+    @Option(names = "--source-version", paramLabel = "N", description = "Your own counter for the document.")
+    private @Nullable Long sourceVersion;
+
+    @Override
+    protected int runWithClient(WorthwiseClient client) throws IOException {
+        DocumentWrite fields = header.createFields(readText());
+        WriteResult result = client.writeDocument(new WriteOperation(
+                "put",
+                workspaceId,
+                documentId,
+                ifVersion,
+                sourceVersion == null ? fields : fields.withSourceVersion(sourceVersion)));
+        printResult(
+                result,
+                () -> "Saved " + documentId + " at version " + result.version() + " ("
+                        + TerminalText.formatCount(result.chunkCount(), "chunk") + ").");
+        return 0;
+    }
+
+    private String readText() throws IOException {
+        if (text != null && file != null) {
+            throw createUsageError("give either --text or --file, not both");
+        }
+        if (text != null) {
+            return text;
+        }
+        try (InputStream input = file == null ? System.in : Files.newInputStream(file)) {
+            return TextInput.readPage(input, StandardCharsets.UTF_8);
+        }
+    }
+}

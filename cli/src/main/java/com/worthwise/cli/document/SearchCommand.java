@@ -1,0 +1,111 @@
+package com.worthwise.cli.document;
+
+import com.worthwise.cli.terminal.JsonObjects;
+import com.worthwise.cli.terminal.TerminalText;
+import com.worthwise.cli.terminal.WorkspaceCommand;
+import com.worthwise.client.WorthwiseClient;
+import com.worthwise.client.model.Freshness;
+import com.worthwise.client.model.SearchRequest;
+import com.worthwise.client.model.SearchResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "search", description = "Search a workspace.")
+public final class SearchCommand extends WorkspaceCommand {
+    private static final int EXCERPT_LENGTH = 200;
+
+    @Parameters(arity = "1..*", paramLabel = "QUERY", description = "The words to search for.")
+    private List<String> queryWords = new ArrayList<>();
+
+    @Option(names = "--top-k", paramLabel = "N", description = "Number of hits. Default: 10.")
+    private @Nullable Integer topK;
+
+    @Option(
+            names = "--principal",
+            paramLabel = "PRINCIPAL",
+            description = "Search as this principal. Repeatable. Default: *.")
+    private @Nullable List<String> principals;
+
+    @Option(names = "--filter", paramLabel = "JSON", description = "Conditions on attributes, as a JSON object.")
+    private @Nullable String filter;
+
+    @Option(names = "--min-version", paramLabel = "N", description = "Wait until this version is searchable.")
+    private @Nullable Long minVersion;
+
+    @Option(names = "--exact", description = "Score every chunk instead of using the approximate index.")
+    private @Nullable Boolean exact;
+
+    @Option(names = "--timeout", paramLabel = "DURATION", description = "Timeout of the search. Default: 2s.")
+    private @Nullable Duration timeout;
+
+    @Override
+    protected int runWithClient(WorthwiseClient client) {
+        String query = String.join(" ", queryWords);
+        SearchResponse response = client.searchWorkspace(
+                workspaceId,
+                new SearchRequest(
+                        query,
+                        null,
+                        topK,
+                        principals,
+                        filter == null ? null : JsonObjects.parseObject("--filter", filter),
+                        minVersion,
+                        exact,
+                        timeout == null ? null : timeout.toMillis()));
+        printResult(response, () -> formatResponse(query, response));
+        return 0;
+    }
+
+    /** Returns the hits, each with an excerpt, and then the freshness. */
+    public static String formatResponse(String query, SearchResponse response) {
+        StringBuilder text = new StringBuilder();
+        for (SearchResponse.Hit hit : response.hits()) {
+            String title = hit.title().isEmpty() ? "" : "  \"" + hit.title() + "\"";
+            String heading = String.format(
+                    Locale.ROOT,
+                    "%.2f  %s%s  (version %d, chunk %d)",
+                    hit.score(),
+                    hit.documentId(),
+                    title,
+                    hit.version(),
+                    hit.chunkIndex());
+            text.append(TerminalText.escapeLine(heading))
+                    .append("\n      ")
+                    .append(TerminalText.escapeLine(selectExcerpt(query, hit.text())))
+                    .append('\n');
+        }
+        Freshness freshness = response.freshness();
+        text.append(TerminalText.formatCount(response.hits().size(), "hit"))
+                .append(response.partial() ? " (partial), " : ", ");
+        return text.append(
+                        freshness.lagMs() == 0
+                                ? "up to date at version " + freshness.committedVersion()
+                                : freshness.lagMs() + " ms behind: version " + freshness.searchableVersion() + " of "
+                                        + freshness.committedVersion() + " is searchable")
+                .toString();
+    }
+
+    /** Returns the start of the paragraph that contains the most words of {@code query}. */
+    private static String selectExcerpt(String query, String chunkText) {
+        List<String> words = List.of(query.toLowerCase(Locale.ROOT).split("\\s+"));
+        String paragraph = Pattern.compile("\\n\\s*\\n")
+                .splitAsStream(chunkText)
+                .max(Comparator.comparingLong(candidate -> words.stream()
+                        .filter(candidate.toLowerCase(Locale.ROOT)::contains)
+                        .count()))
+                .orElse(chunkText)
+                .strip()
+                .replaceAll("\\s+", " ");
+        return paragraph.codePointCount(0, paragraph.length()) <= EXCERPT_LENGTH
+                ? paragraph
+                : paragraph.substring(0, paragraph.offsetByCodePoints(0, EXCERPT_LENGTH)) + "...";
+    }
+}

@@ -1,0 +1,2 @@
+/** Commands that read, write and search documents. */
+package com.worthwise.cli.document;

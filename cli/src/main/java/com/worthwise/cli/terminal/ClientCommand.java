@@ -1,0 +1,76 @@
+package com.worthwise.cli.terminal;
+
+import com.worthwise.client.WorthwiseClient;
+import com.worthwise.launcher.ClusterFile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** A command that uses the HTTP API. The API key is never an option, because other users can read a command line. */
+public abstract class ClientCommand extends PrintingCommand {
+    @Option(names = "--data-dir", paramLabel = "DIR", description = "Directory of a local cluster.")
+    private @Nullable Path dataDirectory;
+
+    @Option(
+            names = "--url",
+            split = ",",
+            paramLabel = "URL",
+            description = "Gateway URLs, with the key in WORTHWISE_API_KEY. Default: WORTHWISE_URL.")
+    private List<String> gatewayUrls = new ArrayList<>();
+
+    @Option(
+            names = "--ca-file",
+            paramLabel = "FILE",
+            description = "PEM certificates to trust. Default: WORTHWISE_CA_FILE.")
+    private @Nullable Path caFile;
+
+    @Option(
+            names = "--retry-timeout",
+            paramLabel = "DURATION",
+            description = "How long to retry a request. Default: 10s.")
+    private Duration retryTimeout = Duration.ofSeconds(10);
+
+    /** Returns the exit code. */
+    protected abstract int runWithClient(WorthwiseClient client) throws IOException, InterruptedException;
+
+    @Override
+    public final Integer call() throws IOException, InterruptedException {
+        WorthwiseClient.Builder builder =
+                dataDirectory == null ? configureRemoteClient() : configureLocalClient(dataDirectory);
+        if (caFile != null) {
+            builder.setCaFile(caFile);
+        }
+        try (WorthwiseClient client = builder.setRetryTimeout(retryTimeout).build()) {
+            return runWithClient(client);
+        }
+    }
+
+    private WorthwiseClient.Builder configureLocalClient(Path directory) {
+        if (!gatewayUrls.isEmpty()) {
+            throw createUsageError("give either --data-dir or --url, not both");
+        }
+        return ClusterFile.readFrom(directory).createClientBuilder();
+    }
+
+    private WorthwiseClient.Builder configureRemoteClient() {
+        List<String> urls = !gatewayUrls.isEmpty()
+                ? gatewayUrls
+                : List.of(readVariable("WORTHWISE_URL")
+                        .orElseThrow(() -> createUsageError("give --data-dir DIR for a local cluster, or --url URL"))
+                        .split(","));
+        return WorthwiseClient.builder()
+                .setGateways(urls)
+                .setApiKey(readVariable("WORTHWISE_API_KEY")
+                        .orElseThrow(() -> createUsageError("set the environment variable WORTHWISE_API_KEY")))
+                .setCaFile(readVariable("WORTHWISE_CA_FILE").map(Path::of).orElse(null));
+    }
+
+    private static Optional<String> readVariable(String name) {
+        return Optional.ofNullable(System.getenv(name)).filter(value -> !value.isBlank());
+    }
+}

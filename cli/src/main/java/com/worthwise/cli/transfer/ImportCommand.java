@@ -1,0 +1,91 @@
+package com.worthwise.cli.transfer;
+
+import com.worthwise.cli.terminal.CommandException;
+import com.worthwise.cli.terminal.ProgressBar;
+import com.worthwise.cli.terminal.TextInput;
+import com.worthwise.cli.terminal.WorkspaceCommand;
+import com.worthwise.client.WorthwiseClient;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "import",
+        description = "Import a directory of .md and .txt files, or a JSON Lines file. Exits with 1 if any failed.")
+public final class ImportCommand extends WorkspaceCommand {
+    private static final int MAX_CONCURRENCY = 64;
+
+    @Parameters(
+            paramLabel = "PATH",
+            description =
+                    "A directory, one .md or .txt file, a JSON Lines file, or - for JSON Lines on standard input.")
+    private Path path = Path.of("");
+
+    @Option(
+            names = "--encoding",
+            paramLabel = "NAME",
+            description = "Encoding of files that have no byte order mark. Default: UTF-8.")
+    private Charset encoding = StandardCharsets.UTF_8;
+
+    @Option(names = "--concurrency", paramLabel = "N", description = "Batches in flight. Default: ${DEFAULT-VALUE}.")
+    private int concurrency = 4;
+
+    @Option(names = "--wait", description = "Return only when the documents are searchable.")
+    private boolean waitUntilSearchable;
+
+    @Override
+    protected int runWithClient(WorthwiseClient client) throws IOException, InterruptedException {
+        if (concurrency < 1 || concurrency > MAX_CONCURRENCY) {
+            throw createUsageError("invalid --concurrency " + concurrency + ": expected 1 to " + MAX_CONCURRENCY);
+        }
+        ImportSource source = selectSource();
+        ImportReport report;
+        try (ProgressBar progress = new ProgressBar(getErrors())) {
+            report = new ImportReport(progress, source.measureInput());
+            try (Uploader uploader = new Uploader(client, workspaceId, concurrency, report)) {
+                source.readRecords(uploader::submitRecord, report);
+                uploader.waitUntilWritten();
+            }
+            while (waitUntilSearchable
+                    && readSearchableVersion(client) < report.getSummary().version()) {
+                report.showProgress(", waiting for the embedder");
+                Thread.sleep(Duration.ofMillis(200));
+            }
+        }
+        ImportReport.Summary summary = report.getSummary();
+        printResult(summary, report::formatSummary);
+        if (summary.importedCount() == 0 && summary.skippedCount() > 0) {
+            throw new CommandException(path + " has no .md or .txt file that could be imported");
+        }
+        return summary.failedCount() == 0 ? 0 : 1;
+    }
+
+    private long readSearchableVersion(WorthwiseClient client) {
+        return client.getWorkspace(workspaceId)
+                .map(workspace -> workspace.freshness().searchableVersion())
+                .orElse(0L);
+    }
+
+    private ImportSource selectSource() throws IOException {
+        if (path.toString().isEmpty()) {
+            throw createUsageError("PATH is empty");
+        }
+        boolean pages = Files.isDirectory(path) || (DirectorySource.isPageName(path) && !startsWithJsonObject());
+        return pages ? new DirectorySource(path, encoding) : new JsonLinesSource(path, encoding);
+    }
+
+    /** Editors on Windows append {@code .txt} to the name of a JSON Lines file. */
+    private boolean startsWithJsonObject() throws IOException {
+        try (InputStream input = Files.newInputStream(path)) {
+            String firstLine = new LineReader(TextInput.openReader(input, encoding), 100).readLine();
+            return firstLine != null && firstLine.matches("(?s)\\s*\\{\\s*\".*");
+        }
+    }
+}

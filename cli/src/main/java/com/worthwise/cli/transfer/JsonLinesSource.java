@@ -1,0 +1,139 @@
+package com.worthwise.cli.transfer;
+
+import com.worthwise.cli.terminal.JsonObjects;
+import com.worthwise.cli.terminal.TextInput;
+import com.worthwise.client.model.DocumentWrite;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A JSON Lines file of {@code document_id} and the fields of a put. The path {@code -} is standard input. */
+final class JsonLinesSource implements ImportSource {
+    private static final int MAX_LINE_LENGTH = 32 << 20;
+    private static final List<String> FIELD_NAMES =
+            List.of("document_id", "text", "title", "readers", "attributes", "source_version");
+
+    private final Path file;
+    private final Charset encoding;
+
+    JsonLinesSource(Path file, Charset encoding) {
+        this.file = file;
+        this.encoding = encoding;
+    }
+
+    @Override
+    public long measureInput() throws IOException {
+        return isStandardInput() ? 0 : Files.size(file);
+    }
+
+    @Override
+    public void readRecords(Consumer<ImportRecord> uploader, ImportReport report) throws IOException {
+        try (InputStream input = isStandardInput() ? System.in : Files.newInputStream(file)) {
+            LineReader lines = new LineReader(TextInput.openReader(input, encoding), MAX_LINE_LENGTH + 1);
+            boolean firstRecord = true;
+            long lineNumber = 0;
+            for (String line = lines.readLine(); line != null; line = lines.readLine()) {
+                lineNumber++;
+                String location = (isStandardInput() ? "(standard input)" : file) + ":" + lineNumber;
+                if (line.isBlank()) {
+                    continue;
+                }
+                if (firstRecord && line.strip().matches("(?s)\\{|\\[\\s*(\\{.*)?")) {
+                    report.recordFailure(
+                            location,
+                            "expected one JSON object on each line; convert the file with: jq -c '"
+                                    + (line.contains("[") ? ".[]" : ".") + "'");
+                    return;
+                }
+                firstRecord = false;
+                try {
+                    uploader.accept(parseLine(location, line));
+                } catch (IllegalArgumentException e) {
+                    report.recordFailure(location, String.valueOf(e.getMessage()));
+                }
+            }
+        }
+    }
+
+    private boolean isStandardInput() {
+        return file.toString().equals("-");
+    }
+
+    private ImportRecord parseLine(String location, String line) {
+        if (line.length() > MAX_LINE_LENGTH) {
+            throw new IllegalArgumentException("the line exceeds the limit of 32 MiB");
+        }
+        if (TextInput.findMalformedIndex(line) >= 0) {
+            throw new IllegalArgumentException("the line is " + TextInput.describeMalformedText(encoding));
+        }
+        // Concatenated files can have a byte order mark at the start of any line.
+        Map<String, Object> object =
+                JsonObjects.parseObject("the line", line.charAt(0) == 0xFEFF ? line.substring(1) : line);
+        for (String name : object.keySet()) {
+            if (!FIELD_NAMES.contains(name)) {
+                throw new IllegalArgumentException(
+                        "unknown field \"" + name + "\": expected " + String.join(", ", FIELD_NAMES));
+            }
+        }
+        Object id = object.get("document_id");
+        String documentId =
+                id instanceof Integer || id instanceof Long ? id.toString() : requireString(object, "document_id");
+        String title = object.get("title") == null ? null : requireString(object, "title");
+        return new ImportRecord(
+                location,
+                line.length() + 1L,
+                documentId,
+                new DocumentWrite(
+                        requireString(object, "text"),
+                        title,
+                        parseReaders(object),
+                        parseAttributes(object),
+                        parseSourceVersion(object)));
+    }
+
+    private static String requireString(Map<String, Object> object, String name) {
+        if (object.get(name) instanceof String value) {
+            return value;
+        }
+        throw new IllegalArgumentException(
+                "field \"" + name + "\" " + (object.containsKey(name) ? "must be a string" : "is missing"));
+    }
+
+    /** Null is refused: it could mean "nobody", while omitted readers default to everybody. */
+    private static @Nullable List<String> parseReaders(Map<String, Object> object) {
+        if (!object.containsKey("readers")) {
+            return null;
+        }
+        if (object.get("readers") instanceof List<?> readers && readers.stream().allMatch(String.class::isInstance)) {
+            return readers.stream().map(String.class::cast).toList();
+        }
+        throw new IllegalArgumentException("field \"readers\" must be a list of strings");
+    }
+
+    @SuppressWarnings("unchecked") // The keys of a JSON object are strings.
+    private static @Nullable Map<String, Object> parseAttributes(Map<String, Object> object) {
+        return switch (object.get("attributes")) {
+            case null -> null;
+            case Map<?, ?> attributes -> (Map<String, Object>) attributes;
+            default -> throw new IllegalArgumentException("field \"attributes\" must be an object");
+        };
+    }
+
+    private static @Nullable Long parseSourceVersion(Map<String, Object> object) {
+        Object value = object.get("source_version");
+        if (value == null) {
+            return null;
+        }
+        // Data frames write an integer column that has gaps as 7.0.
+        if (value instanceof Number number && value.toString().matches("\\d{1,16}(\\.0+)?")) {
+            return number.longValue();
+        }
+        throw new IllegalArgumentException("field \"source_version\" must be an integer from 0 to 2^53 - 1");
+    }
+}
