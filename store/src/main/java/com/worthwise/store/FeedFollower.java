@@ -143,6 +143,7 @@ final class FeedFollower {
     }
 
     private void handleResponse(PartitionRoute route, String address, long sentMillis, FetchChangesResponse response) {
+        boolean lagging = behindSource || getLagMillis() > MAX_SOURCE_LAG_MILLIS;
         failureCount = 0;
         timeoutCount = 0;
         long knownEpoch = tracker.getDescriptor().getEpoch();
@@ -158,7 +159,7 @@ final class FeedFollower {
         if (behindSource && !idle) {
             fetchChanges(response.getThroughVersion());
         }
-        applier.applyBatch(response);
+        applier.applyBatch(response, lagging);
         listener.handleBatchApplied();
         if (idle) {
             // A source with an outdated descriptor answers at once, every time.

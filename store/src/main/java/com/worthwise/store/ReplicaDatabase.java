@@ -111,7 +111,6 @@ final class ReplicaDatabase {
 
     /** Blocks while it compacts {@code range} in the range tables. */
     void compactRange(KeyRange range) {
-        database.flush();
         for (Table table : rangeTables) {
             database.compactRange(
                     table, range.getStartKey().toByteArray(), range.getEndKey().toByteArray());
@@ -120,7 +119,6 @@ final class ReplicaDatabase {
 
     /** Blocks while it compacts every table. */
     void compactAllTables() {
-        database.flush();
         for (Table table : allTables) {
             database.compactRange(table, new byte[0], new byte[0]);
         }
