@@ -171,7 +171,7 @@ final class SimulatedDatabase implements Database {
 
         RangeCursor(TreePMap<byte[], byte[]> range) {
             this.range = range;
-            nextRow = range.firstEntry();
+            nextRow = range.isEmpty() ? null : range.firstEntry();
         }
 
         @Override
