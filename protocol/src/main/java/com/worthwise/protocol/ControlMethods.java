@@ -4,6 +4,8 @@ import com.google.protobuf.Empty;
 import com.worthwise.protocol.message.ApiKey;
 import com.worthwise.protocol.message.ApiKeyList;
 import com.worthwise.protocol.message.ClusterStatus;
+import com.worthwise.protocol.message.CreatePartitionReplicaRequest;
+import com.worthwise.protocol.message.CreatePartitionReplicaResponse;
 import com.worthwise.protocol.message.GetClusterStatusRequest;
 import com.worthwise.protocol.message.GetOperationRequest;
 import com.worthwise.protocol.message.HeartbeatRequest;
@@ -43,6 +45,18 @@ public final class ControlMethods {
     /** Linearizable. */
     public static final RpcMethod<Empty, ApiKeyList> LIST_API_KEYS =
             new RpcMethod<>(306, "list_api_keys", Empty.parser(), ApiKeyList.parser());
+
+    /** The log node that is to host a learner of the controller group. */
+    public static final RpcMethod<CreatePartitionReplicaRequest, CreatePartitionReplicaResponse>
+            CREATE_CONTROLLER_LEARNER = new RpcMethod<>(
+                    307,
+                    "create_controller_learner",
+                    CreatePartitionReplicaRequest.parser(),
+                    CreatePartitionReplicaResponse.parser());
+
+    /** The node with the surviving controller replica, which becomes the only voter of the controller group. */
+    public static final RpcMethod<Empty, Empty> FORCE_CONTROLLER_RECOVERY =
+            new RpcMethod<>(308, "force_controller_recovery", Empty.parser(), Empty.parser());
 
     private ControlMethods() {}
 }

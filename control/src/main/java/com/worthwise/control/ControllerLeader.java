@@ -1,0 +1,192 @@
+package com.worthwise.control;
+
+import com.google.protobuf.Empty;
+import com.worthwise.consensus.Membership;
+import com.worthwise.control.message.ControllerCommand;
+import com.worthwise.control.message.PartitionRecord;
+import com.worthwise.control.planner.ClusterView;
+import com.worthwise.control.planner.ClusterView.PartitionView;
+import com.worthwise.control.planner.Planner;
+import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.message.ApiKey;
+import com.worthwise.protocol.message.ApiKeyList;
+import com.worthwise.protocol.message.ClusterDirectory;
+import com.worthwise.protocol.message.ClusterStatus;
+import com.worthwise.protocol.message.GetClusterStatusRequest;
+import com.worthwise.protocol.message.GetOperationRequest;
+import com.worthwise.protocol.message.HeartbeatRequest;
+import com.worthwise.protocol.message.HeartbeatResponse;
+import com.worthwise.protocol.message.KeyRange;
+import com.worthwise.protocol.message.NodeDescriptor;
+import com.worthwise.protocol.message.OperationStatus;
+import com.worthwise.protocol.message.Role;
+import com.worthwise.protocol.message.StartOperationRequest;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The controller during one term of leadership: it answers requests, and plans four times a second. */
+final class ControllerLeader {
+    private static final Duration PLANNING_INTERVAL = Duration.ofMillis(250);
+    /** How long a status request is refused for want of a partition's first report. */
+    private static final long FIRST_REPORT_TIMEOUT_MILLIS = 2000;
+    /** Every gateway holds all keys, and a state copy sends them in one message. */
+    private static final long MAX_API_KEY_BYTES = 4 << 20;
+
+    private final LeaderContext context;
+    private final ClusterObserver cluster;
+    private final NodeRegistry registry;
+    private final PartitionTracker partitions;
+    private final ClusterBootstrap bootstrap;
+    private final OperationManager operations;
+    private final StepRunner steps;
+
+    ControllerLeader(LeaderContext context) {
+        this.context = context;
+        cluster = ClusterObserver.createObserver(context);
+        registry = cluster.registry();
+        partitions = cluster.partitions();
+        bootstrap = new ClusterBootstrap(context, registry, partitions);
+        operations = new OperationManager(cluster);
+        steps = new StepRunner(context, partitions, cluster.controllerGroup(), operations);
+    }
+
+    void start() {
+        context.metrics.leader.set(1);
+        runRound();
+    }
+
+    void stop() {
+        context.endTerm();
+        context.metrics.resetGauges();
+    }
+
+    CompletableFuture<HeartbeatResponse> handleHeartbeat(HeartbeatRequest heartbeat) {
+        NodeDescriptor node = heartbeat.getNode();
+        registry.recordHeartbeat(heartbeat);
+        bootstrap.recordHeartbeat(heartbeat);
+        context.metrics.heartbeats.increment();
+        heartbeat.getPartitionReplicasList().forEach(status -> partitions.recordStatus(node.getAddress(), status));
+        Membership controllers = context.group.getMembership();
+        HeartbeatResponse.Builder response = HeartbeatResponse.newBuilder()
+                .addAllAssignments(partitions.getAssignments(node.getAddress()))
+                .addAllControllerAddresses(controllers.listAddresses());
+        if (node.getRolesList().contains(Role.LOG)) {
+            response.addAllControllerMembers(controllers.listMembers());
+        }
+        if (node.getRolesList().contains(Role.GATEWAY)
+                && heartbeat.getDirectoryVersion() != context.state.getDirectoryVersion()) {
+            response.setDirectory(createDirectory(heartbeat.getDirectoryVersion()));
+        }
+        return CompletableFuture.completedFuture(response.build());
+    }
+
+    CompletableFuture<ClusterStatus> getClusterStatus(GetClusterStatusRequest request) {
+        KeyRange range = Keys.getPrefixRange(request.getWorkspaceKey());
+        return context.readLinearizably(() -> {
+            List<TrackedPartition> selected = partitions.listPartitions(range);
+            for (TrackedPartition partition : selected) {
+                if (partition.descriptor == null
+                        && context.getNowMillis() - partition.createdMillis < FIRST_REPORT_TIMEOUT_MILLIS) {
+                    throw new RpcException(
+                            RpcStatus.UNAVAILABLE, "partition " + partition.partitionId + " has not reported yet");
+                }
+            }
+            return new StatusReport(cluster, operations).createStatus(selected, range, bootstrap.getWaitReason());
+        });
+    }
+
+    CompletableFuture<OperationStatus> startOperation(StartOperationRequest request) {
+        if (!bootstrap.isFinished()) {
+            throw new RpcException(RpcStatus.UNAVAILABLE, "the initial placement has not finished");
+        }
+        return operations.startRequestedOperation(request);
+    }
+
+    CompletableFuture<OperationStatus> getOperation(GetOperationRequest request) {
+        return context.readLinearizably(() -> operations.getStatus(request.getOperationId()));
+    }
+
+    CompletableFuture<Empty> putApiKey(ApiKey key) {
+        if (key.getKeyId().isEmpty()) {
+            throw new RpcException(RpcStatus.REJECTED, "key_id is empty");
+        }
+        long storedBytes = context.state.getApiKeys().stream()
+                .mapToLong(ApiKey::getSerializedSize)
+                .sum();
+        if (!key.getRevoked() && storedBytes + key.getSerializedSize() > MAX_API_KEY_BYTES) {
+            throw new RpcException(
+                    RpcStatus.REJECTED,
+                    "the API keys would exceed their limit of " + MAX_API_KEY_BYTES + " bytes in all");
+        }
+        return context.proposeCommand(ControllerCommand.newBuilder().setApiKey(key))
+                .thenApply(_ -> Empty.getDefaultInstance());
+    }
+
+    CompletableFuture<ApiKeyList> listApiKeys() {
+        return context.readLinearizably(() -> ApiKeyList.newBuilder()
+                .addAllApiKeys(context.state.getApiKeys())
+                .build());
+    }
+
+    private ClusterDirectory createDirectory(long knownVersion) {
+        long version = context.state.getDirectoryVersion();
+        boolean incremental = knownVersion > 0 && knownVersion < version;
+        ClusterDirectory.Builder directory = ClusterDirectory.newBuilder()
+                .setVersion(version)
+                .setIncremental(incremental)
+                .addAllApiKeys(context.state.getApiKeys());
+        for (PartitionRecord record : context.state.getPartitionsChangedAfter(incremental ? knownVersion : 0)) {
+            TrackedPartition partition =
+                    partitions.findPartition(record.getLocation().getPartitionId());
+            directory.addPartitions(record.getLocation().toBuilder()
+                    .setLeaderAddress(partition == null ? "" : partition.group.getLeaderAddress()));
+        }
+        return directory.build();
+    }
+
+    private void runRound() {
+        context.schedule(PLANNING_INTERVAL, this::runRound);
+        cluster.controllerGroup()
+                .recordStatus(
+                        context.getAddress(),
+                        context.group.getStatus().toHeartbeatStatus().build());
+        partitions.synchronizePartitions();
+        bootstrap.advancePlacement();
+        if (!registry.isLivenessKnown()) {
+            return;
+        }
+        registry.reportLiveness();
+        operations.advanceOperations();
+        if (bootstrap.isFinished()) {
+            planSteps();
+        }
+    }
+
+    private void planSteps() {
+        List<PartitionView> partitionViews = new ArrayList<>();
+        for (TrackedPartition partition : partitions.getPartitions()) {
+            if (partition.descriptor != null) {
+                partitionViews.add(partition.createView(registry));
+            } else if (context.getNowMillis() - partition.createdMillis < FIRST_REPORT_TIMEOUT_MILLIS) {
+                // Without this partition's replicas, the nodes would seem out of balance.
+                return;
+            }
+        }
+        context.metrics.updateShardGauges(partitionViews);
+        ClusterView view = new ClusterView(
+                registry.createViews(operations.listDrainingAddresses()),
+                partitionViews,
+                cluster.controllerGroup().createView(registry),
+                steps.listRunningSteps(),
+                operations.listPendingSplits(),
+                operations.listUnsplittableSubjects());
+        Planner.Plan plan = Planner.planSteps(view, context.limits);
+        context.metrics.planningRounds.increment();
+        context.metrics.plannerVisits.increment((double) plan.visitCount());
+        plan.steps().forEach(steps::startStep);
+    }
+}

@@ -1,0 +1,237 @@
+package com.worthwise.control;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
+import com.google.protobuf.MessageLite;
+import com.worthwise.consensus.LocalReplicas;
+import com.worthwise.consensus.RaftGroup;
+import com.worthwise.consensus.RaftHost;
+import com.worthwise.consensus.ReplicaStatus;
+import com.worthwise.consensus.StateMachineFactory;
+import com.worthwise.control.message.PartitionRecord;
+import com.worthwise.protocol.ControlMethods;
+import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.message.CreatePartitionReplicaResponse;
+import com.worthwise.protocol.message.HeartbeatRequest;
+import com.worthwise.protocol.message.HeartbeatResponse;
+import com.worthwise.protocol.message.LocatePartitionRequest;
+import com.worthwise.protocol.message.PartitionLocation;
+import com.worthwise.protocol.message.Replica;
+import com.worthwise.routing.ControllerLink;
+import com.worthwise.routing.NodeContext;
+import com.worthwise.routing.RoleService;
+import com.worthwise.runtime.EventLoop;
+import com.worthwise.runtime.Futures;
+import com.worthwise.runtime.NodeEnvironment;
+import com.worthwise.runtime.disk.Database;
+import com.worthwise.runtime.disk.Table;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcMethod;
+import com.worthwise.runtime.rpc.RpcStatus;
+import com.worthwise.runtime.rpc.Transport;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The controller's part of a log node. It hosts the node's replica of the controller group, if the node is a member,
+ * runs a {@link ControllerLeader} while that replica leads, and otherwise redirects callers. Thread-safe.
+ */
+public final class ControllerService implements RoleService {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ControllerService.class);
+    private static final long GROUP_ID = RaftHost.CONTROLLER_GROUP_ID;
+    /** Long enough for the leader to add a learner that was just created. */
+    private static final long MEMBERSHIP_CHECK_DELAY_MILLIS = 10_000;
+
+    private final NodeContext context;
+    private final NodeEnvironment environment;
+    private final RaftHost host;
+    private final EventLoop loop;
+    private final ControlMetrics metrics;
+    private volatile @Nullable LocalReplicas<ControllerStateMachine> replicas;
+
+    // Confined to the loop.
+    private @Nullable ControllerLeader leader;
+
+    public ControllerService(NodeContext context, RaftHost host) {
+        this.context = context;
+        this.host = host;
+        environment = context.environment();
+        loop = environment.createEventLoop("controller");
+        metrics = new ControlMetrics(environment.getMeterRegistry());
+    }
+
+    @Override
+    public void start() {
+        replicas = host.openControllerReplicas(new Factory());
+        createSeedReplica();
+        context.controllerLink().addParticipant(new MembershipFollower());
+        registerLeaderHandler(ControlMethods.HEARTBEAT, ControllerLeader::handleHeartbeat);
+        registerLeaderHandler(ControlMethods.GET_CLUSTER_STATUS, ControllerLeader::getClusterStatus);
+        registerLeaderHandler(ControlMethods.START_OPERATION, ControllerLeader::startOperation);
+        registerLeaderHandler(ControlMethods.GET_OPERATION, ControllerLeader::getOperation);
+        registerLeaderHandler(ControlMethods.PUT_API_KEY, ControllerLeader::putApiKey);
+        registerLeaderHandler(ControlMethods.LIST_API_KEYS, (current, _) -> current.listApiKeys());
+        Transport transport = environment.getTransport();
+        transport.registerHandler(ControlMethods.LOCATE_PARTITION, this::locatePartition);
+        transport.registerHandler(
+                ControlMethods.CREATE_CONTROLLER_LEARNER,
+                request -> getReplicas()
+                        .createLearner(GROUP_ID, request.getMemberAddressesList())
+                        .thenApply(replica -> CreatePartitionReplicaResponse.newBuilder()
+                                .setReplica(replica)
+                                .build()));
+        transport.registerHandler(
+                ControlMethods.FORCE_CONTROLLER_RECOVERY,
+                _ -> getReplicas().forceRecovery(GROUP_ID).thenApply(_ -> Empty.getDefaultInstance()));
+    }
+
+    @Override
+    public boolean isReady() {
+        LocalReplicas<ControllerStateMachine> current = replicas;
+        return current != null && current.listStatuses().stream().allMatch(ReplicaStatus::serving);
+    }
+
+    @Override
+    public CompletableFuture<@Nullable Void> stopGracefully() {
+        return getReplicas().stopGracefully();
+    }
+
+    private LocalReplicas<ControllerStateMachine> getReplicas() {
+        return Objects.requireNonNull(replicas, "the controller service has not been started");
+    }
+
+    private void createSeedReplica() {
+        // Sorted, so that seeds which list each other in different orders agree on the replica IDs.
+        List<String> seeds = List.copyOf(new TreeSet<>(context.controllerLink().getSeedAddresses()));
+        if (!seeds.contains(environment.getAddress())) {
+            return;
+        }
+        List<Replica> members = IntStream.range(0, seeds.size())
+                .mapToObj(index -> Replica.newBuilder()
+                        .setReplicaId(index + 1L)
+                        .setAddress(seeds.get(index))
+                        .build())
+                .toList();
+        Futures.handleOnLoop(
+                getReplicas().createInitialReplica(GROUP_ID, members),
+                loop,
+                _ -> {},
+                failure -> LOGGER.info("this seed is not an initial controller member: {}", failure.getMessage()));
+    }
+
+    private <Q extends MessageLite, R extends MessageLite> void registerLeaderHandler(
+            RpcMethod<Q, R> method, BiFunction<ControllerLeader, Q, CompletableFuture<R>> handler) {
+        environment.getTransport().registerHandler(method, request -> {
+            CompletableFuture<R> response = new CompletableFuture<>();
+            loop.execute(() -> {
+                try {
+                    if (leader == null) {
+                        throw createRedirect();
+                    }
+                    Futures.forwardOutcome(handler.apply(leader, request), response);
+                } catch (RpcException e) {
+                    response.completeExceptionally(e);
+                }
+            });
+            return response;
+        });
+    }
+
+    /** A seed that has left the group still redirects, since new nodes know only the seeds. */
+    private RpcException createRedirect() {
+        ControllerStateMachine machine = getReplicas().findStateMachine(GROUP_ID);
+        String leaderAddress = machine != null && machine.getGroup().isServing()
+                ? machine.getGroup().getLeaderAddress()
+                : context.controllerLink().getController().getLeaderAddress();
+        return new RpcException(
+                RpcStatus.NOT_LEADER,
+                environment.getAddress() + " does not lead the controller group",
+                ByteString.copyFromUtf8(leaderAddress.equals(environment.getAddress()) ? "" : leaderAddress));
+    }
+
+    private CompletableFuture<PartitionLocation> locatePartition(LocatePartitionRequest request) {
+        ControllerStateMachine machine = getReplicas().findStateMachine(GROUP_ID);
+        if (machine == null) {
+            throw createRedirect();
+        }
+        PartitionRecord partition = machine.getState().findPartition(request.getKey());
+        if (partition == null) {
+            throw new RpcException(
+                    RpcStatus.UNAVAILABLE,
+                    "no partition has been placed for key " + KeyRanges.formatKey(request.getKey()));
+        }
+        return CompletableFuture.completedFuture(partition.getLocation());
+    }
+
+    private final class Factory
+            implements StateMachineFactory<ControllerStateMachine>, ControllerStateMachine.LeadershipListener {
+        @Override
+        public List<Table> getTables() {
+            return List.of(ControllerState.ROWS);
+        }
+
+        @Override
+        public ControllerStateMachine createStateMachine(RaftGroup group, Database database) {
+            return new ControllerStateMachine(group, database, this);
+        }
+
+        @Override
+        public void onLeadershipAcquired(RaftGroup group, ControllerState state) {
+            loop.execute(() -> {
+                LOGGER.info("node {} leads the controller group", environment.getAddress());
+                leader = new ControllerLeader(new LeaderContext(environment, loop, group, state, metrics));
+                leader.start();
+            });
+        }
+
+        @Override
+        public void onLeadershipLost() {
+            loop.execute(() -> {
+                if (leader != null) {
+                    leader.stop();
+                    leader = null;
+                }
+            });
+        }
+    }
+
+    /** Reports the local replica, recreates it after a lost disk, and deletes it after its removal from the group. */
+    private final class MembershipFollower implements ControllerLink.Participant {
+        private long lastConfirmedMillis = environment.getClock().getMonotonicMillis();
+
+        @Override
+        public void addToHeartbeat(HeartbeatRequest.Builder heartbeat) {
+            getReplicas()
+                    .listStatuses()
+                    .forEach(status -> heartbeat.setControllerReplica(
+                            status.toHeartbeatStatus().setAppliedVersion(status.commitIndex())));
+        }
+
+        @Override
+        public void handleHeartbeatResponse(HeartbeatResponse response) {
+            List<Replica> members = response.getControllerMembersList();
+            List<ReplicaStatus> statuses = getReplicas().listStatuses();
+            long nowMillis = environment.getClock().getMonotonicMillis();
+            if (statuses.isEmpty()) {
+                lastConfirmedMillis = nowMillis;
+                if (response.getControllerAddressesList().contains(environment.getAddress())) {
+                    getReplicas().recoverReplica(GROUP_ID, members);
+                }
+            } else if (members.stream()
+                    .anyMatch(member ->
+                            member.getReplicaId() == statuses.getFirst().replicaId())) {
+                lastConfirmedMillis = nowMillis;
+            } else if (nowMillis - lastConfirmedMillis > MEMBERSHIP_CHECK_DELAY_MILLIS) {
+                lastConfirmedMillis = nowMillis;
+                getReplicas().deleteReplicaIfRemoved(GROUP_ID, response.getControllerAddressesList());
+            }
+        }
+    }
+}

@@ -1,0 +1,280 @@
+package com.worthwise.control;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.worthwise.control.message.ControllerCommand;
+import com.worthwise.control.message.NodeRecord;
+import com.worthwise.control.message.OperationRecord;
+import com.worthwise.control.message.PartitionRecord;
+import com.worthwise.control.message.PlannedPartition;
+import com.worthwise.control.message.StateCopy;
+import com.worthwise.control.message.StateRow;
+import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.message.ApiKey;
+import com.worthwise.protocol.message.OperationStatus;
+import com.worthwise.runtime.disk.Database;
+import com.worthwise.runtime.disk.DatabaseReader;
+import com.worthwise.runtime.disk.Table;
+import com.worthwise.runtime.disk.WriteBatch;
+import java.nio.charset.StandardCharsets;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The durable state of the controller group, in memory and as one database row for each record. The group's event loop
+ * changes it, and any thread can read it.
+ */
+final class ControllerState {
+    static final Table ROWS = new Table("controller", Table.Layout.SMALL_VALUES);
+    /** Applies to requested and to automatic operations separately, so that neither kind displaces the other. */
+    static final int MAX_FINISHED_OPERATIONS = 500;
+
+    private static final byte[] UNBOUNDED_KEY = new byte[0];
+
+    private final Database database;
+    private final Map<String, NodeRecord> nodes = new ConcurrentSkipListMap<>();
+    private final Map<Long, PartitionRecord> partitionsById = new ConcurrentSkipListMap<>();
+    private final NavigableMap<Long, PartitionRecord> partitionsByVersion = new ConcurrentSkipListMap<>();
+    private final NavigableMap<ByteString, PartitionRecord> partitionsByStartKey =
+            new ConcurrentSkipListMap<>(Keys::compareKeys);
+    private final Map<Long, PlannedPartition> plannedPartitions = new ConcurrentSkipListMap<>();
+    private final Map<String, OperationRecord> operations = new ConcurrentSkipListMap<>();
+    private final Map<String, ApiKey> apiKeys = new ConcurrentSkipListMap<>();
+    private volatile StateRow.Counters counters = StateRow.Counters.getDefaultInstance();
+
+    ControllerState(Database database) {
+        this.database = database;
+        readRows(database).getRowsList().forEach(this::indexRow);
+    }
+
+    /** Returns one consistent view of all rows. */
+    static StateCopy readRows(Database database) {
+        StateCopy.Builder copy = StateCopy.newBuilder();
+        try (DatabaseReader.Cursor cursor = database.openCursor(ROWS, UNBOUNDED_KEY, UNBOUNDED_KEY)) {
+            while (cursor.advance()) {
+                copy.addRows(StateRow.parseFrom(cursor.getValue()));
+            }
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("a row of the controller state is not a StateRow", e);
+        }
+        return copy.build();
+    }
+
+    /** Atomically replaces all rows of {@code database} with {@code copy}. */
+    static void replaceRows(Database database, StateCopy copy) {
+        WriteBatch batch = new WriteBatch();
+        readRows(database).getRowsList().forEach(row -> batch.delete(ROWS, createRowKey(row)));
+        copy.getRowsList().forEach(row -> batch.put(ROWS, createRowKey(row), row.toByteArray()));
+        database.write(batch);
+    }
+
+    long getAppliedIndex() {
+        return counters.getAppliedIndex();
+    }
+
+    /** Returns the log index of the last change of a partition record or API key. Read it before those. */
+    long getDirectoryVersion() {
+        return counters.getDirectoryVersion();
+    }
+
+    Collection<NodeRecord> getNodes() {
+        return nodes.values();
+    }
+
+    @Nullable
+    NodeRecord findNode(String address) {
+        return nodes.get(address);
+    }
+
+    Collection<PartitionRecord> getPartitions() {
+        return partitionsById.values();
+    }
+
+    Collection<PartitionRecord> getPartitionsChangedAfter(long version) {
+        return partitionsByVersion.tailMap(version, false).values();
+    }
+
+    @Nullable
+    PartitionRecord findPartition(long partitionId) {
+        return partitionsById.get(partitionId);
+    }
+
+    @Nullable
+    PartitionRecord findPartition(ByteString key) {
+        Map.Entry<ByteString, PartitionRecord> entry = partitionsByStartKey.floorEntry(key);
+        return entry != null
+                        && KeyRanges.containsKey(entry.getValue().getLocation().getRange(), key)
+                ? entry.getValue()
+                : null;
+    }
+
+    /** Returns the partitions of the initial placement that are not in the directory, abandoned ones included. */
+    Map<Long, PlannedPartition> getPlannedPartitions() {
+        return Collections.unmodifiableMap(plannedPartitions);
+    }
+
+    Collection<OperationRecord> getOperations() {
+        return operations.values();
+    }
+
+    @Nullable
+    OperationRecord findOperation(String operationId) {
+        return operations.get(operationId);
+    }
+
+    Collection<ApiKey> getApiKeys() {
+        return apiKeys.values();
+    }
+
+    /** Applies {@code command} in one write batch, and returns the first ID that it allocated. */
+    long applyCommand(long index, ControllerCommand command) {
+        WriteBatch batch = new WriteBatch();
+        StateRow.Counters.Builder next = counters.toBuilder().setAppliedIndex(index);
+        for (String address : command.getForgottenAddressesList()) {
+            NodeRecord node = nodes.remove(address);
+            if (node != null) {
+                deleteRow(batch, StateRow.newBuilder().setNode(node));
+            }
+        }
+        command.getNodesList()
+                .forEach(node -> putRow(batch, StateRow.newBuilder().setNode(node)));
+        if (command.hasPartition() && publishPartition(batch, index, command.getPartition())) {
+            next.setDirectoryVersion(index);
+        }
+        if (command.getPlannedPartitionsCount() > 0) {
+            planPartitions(batch, command);
+        }
+        applyOperation(batch, index, command);
+        if (command.hasApiKey()) {
+            ApiKey known = apiKeys.get(command.getApiKey().getKeyId());
+            boolean revoked = command.getApiKey().getRevoked() || (known != null && known.getRevoked());
+            putRow(
+                    batch,
+                    StateRow.newBuilder()
+                            .setApiKey(command.getApiKey().toBuilder().setRevoked(revoked)));
+            next.setDirectoryVersion(index);
+        }
+        long lastId = Math.max(counters.getLastAllocatedId(), command.getHighestKnownId());
+        putRow(
+                batch,
+                StateRow.newBuilder().setCounters(next.setLastAllocatedId(lastId + command.getAllocatedIdCount())));
+        database.write(batch);
+        return lastId + 1;
+    }
+
+    private boolean publishPartition(WriteBatch batch, long index, PartitionRecord partition) {
+        PlannedPartition planned = plannedPartitions.get(partition.getLocation().getPartitionId());
+        if (planned != null && planned.getAbandoned()) {
+            return false;
+        }
+        putRow(batch, StateRow.newBuilder().setPartition(partition.toBuilder().setVersion(index)));
+        if (planned != null) {
+            plannedPartitions.remove(planned.getPartitionId());
+            deleteRow(batch, StateRow.newBuilder().setPlannedPartition(planned));
+        }
+        return true;
+    }
+
+    private void planPartitions(WriteBatch batch, ControllerCommand command) {
+        PlannedPartition replaced = plannedPartitions.get(command.getReplacedPartitionId());
+        if (replaced != null && !replaced.getAbandoned()) {
+            putRow(
+                    batch,
+                    StateRow.newBuilder()
+                            .setPlannedPartition(replaced.toBuilder().setAbandoned(true)));
+        } else if (!plannedPartitions.isEmpty() || !partitionsById.isEmpty()) {
+            return;
+        }
+        command.getPlannedPartitionsList()
+                .forEach(planned -> putRow(batch, StateRow.newBuilder().setPlannedPartition(planned)));
+    }
+
+    private void applyOperation(WriteBatch batch, long index, ControllerCommand command) {
+        OperationRecord started = command.getStartedOperation();
+        if (command.hasStartedOperation()
+                && !operations.containsKey(started.getStatus().getOperationId())) {
+            putRow(
+                    batch,
+                    StateRow.newBuilder()
+                            .setOperation(
+                                    started.toBuilder().setStartIndex(index).setUpdateIndex(index)));
+        }
+        OperationRecord updated = command.getUpdatedOperation();
+        OperationRecord known = operations.get(updated.getStatus().getOperationId());
+        if (known == null || !isRunning(known)) {
+            return;
+        }
+        putRow(
+                batch,
+                StateRow.newBuilder()
+                        .setOperation(updated.toBuilder()
+                                .setStartIndex(known.getStartIndex())
+                                .setUpdateIndex(index)));
+        if (!isRunning(updated)) {
+            operations.values().stream()
+                    .filter(operation -> !isRunning(operation) && operation.getAutomatic() == updated.getAutomatic())
+                    .sorted(Comparator.comparingLong(OperationRecord::getUpdateIndex)
+                            .reversed())
+                    .skip(MAX_FINISHED_OPERATIONS)
+                    .toList()
+                    .forEach(expired -> {
+                        operations.remove(expired.getStatus().getOperationId());
+                        deleteRow(batch, StateRow.newBuilder().setOperation(expired));
+                    });
+        }
+    }
+
+    static boolean isRunning(OperationRecord operation) {
+        return operation.getStatus().getState() == OperationStatus.State.RUNNING;
+    }
+
+    private void putRow(WriteBatch batch, StateRow.Builder builder) {
+        StateRow row = builder.build();
+        batch.put(ROWS, createRowKey(row), row.toByteArray());
+        indexRow(row);
+    }
+
+    private static void deleteRow(WriteBatch batch, StateRow.Builder builder) {
+        batch.delete(ROWS, createRowKey(builder.build()));
+    }
+
+    private void indexRow(StateRow row) {
+        switch (row.getRowCase()) {
+            case COUNTERS -> counters = row.getCounters();
+            case NODE -> nodes.put(row.getNode().getNode().getAddress(), row.getNode());
+            case PARTITION -> {
+                PartitionRecord partition = row.getPartition();
+                PartitionRecord previous =
+                        partitionsById.put(partition.getLocation().getPartitionId(), partition);
+                partitionsByStartKey.put(partition.getLocation().getRange().getStartKey(), partition);
+                partitionsByVersion.put(partition.getVersion(), partition);
+                if (previous != null) {
+                    partitionsByVersion.remove(previous.getVersion());
+                }
+            }
+            case PLANNED_PARTITION ->
+                plannedPartitions.put(row.getPlannedPartition().getPartitionId(), row.getPlannedPartition());
+            case OPERATION -> operations.put(row.getOperation().getStatus().getOperationId(), row.getOperation());
+            case API_KEY -> apiKeys.put(row.getApiKey().getKeyId(), row.getApiKey());
+            case ROW_NOT_SET -> throw new IllegalStateException("a row of the controller state has no content");
+        }
+    }
+
+    private static byte[] createRowKey(StateRow row) {
+        String id = switch (row.getRowCase()) {
+            case COUNTERS, ROW_NOT_SET -> "";
+            case NODE -> row.getNode().getNode().getAddress();
+            case PARTITION -> Long.toString(row.getPartition().getLocation().getPartitionId());
+            case PLANNED_PARTITION -> Long.toString(row.getPlannedPartition().getPartitionId());
+            case OPERATION -> row.getOperation().getStatus().getOperationId();
+            case API_KEY -> row.getApiKey().getKeyId();
+        };
+        return (row.getRowCase().getNumber() + "/" + id).getBytes(StandardCharsets.UTF_8);
+    }
+}

@@ -1,0 +1,95 @@
+package com.worthwise.control;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.worthwise.consensus.RaftGroup;
+import com.worthwise.consensus.StateMachine;
+import com.worthwise.control.message.ControllerCommand;
+import com.worthwise.control.message.StateCopy;
+import com.worthwise.runtime.disk.Database;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
+import java.nio.ByteBuffer;
+
+/** Connects {@link ControllerState} to its Raft replica. The state is small, so a state copy is a single page. */
+final class ControllerStateMachine implements StateMachine {
+    private final RaftGroup group;
+    private final Database database;
+    private final LeadershipListener listener;
+    private volatile ControllerState state;
+
+    /** Called on the group's event loop. */
+    interface LeadershipListener {
+        void onLeadershipAcquired(RaftGroup group, ControllerState state);
+
+        void onLeadershipLost();
+    }
+
+    ControllerStateMachine(RaftGroup group, Database database, LeadershipListener listener) {
+        this.group = group;
+        this.database = database;
+        this.listener = listener;
+        state = new ControllerState(database);
+    }
+
+    RaftGroup getGroup() {
+        return group;
+    }
+
+    ControllerState getState() {
+        return state;
+    }
+
+    @Override
+    public long getAppliedIndex() {
+        return state.getAppliedIndex();
+    }
+
+    @Override
+    public Object applyCommand(long index, ByteString command) {
+        try {
+            // Parsing a copy keeps the records from retaining the buffer of the log entry.
+            return state.applyCommand(index, ControllerCommand.parseFrom(command.toByteArray()));
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("controller log entry " + index + " is not a ControllerCommand", e);
+        }
+    }
+
+    @Override
+    public ByteString createCopyRequest() {
+        return ByteString.copyFrom(
+                ByteBuffer.allocate(Long.BYTES).putLong(getAppliedIndex()).array());
+    }
+
+    @Override
+    public ByteString readCopyPage(ByteString request) {
+        long minIndex = request.asReadOnlyByteBuffer().getLong();
+        if (getAppliedIndex() < minIndex) {
+            throw new RpcException(
+                    RpcStatus.UNAVAILABLE,
+                    "appliedIndex=" + getAppliedIndex() + " is below the requester's " + minIndex);
+        }
+        return ControllerState.readRows(database).toByteString();
+    }
+
+    @Override
+    public boolean applyCopyPage(ByteString page) {
+        try {
+            ControllerState.replaceRows(database, StateCopy.parseFrom(page.toByteArray()));
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("a page of the controller state is not a StateCopy", e);
+        }
+        state = new ControllerState(database);
+        return true;
+    }
+
+    @Override
+    public void onLeadershipAcquired(long term) {
+        listener.onLeadershipAcquired(group, state);
+    }
+
+    @Override
+    public void onLeadershipLost() {
+        listener.onLeadershipLost();
+    }
+}

@@ -1,0 +1,241 @@
+package com.worthwise.control;
+
+import com.worthwise.control.message.ControllerCommand;
+import com.worthwise.control.message.NodeRecord;
+import com.worthwise.control.planner.ClusterView.Health;
+import com.worthwise.control.planner.ClusterView.NodeView;
+import com.worthwise.protocol.message.HeartbeatRequest;
+import com.worthwise.protocol.message.NodeDescriptor;
+import com.worthwise.protocol.message.Replica;
+import com.worthwise.protocol.message.StoreReplicaStatus;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The nodes of the cluster and their liveness. Membership is durable, and liveness is known to the leader only. */
+final class NodeRegistry {
+    private static final Logger LOGGER = LoggerFactory.getLogger(NodeRegistry.class);
+    private static final int MAX_DRAINED_RECORDS = 1000;
+
+    private final LeaderContext context;
+    private final long repairDelayMillis;
+    private final long balanceDelayMillis;
+    private final long loadWindowMillis;
+    private final NavigableMap<String, TrackedNode> nodesByAddress = new TreeMap<>();
+    private final Map<String, TrackedNode> nodesByName = new HashMap<>();
+    private final Set<String> downAddresses = new HashSet<>();
+    private long lastJoinMillis;
+
+    NodeRegistry(LeaderContext context) {
+        this.context = context;
+        repairDelayMillis = context.settings.get(ControlSettings.REPAIR_DELAY).toMillis();
+        balanceDelayMillis = context.settings.get(ControlSettings.BALANCE_DELAY).toMillis();
+        loadWindowMillis = context.settings.get(ControlSettings.LOAD_WINDOW).toMillis();
+        for (NodeRecord record : context.state.getNodes()) {
+            if (!record.getDrained()) {
+                addNode(new TrackedNode(record.getNode()));
+            }
+        }
+    }
+
+    /**
+     * Registers the sender of {@code heartbeat} and records its replicas, unless a drain has removed it. Throws REJECTED
+     * if another node that is not lost has its name.
+     */
+    void recordHeartbeat(HeartbeatRequest heartbeat) {
+        NodeDescriptor descriptor = heartbeat.getNode();
+        NodeRecord record = context.state.findNode(descriptor.getAddress());
+        if (record != null && record.getDrained() && record.getNode().getIncarnation() == descriptor.getIncarnation()) {
+            removeNode(descriptor.getAddress());
+            return;
+        }
+        claimName(descriptor);
+        long nowMillis = context.getNowMillis();
+        TrackedNode node = nodesByAddress.get(descriptor.getAddress());
+        if (node == null) {
+            LOGGER.info(
+                    "node {} joined at {} with roles {}",
+                    descriptor.getName(),
+                    descriptor.getAddress(),
+                    descriptor.getRolesList());
+            node = new TrackedNode(descriptor);
+            addNode(node);
+            lastJoinMillis = nowMillis;
+        }
+        if (!getHealth(node).isUp() || node.descriptor.getIncarnation() != descriptor.getIncarnation()) {
+            node.upSinceMillis = nowMillis;
+        }
+        replaceDescriptor(node, descriptor);
+        node.reported = true;
+        node.heartbeatMillis = nowMillis;
+        node.freeDiskBytes = heartbeat.getFreeDiskBytes();
+        node.totalDiskBytes = heartbeat.getTotalDiskBytes();
+        node.recordReplicas(heartbeat, nowMillis, loadWindowMillis);
+        saveNode(node);
+    }
+
+    Collection<TrackedNode> getNodes() {
+        return nodesByAddress.values();
+    }
+
+    @Nullable
+    TrackedNode findNode(String address) {
+        return nodesByAddress.get(address);
+    }
+
+    @Nullable
+    TrackedNode findNodeByName(String name) {
+        return nodesByName.get(name);
+    }
+
+    /** Returns the name of the node at {@code address}, or the address if no such node is registered. */
+    String getName(String address) {
+        TrackedNode node = nodesByAddress.get(address);
+        return node == null ? address : node.descriptor.getName();
+    }
+
+    long getLastJoinMillis() {
+        return lastJoinMillis;
+    }
+
+    Health getHealth(String address) {
+        TrackedNode node = nodesByAddress.get(address);
+        return node == null ? Health.LOST : getHealth(node);
+    }
+
+    /** Returns true once every node has sent a heartbeat to this leader or has had the failure timeout to do so. */
+    boolean isLivenessKnown() {
+        return context.getNowMillis() > context.limits.failureTimeoutMillis()
+                || nodesByAddress.values().stream().allMatch(node -> node.reported);
+    }
+
+    /** Returns the latest report of {@code replica}, or null if there is none or its node is not up. */
+    TrackedNode.@Nullable StoreReplica findStoreReplica(Replica replica) {
+        TrackedNode node = nodesByAddress.get(replica.getAddress());
+        return node == null || !getHealth(node).isUp() ? null : node.findStoreReplica(replica.getReplicaId());
+    }
+
+    /** Returns the latest report of {@code replica} of a group, or null if there is none or its node is not up. */
+    TrackedNode.@Nullable GroupReplica findGroupReplica(long groupId, Replica replica) {
+        TrackedNode node = nodesByAddress.get(replica.getAddress());
+        TrackedNode.GroupReplica report =
+                node == null || !getHealth(node).isUp() ? null : node.findGroupReplica(groupId);
+        return report != null && report.status().getReplicaId() == replica.getReplicaId() ? report : null;
+    }
+
+    boolean isServing(Replica storeReplica) {
+        TrackedNode.StoreReplica report = findStoreReplica(storeReplica);
+        return report != null && report.status().getState() == StoreReplicaStatus.State.SERVING;
+    }
+
+    List<NodeView> createViews(Set<String> drainingAddresses) {
+        return nodesByAddress.values().stream()
+                .map(node -> new NodeView(
+                        node.descriptor.getAddress(),
+                        node.descriptor.getRolesList(),
+                        node.descriptor.getFailureDomain(),
+                        getHealth(node),
+                        drainingAddresses.contains(node.descriptor.getAddress()),
+                        node.freeDiskBytes,
+                        node.totalDiskBytes))
+                .toList();
+    }
+
+    /** Logs the nodes that went down or came back since the last call, and updates the gauges. */
+    void reportLiveness() {
+        nodesByAddress.forEach((address, node) -> {
+            boolean up = getHealth(node).isUp();
+            if (up ? downAddresses.remove(address) : downAddresses.add(address)) {
+                LOGGER.info("node {} is {}", node.descriptor.getName(), up ? "up" : "down");
+            }
+        });
+        context.metrics.downNodeCount.set(downAddresses.size());
+        context.metrics.upNodeCount.set((long) nodesByAddress.size() - downAddresses.size());
+    }
+
+    /** Adds to {@code command} the record that keeps the running process at {@code address} out of the registry. */
+    void addDrainedRecord(ControllerCommand.Builder command, String address) {
+        TrackedNode node = nodesByAddress.get(address);
+        if (node != null) {
+            command.addNodesBuilder().setNode(node.descriptor).setDrained(true);
+        }
+        context.state.getNodes().stream()
+                .filter(NodeRecord::getDrained)
+                .skip(MAX_DRAINED_RECORDS)
+                .forEach(
+                        record -> command.addForgottenAddresses(record.getNode().getAddress()));
+    }
+
+    void removeNode(String address) {
+        TrackedNode node = nodesByAddress.remove(address);
+        if (node != null) {
+            nodesByName.remove(node.descriptor.getName(), node);
+            downAddresses.remove(address);
+        }
+    }
+
+    private Health getHealth(TrackedNode node) {
+        long nowMillis = context.getNowMillis();
+        long downMillis = nowMillis - node.heartbeatMillis - context.limits.failureTimeoutMillis();
+        if (downMillis > 0 || !node.reported) {
+            return downMillis > repairDelayMillis ? Health.LOST : Health.DOWN;
+        }
+        return nowMillis - node.upSinceMillis >= balanceDelayMillis ? Health.STABLE : Health.UP;
+    }
+
+    private void addNode(TrackedNode node) {
+        nodesByAddress.put(node.descriptor.getAddress(), node);
+        nodesByName.put(node.descriptor.getName(), node);
+    }
+
+    private void replaceDescriptor(TrackedNode node, NodeDescriptor descriptor) {
+        nodesByName.remove(node.descriptor.getName(), node);
+        node.descriptor = descriptor;
+        nodesByName.put(descriptor.getName(), node);
+    }
+
+    /** A replacement machine can take the name of a lost node, which is listed as {@code name@address} from then on. */
+    private void claimName(NodeDescriptor claimant) {
+        TrackedNode holder = nodesByName.get(claimant.getName());
+        if (holder == null || holder.descriptor.getAddress().equals(claimant.getAddress())) {
+            return;
+        }
+        String holderAddress = holder.descriptor.getAddress();
+        if (getHealth(holder) != Health.LOST) {
+            throw new RpcException(
+                    RpcStatus.REJECTED,
+                    "node name \"" + claimant.getName() + "\" is in use by the node at " + holderAddress
+                            + ": give the node at " + claimant.getAddress() + " another name");
+        }
+        replaceDescriptor(
+                holder,
+                holder.descriptor.toBuilder()
+                        .setName(claimant.getName() + "@" + holderAddress)
+                        .build());
+        saveNode(holder);
+    }
+
+    /** A failed attempt is repeated at the next heartbeat. */
+    private void saveNode(TrackedNode node) {
+        NodeRecord record = NodeRecord.newBuilder()
+                .setNode(node.descriptor.toBuilder().clearIncarnation())
+                .build();
+        if (!node.saving && !record.equals(context.state.findNode(node.descriptor.getAddress()))) {
+            node.saving = true;
+            context.handleOutcome(
+                    context.proposeCommand(ControllerCommand.newBuilder().addNodes(record)),
+                    _ -> node.saving = false,
+                    _ -> node.saving = false);
+        }
+    }
+}

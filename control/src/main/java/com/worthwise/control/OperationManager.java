@@ -1,0 +1,226 @@
+package com.worthwise.control;
+
+import com.worthwise.control.message.ControllerCommand;
+import com.worthwise.control.message.OperationRecord;
+import com.worthwise.control.message.SplitProgress;
+import com.worthwise.control.planner.ClusterView.PendingSplit;
+import com.worthwise.control.planner.Step;
+import com.worthwise.control.planner.Subject;
+import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.ShardTables;
+import com.worthwise.protocol.message.KeyRange;
+import com.worthwise.protocol.message.OperationStatus;
+import com.worthwise.protocol.message.Role;
+import com.worthwise.protocol.message.StartOperationRequest;
+import com.worthwise.protocol.message.VerificationCounts;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** Starts operations, and runs those that the durable state lists as running. */
+final class OperationManager {
+    private static final int MAX_REQUESTED_OPERATIONS = 256;
+    private static final int MAX_OPERATION_ID_LENGTH = 128;
+
+    private final ClusterObserver cluster;
+    private final LeaderContext context;
+    /** In the order in which they started. */
+    private final Map<String, Operation> operations = new LinkedHashMap<>();
+
+    private final SplitBackoff splitBackoff;
+    private final Set<String> startingDrainAddresses = new HashSet<>();
+    private int startingCount;
+    private long scannedIndex = -1;
+
+    OperationManager(ClusterObserver cluster) {
+        this.cluster = cluster;
+        context = cluster.context();
+        splitBackoff = new SplitBackoff(context);
+        adoptOperations();
+    }
+
+    /** Returns once the operation is durable. Throws REJECTED if it cannot start. */
+    CompletableFuture<OperationStatus> startRequestedOperation(StartOperationRequest request) {
+        String operationId = request.getOperationId();
+        if (operationId.isEmpty() || operationId.length() > MAX_OPERATION_ID_LENGTH) {
+            throw createRejection("operation_id has " + operationId.length() + " characters: expected 1 to "
+                    + MAX_OPERATION_ID_LENGTH);
+        }
+        if (context.state.findOperation(operationId) != null) {
+            return CompletableFuture.completedFuture(getStatus(operationId));
+        }
+        if (startingCount
+                        + operations.values().stream()
+                                .filter(operation -> !operation.record.getAutomatic())
+                                .count()
+                >= MAX_REQUESTED_OPERATIONS) {
+            throw new RpcException(RpcStatus.OVERLOADED, MAX_REQUESTED_OPERATIONS + " operations are running already");
+        }
+        OperationRecord.Builder record = createRecord(request);
+        record.getStatusBuilder().setOperationId(operationId);
+        String drainedAddress = record.getDrainedAddress();
+        startingCount++;
+        startingDrainAddresses.add(drainedAddress);
+        return startOperation(record).whenComplete((_, _) -> {
+            startingCount--;
+            startingDrainAddresses.remove(drainedAddress);
+        });
+    }
+
+    CompletableFuture<OperationStatus> startAutomaticSplit(Step.StartSplit step) {
+        KeyRange range = step.workspaceKey().isEmpty() ? step.range() : Keys.getPrefixRange(step.workspaceKey());
+        OperationRecord.Builder record = createRecord("split", step.reason())
+                .setAutomatic(true)
+                .setSplit(SplitProgress.newBuilder()
+                        .setStore(step.store())
+                        .setRange(range)
+                        .setWorkspaceKey(step.workspaceKey()));
+        record.getStatusBuilder().setOperationId("split-" + context.createRandomId());
+        return startOperation(record);
+    }
+
+    /** Throws REJECTED if the operation is unknown. */
+    OperationStatus getStatus(String operationId) {
+        OperationRecord record = context.state.findOperation(operationId);
+        if (record == null) {
+            throw createRejection("operation " + operationId + " is unknown, or finished too long ago");
+        }
+        Operation operation = operations.get(operationId);
+        return operation != null && ControllerState.isRunning(record)
+                ? operation.getRunningStatus()
+                : record.getStatus();
+    }
+
+    List<OperationStatus> listRunningStatuses() {
+        return operations.keySet().stream()
+                .filter(operationId -> context.state.findOperation(operationId) != null)
+                .map(this::getStatus)
+                .filter(status -> status.getState() == OperationStatus.State.RUNNING)
+                .toList();
+    }
+
+    void advanceOperations() {
+        adoptOperations();
+        operations.values().removeIf(operation -> !ControllerState.isRunning(operation.getSavedRecord()));
+        Set<List<Object>> splitWorkspaces = new HashSet<>();
+        for (Operation operation : operations.values()) {
+            SplitProgress split = operation.record.getSplit();
+            // Two requests for the same workspace would otherwise choose the same key.
+            if (split.getWorkspaceKey().isEmpty()
+                    || splitWorkspaces.add(List.of(split.getStoreValue(), split.getWorkspaceKey()))) {
+                operation.runRound();
+            }
+        }
+        context.metrics.runningOperationCount.set(operations.size());
+    }
+
+    Set<String> listDrainingAddresses() {
+        Set<String> addresses = new HashSet<>(startingDrainAddresses);
+        for (Operation operation : operations.values()) {
+            if (operation instanceof DrainOperation && ControllerState.isRunning(operation.getSavedRecord())) {
+                addresses.add(operation.record.getDrainedAddress());
+            }
+        }
+        return addresses;
+    }
+
+    List<PendingSplit> listPendingSplits() {
+        List<PendingSplit> splits = new ArrayList<>();
+        for (Operation operation : operations.values()) {
+            if (operation instanceof SplitOperation split) {
+                splits.addAll(split.listPendingSplits());
+            }
+        }
+        return splits;
+    }
+
+    Set<Subject> listUnsplittableSubjects() {
+        return splitBackoff.listSubjects();
+    }
+
+    private CompletableFuture<OperationStatus> startOperation(OperationRecord.Builder record) {
+        return context.proposeCommand(ControllerCommand.newBuilder().setStartedOperation(record))
+                .thenApply(_ -> {
+                    adoptOperations();
+                    return getStatus(record.getStatus().getOperationId());
+                });
+    }
+
+    /** Also picks up an operation whose start committed after its proposal had timed out. */
+    private void adoptOperations() {
+        long previousIndex = scannedIndex;
+        scannedIndex = context.state.getAppliedIndex();
+        if (scannedIndex == previousIndex) {
+            return;
+        }
+        context.state.getOperations().stream()
+                .filter(ControllerState::isRunning)
+                .sorted(Comparator.comparingLong(OperationRecord::getStartIndex))
+                .forEach(record ->
+                        operations.computeIfAbsent(record.getStatus().getOperationId(), _ -> createOperation(record)));
+    }
+
+    private Operation createOperation(OperationRecord record) {
+        return switch (record.getKindCase()) {
+            case SPLIT -> new SplitOperation(cluster, record, splitBackoff);
+            case VERIFICATION -> new VerificationOperation(cluster, record);
+            case COMPACTION -> new CompactionOperation(cluster, record);
+            case DRAINED_ADDRESS -> new DrainOperation(cluster, record);
+            case KIND_NOT_SET ->
+                throw new IllegalStateException(
+                        "operation " + record.getStatus().getOperationId() + " has no kind");
+        };
+    }
+
+    private OperationRecord.Builder createRecord(StartOperationRequest request) {
+        return switch (request.getKindCase()) {
+            case SPLIT -> {
+                StartOperationRequest.Split split = request.getSplit();
+                if (split.getStore() != Role.LOG && !ShardTables.STORE_ROLES.contains(split.getStore())) {
+                    throw createRejection("store is " + ShardTables.formatRole(split.getStore())
+                            + ": expected log, text, metadata or vector");
+                }
+                if (split.getWorkspaceKey().isEmpty()) {
+                    throw createRejection("a split needs a workspace");
+                }
+                yield createRecord("split", "waiting to start")
+                        .setSplit(SplitProgress.newBuilder()
+                                .setStore(split.getStore())
+                                .setRange(Keys.getPrefixRange(split.getWorkspaceKey()))
+                                .setWorkspaceKey(split.getWorkspaceKey()));
+            }
+            case VERIFICATION -> {
+                OperationRecord.Builder record = createRecord("verification", "comparing the stores with the log")
+                        .setVerification(SweepOperation.createProgress(
+                                cluster, request.getVerification().getWorkspaceKey()));
+                record.getStatusBuilder().setVerification(VerificationCounts.getDefaultInstance());
+                yield record;
+            }
+            case COMPACTION ->
+                createRecord("compaction", "compacting store replicas")
+                        .setCompaction(SweepOperation.createProgress(
+                                cluster, request.getCompaction().getWorkspaceKey()));
+            case DRAIN ->
+                createRecord("drain", "waiting to start")
+                        .setDrainedAddress(DrainOperation.validateDrain(
+                                cluster, request.getDrain().getNodeName(), listDrainingAddresses()));
+            case KIND_NOT_SET -> throw createRejection("the request names no kind of operation");
+        };
+    }
+
+    private static OperationRecord.Builder createRecord(String kind, String detail) {
+        return OperationRecord.newBuilder()
+                .setStatus(OperationStatus.newBuilder().setKind(kind).setDetail(detail));
+    }
+
+    private static RpcException createRejection(String message) {
+        return new RpcException(RpcStatus.REJECTED, message);
+    }
+}

@@ -1,0 +1,268 @@
+package com.worthwise.control;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.control.message.ControllerCommand;
+import com.worthwise.control.message.PartitionRecord;
+import com.worthwise.control.planner.Transitions;
+import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.LogMethods;
+import com.worthwise.protocol.message.Assignment;
+import com.worthwise.protocol.message.GetPartitionRequest;
+import com.worthwise.protocol.message.GetPartitionResponse;
+import com.worthwise.protocol.message.KeyRange;
+import com.worthwise.protocol.message.PartitionDescriptor;
+import com.worthwise.protocol.message.PartitionLocation;
+import com.worthwise.protocol.message.PartitionReplicaStatus;
+import com.worthwise.protocol.message.Replica;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows the partitions through their reports, keeps the durable directory in step with them, and maintains each node's
+ * assignments. Assignments are rebuilt for one partition when it changes, so a heartbeat costs time in proportion to the
+ * sender's own replicas.
+ */
+final class PartitionTracker {
+    private final LeaderContext context;
+    private final long loadWindowMillis;
+    private final Map<Long, TrackedPartition> partitionsById = new HashMap<>();
+    private final NavigableMap<ByteString, TrackedPartition> partitionsByStartKey = new TreeMap<>(Keys::compareKeys);
+    private final Map<String, NavigableMap<Long, Assignment>> assignmentsByAddress = new HashMap<>();
+    private long highestKnownId;
+
+    PartitionTracker(LeaderContext context) {
+        this.context = context;
+        loadWindowMillis = context.settings.get(ControlSettings.LOAD_WINDOW).toMillis();
+        context.state.getPartitions().forEach(record -> trackPartition(record.getLocation(), record.getMembersList()));
+    }
+
+    /** Returns the partitions in key order. */
+    Collection<TrackedPartition> getPartitions() {
+        return partitionsByStartKey.values();
+    }
+
+    /** Returns the partitions that overlap {@code range}, in key order. */
+    List<TrackedPartition> listPartitions(KeyRange range) {
+        ByteString firstKey = partitionsByStartKey.floorKey(range.getStartKey());
+        return partitionsByStartKey.tailMap(firstKey == null ? ByteString.EMPTY : firstKey).values().stream()
+                .takeWhile(partition -> range.getEndKey().isEmpty()
+                        || Keys.compareKeys(partition.location.getRange().getStartKey(), range.getEndKey()) < 0)
+                .filter(partition -> KeyRanges.isOverlapping(partition.location.getRange(), range))
+                .toList();
+    }
+
+    @Nullable
+    TrackedPartition findPartition(long partitionId) {
+        return partitionsById.get(partitionId);
+    }
+
+    TrackedPartition getPartition(long partitionId) {
+        return Objects.requireNonNull(partitionsById.get(partitionId), "partitions are never forgotten");
+    }
+
+    /** Returns the partition that holds {@code key}, or throws UNAVAILABLE. */
+    TrackedPartition getPartition(ByteString key) {
+        Map.Entry<ByteString, TrackedPartition> entry = partitionsByStartKey.floorEntry(key);
+        if (entry == null || !KeyRanges.containsKey(entry.getValue().location.getRange(), key)) {
+            throw new RpcException(RpcStatus.UNAVAILABLE, "no partition is known for key " + KeyRanges.formatKey(key));
+        }
+        return entry.getValue();
+    }
+
+    /** Returns the highest partition or shard ID that this leader has seen. */
+    long getHighestKnownId() {
+        return highestKnownId;
+    }
+
+    Collection<Assignment> getAssignments(String address) {
+        return assignmentsByAddress
+                .getOrDefault(address, Collections.emptyNavigableMap())
+                .values();
+    }
+
+    /** Returns the tracked partition of {@code location}, which must have been initialized. */
+    TrackedPartition trackPartition(PartitionLocation location, List<Replica> members) {
+        TrackedPartition partition = partitionsById.get(location.getPartitionId());
+        if (partition == null) {
+            partition = new TrackedPartition(location, members, context, loadWindowMillis);
+            partitionsById.put(partition.partitionId, partition);
+            partitionsByStartKey.put(location.getRange().getStartKey(), partition);
+            highestKnownId = Math.max(highestKnownId, partition.partitionId);
+            updateAssignments(partition);
+        }
+        return partition;
+    }
+
+    void recordStatus(String address, PartitionReplicaStatus status) {
+        TrackedPartition partition = partitionsById.get(status.getPartitionId());
+        if (partition == null) {
+            // A child can report before its parent does, and any partition can be new to a controller that lost its
+            // state.
+            if (status.getPartition().getEpoch() == 0
+                    || context.state.getPlannedPartitions().containsKey(status.getPartitionId())) {
+                return;
+            }
+            partition = trackPartition(
+                    PartitionLocation.newBuilder()
+                            .setPartitionId(status.getPartitionId())
+                            .setRange(status.getPartition().getRange())
+                            .build(),
+                    List.of());
+        }
+        if (partition.group.recordStatus(address, status)) {
+            partition.recordLoad(status);
+            learnDescriptor(status.getPartition());
+        }
+        List<Replica> members = partition.group.listMembers();
+        String leaderAddress = partition.group.getLeaderAddress();
+        if (!members.isEmpty()
+                && (!members.equals(partition.members)
+                        || !leaderAddress.equals(partition.location.getLeaderAddress()))) {
+            partition.members = members;
+            partition.location = partition.location.toBuilder()
+                    .clearMemberAddresses()
+                    .addAllMemberAddresses(Transitions.listAddresses(members))
+                    .setLeaderAddress(leaderAddress)
+                    .build();
+            updateAssignments(partition);
+        }
+    }
+
+    /** Adopts {@code descriptor} unless its partition is unknown or a newer one is known. */
+    void learnDescriptor(PartitionDescriptor descriptor) {
+        TrackedPartition partition = partitionsById.get(descriptor.getPartitionId());
+        if (partition != null
+                && descriptor.getEpoch()
+                        > (partition.descriptor == null
+                                ? partition.location.getEpoch() - 1
+                                : partition.descriptor.getEpoch())
+                && descriptor.getEpoch() > 0) {
+            adoptDescriptor(partition, descriptor);
+        }
+    }
+
+    /** Reads the partition linearizably. The result replaces even a higher epoch, which a forced recovery can undo. */
+    CompletableFuture<GetPartitionResponse> readPartition(TrackedPartition partition) {
+        long knownEpoch = partition.location.getEpoch();
+        GetPartitionRequest request = GetPartitionRequest.newBuilder()
+                .setPartitionId(partition.partitionId)
+                .setLinearizable(true)
+                .build();
+        return context.callLeader(partition.getLeaderAddress(), LogMethods.GET_PARTITION, request)
+                .thenApply(response -> {
+                    if (response.getPartition().getEpoch() < knownEpoch
+                            && partition.location.getEpoch() == knownEpoch) {
+                        adoptDescriptor(partition, response.getPartition());
+                    } else {
+                        learnDescriptor(response.getPartition());
+                    }
+                    return response;
+                });
+    }
+
+    /** Publishes changed ranges and members in the directory, and fetches the descriptors that no leader reported. */
+    void synchronizePartitions() {
+        for (TrackedPartition partition : partitionsByStartKey.values()) {
+            publishPartition(partition);
+            if (partition.descriptor == null && !partition.fetching && !partition.members.isEmpty()) {
+                fetchDescriptor(partition);
+            }
+        }
+    }
+
+    private void publishPartition(TrackedPartition partition) {
+        PartitionRecord record = context.state.findPartition(partition.partitionId);
+        if (partition.publishing
+                || partition.location.getMemberAddressesCount() == 0
+                || (record != null
+                        && record.getLocation().getRange().equals(partition.location.getRange())
+                        && record.getMembersList().equals(partition.members))) {
+            return;
+        }
+        partition.publishing = true;
+        context.handleOutcome(
+                context.proposeCommand(ControllerCommand.newBuilder()
+                        .setPartition(PartitionRecord.newBuilder()
+                                .setLocation(partition.location.toBuilder().clearLeaderAddress())
+                                .addAllMembers(partition.members))),
+                _ -> partition.publishing = false,
+                _ -> partition.publishing = false);
+    }
+
+    private void fetchDescriptor(TrackedPartition partition) {
+        boolean mayHaveLeader = context.getNowMillis() - partition.createdMillis < 1000;
+        if (mayHaveLeader && partition.group.getLeaderAddress().isEmpty()) {
+            return;
+        }
+        partition.fetching = true;
+        String address = partition
+                .members
+                .get(partition.fetchCount++ % partition.members.size())
+                .getAddress();
+        GetPartitionRequest request = GetPartitionRequest.newBuilder()
+                .setPartitionId(partition.partitionId)
+                .build();
+        context.handleOutcome(
+                context.callNode(address, LogMethods.GET_PARTITION, request, LeaderContext.CALL_TIMEOUT),
+                response -> {
+                    partition.fetching = false;
+                    learnDescriptor(response.getPartition());
+                },
+                _ -> partition.fetching = false);
+    }
+
+    private void adoptDescriptor(TrackedPartition partition, PartitionDescriptor descriptor) {
+        partition.descriptor = descriptor;
+        partition.descriptorMillis = context.getNowMillis();
+        partition.location = partition.location.toBuilder()
+                .setEpoch(descriptor.getEpoch())
+                .setRange(descriptor.getRange())
+                .build();
+        descriptor.getChildrenList().forEach(child -> trackPartition(child, List.of()));
+        Stream.concat(
+                        descriptor.getShardsList().stream(),
+                        descriptor.getTransitionsList().stream()
+                                .flatMap(transition -> transition.getTargetsList().stream()))
+                .forEach(shard -> highestKnownId = Math.max(highestKnownId, shard.getShardId()));
+        updateAssignments(partition);
+    }
+
+    private void updateAssignments(TrackedPartition partition) {
+        for (String address : partition.assignedAddresses) {
+            assignmentsByAddress.computeIfPresent(address, (_, assignments) -> {
+                assignments.remove(partition.partitionId);
+                return assignments.isEmpty() ? null : assignments;
+            });
+        }
+        Map<String, Assignment.Builder> builders = new TreeMap<>();
+        Function<String, Assignment.Builder> createBuilder =
+                _ -> Assignment.newBuilder().setLocation(partition.location);
+        for (String address : partition.location.getMemberAddressesList()) {
+            builders.computeIfAbsent(address, createBuilder).addAllMembers(partition.members);
+        }
+        if (partition.descriptor != null && !builders.isEmpty()) {
+            for (Replica replica : TrackedPartition.listStoreReplicas(partition.descriptor)) {
+                builders.computeIfAbsent(replica.getAddress(), createBuilder)
+                        .addStoreReplicaIds(replica.getReplicaId());
+            }
+        }
+        builders.forEach((address, builder) -> assignmentsByAddress
+                .computeIfAbsent(address, _ -> new TreeMap<>())
+                .put(partition.partitionId, builder.build()));
+        partition.assignedAddresses = new TreeSet<>(builders.keySet());
+    }
+}

@@ -1,0 +1,198 @@
+package com.worthwise.control;
+
+import com.worthwise.control.planner.Step;
+import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.LogMethods;
+import com.worthwise.protocol.StoreMethods;
+import com.worthwise.protocol.message.ChangePartitionRequest;
+import com.worthwise.protocol.message.KeyRange;
+import com.worthwise.protocol.message.PartitionDescriptor;
+import com.worthwise.protocol.message.Replica;
+import com.worthwise.protocol.message.ReplicaRequest;
+import com.worthwise.protocol.message.Role;
+import com.worthwise.protocol.message.ShardDescriptor;
+import com.worthwise.protocol.message.ShardTransition;
+import com.worthwise.protocol.message.StoreReplicaStatus;
+import com.worthwise.runtime.Futures;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/** Executes the steps that change a partition's shard table, one compare-and-set at a time for each partition. */
+final class ShardChanges {
+    private final LeaderContext context;
+    private final PartitionTracker partitions;
+    private final Map<Long, CompletableFuture<PartitionDescriptor>> lastChanges = new HashMap<>();
+
+    ShardChanges(LeaderContext context, PartitionTracker partitions) {
+        this.context = context;
+        this.partitions = partitions;
+    }
+
+    /** Returns a shard whose embedding owner, if it is a vector shard, is the first of {@code replicas}. */
+    static ShardDescriptor createShard(Role store, long shardId, KeyRange range, List<Replica> replicas) {
+        return ShardDescriptor.newBuilder()
+                .setStore(store)
+                .setShardId(shardId)
+                .setRange(range)
+                .addAllReplicas(replicas)
+                .setOwnerReplicaId(store == Role.VECTOR ? replicas.getFirst().getReplicaId() : 0)
+                .build();
+    }
+
+    CompletableFuture<PartitionDescriptor> setOwner(Step.SetOwner step) {
+        return changePartition(
+                step,
+                descriptor -> descriptor.getShardsList().contains(step.shard()),
+                ChangePartitionRequest.newBuilder()
+                        .setSetOwner(ChangePartitionRequest.SetOwner.newBuilder()
+                                .setShardId(step.shard().getShardId())
+                                .setOwnerReplicaId(step.owner().getReplicaId())));
+    }
+
+    CompletableFuture<PartitionDescriptor> prepareMove(Step.MoveShard step) {
+        ShardDescriptor source = step.shard();
+        List<Replica> replicas = new ArrayList<>(step.keptReplicas());
+        replicas.addAll(context.createReplicas(step.newAddresses()));
+        ShardDescriptor.Builder target =
+                createShard(source.getStore(), source.getShardId(), source.getRange(), replicas).toBuilder();
+        if (step.keptReplicas().stream().anyMatch(replica -> replica.getReplicaId() == source.getOwnerReplicaId())) {
+            target.setOwnerReplicaId(source.getOwnerReplicaId());
+        }
+        return prepareTransition(step, source, List.of(target.build()));
+    }
+
+    CompletableFuture<PartitionDescriptor> prepareSplit(Step.SplitShard step) {
+        ShardDescriptor source = step.shard();
+        KeyRange lower = KeyRanges.createRange(source.getRange().getStartKey(), step.splitKey());
+        KeyRange upper =
+                KeyRanges.createRange(step.splitKey(), source.getRange().getEndKey());
+        return context.allocateIds(2, partitions.getHighestKnownId())
+                .thenCompose(firstId -> prepareTransition(
+                        step,
+                        source,
+                        List.of(
+                                createShard(
+                                        source.getStore(),
+                                        firstId,
+                                        lower,
+                                        context.createReplicas(step.lowerAddresses())),
+                                createShard(
+                                        source.getStore(),
+                                        firstId + 1,
+                                        upper,
+                                        context.createReplicas(step.upperAddresses())))));
+    }
+
+    /** Asks the replicas themselves first, because a heartbeat can predate a restart or the loss of a disk. */
+    CompletableFuture<PartitionDescriptor> commitTransition(Step.CommitTransition step) {
+        List<CompletableFuture<Replica>> confirmations = new ArrayList<>();
+        step.newReplicas()
+                .forEach(replica ->
+                        confirmations.add(confirmState(replica, StoreReplicaStatus.State.READY_FOR_CUT_OVER)));
+        step.servingReplicas()
+                .forEach(replica -> confirmations.add(confirmState(replica, StoreReplicaStatus.State.SERVING)));
+        return Futures.collectResults(confirmations)
+                .thenCompose(_ -> changePartition(
+                        step,
+                        descriptor -> hasTransition(descriptor, step.transition()),
+                        ChangePartitionRequest.newBuilder()
+                                .setCommitTransitionId(step.transition().getTransitionId())));
+    }
+
+    CompletableFuture<PartitionDescriptor> abortTransition(Step.AbortTransition step) {
+        return changePartition(
+                step,
+                descriptor -> hasTransition(descriptor, step.transition()),
+                ChangePartitionRequest.newBuilder()
+                        .setAbortTransitionId(step.transition().getTransitionId()));
+    }
+
+    CompletableFuture<PartitionDescriptor> splitPartition(Step.SplitPartition step) {
+        List<Replica> childMembers = context.createReplicas(step.group().listAddresses());
+        return context.allocateIds(1, partitions.getHighestKnownId())
+                .thenCompose(childId -> changePartition(
+                        step,
+                        descriptor -> KeyRanges.containsKey(descriptor.getRange(), step.splitKey()),
+                        ChangePartitionRequest.newBuilder()
+                                .setSplitPartition(ChangePartitionRequest.SplitPartition.newBuilder()
+                                        .setSplitKey(step.splitKey())
+                                        .setChildPartitionId(childId)
+                                        .addAllChildMembers(childMembers))));
+    }
+
+    private static boolean hasTransition(PartitionDescriptor descriptor, ShardTransition transition) {
+        return descriptor.getTransitionsList().stream()
+                .anyMatch(candidate -> candidate.getTransitionId() == transition.getTransitionId());
+    }
+
+    private CompletableFuture<Replica> confirmState(Replica replica, StoreReplicaStatus.State expectedState) {
+        ReplicaRequest request =
+                ReplicaRequest.newBuilder().setReplicaId(replica.getReplicaId()).build();
+        return context.callNode(
+                        replica.getAddress(), StoreMethods.GET_REPLICA_STATUS, request, LeaderContext.CALL_TIMEOUT)
+                .thenApply(status -> {
+                    if (status.getState() != expectedState) {
+                        throw new RpcException(
+                                RpcStatus.UNAVAILABLE,
+                                "the replica at " + replica.getAddress() + " is " + status.getState() + ": expected "
+                                        + expectedState);
+                    }
+                    return replica;
+                });
+    }
+
+    private CompletableFuture<PartitionDescriptor> prepareTransition(
+            Step step, ShardDescriptor source, List<ShardDescriptor> targets) {
+        return changePartition(
+                step,
+                descriptor -> descriptor.getShardsList().contains(source),
+                ChangePartitionRequest.newBuilder()
+                        .setPrepareTransition(ShardTransition.newBuilder()
+                                .setTransitionId(context.createRandomId())
+                                .setSourceShardId(source.getShardId())
+                                .addAllTargets(targets)));
+    }
+
+    /** Sends {@code change} after the partition's earlier changes, at its epoch then, if {@code precondition} holds. */
+    private CompletableFuture<PartitionDescriptor> changePartition(
+            Step step, Predicate<PartitionDescriptor> precondition, ChangePartitionRequest.Builder change) {
+        TrackedPartition partition = partitions.getPartition(step.subject().partitionId());
+        CompletableFuture<PartitionDescriptor> result = lastChanges
+                .getOrDefault(partition.partitionId, CompletableFuture.completedFuture(partition.getDescriptor()))
+                .handle((_, _) -> partition.getDescriptor())
+                .thenCompose(descriptor -> {
+                    if (!precondition.test(descriptor)) {
+                        throw new RpcException(
+                                RpcStatus.REJECTED,
+                                "partition " + partition.partitionId + " changed after the step was planned");
+                    }
+                    return sendChange(
+                            partition,
+                            change.setPartitionId(partition.partitionId)
+                                    .setExpectedEpoch(descriptor.getEpoch())
+                                    .build());
+                });
+        lastChanges.put(partition.partitionId, result);
+        return result;
+    }
+
+    private CompletableFuture<PartitionDescriptor> sendChange(
+            TrackedPartition partition, ChangePartitionRequest change) {
+        return context.callLeader(partition.getLeaderAddress(), LogMethods.CHANGE_PARTITION, change)
+                .thenApply(descriptor -> {
+                    partitions.learnDescriptor(descriptor);
+                    return descriptor;
+                })
+                .exceptionallyCompose(failure -> RpcException.fromFailure(failure)
+                                        .getStatus()
+                                == RpcStatus.REJECTED
+                        ? partitions.readPartition(partition).thenCompose(_ -> CompletableFuture.failedFuture(failure))
+                        : CompletableFuture.failedFuture(failure));
+    }
+}

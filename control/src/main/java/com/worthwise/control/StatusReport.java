@@ -1,0 +1,193 @@
+package com.worthwise.control;
+
+import com.worthwise.consensus.RaftHost;
+import com.worthwise.control.planner.ClusterView.GroupView;
+import com.worthwise.control.planner.ClusterView.MemberView;
+import com.worthwise.control.planner.PlannerLimits;
+import com.worthwise.control.planner.Transitions;
+import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.ShardTables;
+import com.worthwise.protocol.message.ClusterStatus;
+import com.worthwise.protocol.message.KeyRange;
+import com.worthwise.protocol.message.PartitionDescriptor;
+import com.worthwise.protocol.message.Replica;
+import com.worthwise.protocol.message.Role;
+import com.worthwise.protocol.message.ShardDescriptor;
+import com.worthwise.protocol.message.ShardTransition;
+import com.worthwise.protocol.message.StoreReplicaStatus;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Builds one {@link ClusterStatus}. */
+final class StatusReport {
+    private final ClusterObserver cluster;
+    private final NodeRegistry registry;
+    private final OperationManager operations;
+    private final ClusterStatus.Builder status = ClusterStatus.newBuilder();
+
+    StatusReport(ClusterObserver cluster, OperationManager operations) {
+        this.cluster = cluster;
+        this.operations = operations;
+        registry = cluster.registry();
+    }
+
+    /** Returns all nodes, and the shards of {@code partitions} that overlap {@code range}, by store and key. */
+    ClusterStatus createStatus(List<TrackedPartition> partitions, KeyRange range, String placementWaitReason) {
+        status.setControllerLeaderName(registry.getName(cluster.context().getAddress()));
+        addNodes();
+        if (!placementWaitReason.isEmpty()) {
+            status.addOperationsBuilder()
+                    .setOperationId("placement")
+                    .setKind("placement")
+                    .setDetail(placementWaitReason);
+        }
+        status.addAllOperations(operations.listRunningStatuses());
+        addMembershipChange(cluster.controllerGroup().createView(registry));
+        partitions.forEach(this::addPartition);
+        for (Role store : ShardTables.STORE_ROLES) {
+            for (TrackedPartition partition : partitions) {
+                if (partition.descriptor != null) {
+                    addShards(partition.descriptor, store, range);
+                }
+            }
+        }
+        return status.build();
+    }
+
+    private void addNodes() {
+        Set<String> drainingAddresses = operations.listDrainingAddresses();
+        registry.getNodes().stream()
+                .sorted(Comparator.comparing(node -> node.descriptor.getName()))
+                .forEach(node -> {
+                    String address = node.descriptor.getAddress();
+                    status.addNodesBuilder()
+                            .setNode(node.descriptor.toBuilder().clearIncarnation())
+                            .setState(
+                                    !registry.getHealth(address).isUp()
+                                            ? describeAbsence(address)
+                                            : drainingAddresses.contains(address) ? "draining" : "up")
+                            .setFreeDiskBytes(node.freeDiskBytes)
+                            .setTotalDiskBytes(node.totalDiskBytes);
+                });
+    }
+
+    /** Returns the state of a node that is not up, or of a replica on {@code address} that has no report. */
+    private String describeAbsence(String address) {
+        if (registry.getHealth(address).isUp()) {
+            return "starting";
+        }
+        return cluster.context().getNowMillis() <= cluster.context().limits.failureTimeoutMillis() ? "unknown" : "down";
+    }
+
+    private void addPartition(TrackedPartition partition) {
+        GroupView group = partition.group.createView(registry);
+        ClusterStatus.Shard.Builder shard = status.addShardsBuilder()
+                .setStore(Role.LOG)
+                .setShardId(partition.partitionId)
+                .setEpoch(partition.location.getEpoch())
+                .setRange(partition.location.getRange())
+                .setLeaderName(group.leaderAddress().isEmpty() ? "" : registry.getName(group.leaderAddress()))
+                .setWritesPerSecond(partition.group.getStatus().getWritesPerSecond());
+        for (MemberView member : group.members()) {
+            ClusterStatus.ShardReplica.Builder replica =
+                    shard.addReplicasBuilder().setNodeName(registry.getName(member.getAddress()));
+            TrackedNode.GroupReplica report = registry.findGroupReplica(partition.partitionId, member.replica());
+            if (report == null) {
+                replica.setState(describeAbsence(member.getAddress()));
+            } else {
+                replica.setState(
+                                member.learner() ? "learner" : report.status().getServing() ? "serving" : "catching_up")
+                        .setAppliedVersion(report.status().getAppliedVersion())
+                        .setSizeBytes(report.status().getSizeBytes());
+            }
+        }
+        addMembershipChange(group);
+    }
+
+    private void addMembershipChange(GroupView group) {
+        List<MemberView> learners =
+                group.members().stream().filter(MemberView::learner).toList();
+        if (learners.isEmpty() && group.members().size() <= PlannerLimits.getReplicationFactor(Role.LOG)) {
+            return;
+        }
+        String name = group.groupId() == RaftHost.CONTROLLER_GROUP_ID
+                ? "the controller group"
+                : "log partition " + group.groupId();
+        status.addOperationsBuilder()
+                .setOperationId("membership-" + group.groupId())
+                .setKind(classifyMove(group.listAddresses()))
+                .setShardId(group.groupId())
+                .setProgress(learners.isEmpty() ? 1 : 0)
+                .setDetail(
+                        learners.isEmpty()
+                                ? "removing a member of " + name
+                                : "copying " + name + " to "
+                                        + registry.getName(learners.getFirst().getAddress()));
+    }
+
+    private void addShards(PartitionDescriptor partition, Role store, KeyRange range) {
+        Map<Long, ShardTransition> transitions = Transitions.indexBySource(partition);
+        ShardTables.findShards(partition, store, range).stream()
+                .sorted(Comparator.comparing(shard -> shard.getRange().getStartKey(), Keys::compareKeys))
+                .forEach(shard -> {
+                    addShard(shard);
+                    ShardTransition transition = transitions.get(shard.getShardId());
+                    // A split is listed through the operation that asked for it.
+                    if (transition != null && transition.getTargetsCount() == 1) {
+                        addMove(shard, transition);
+                    }
+                });
+    }
+
+    private void addShard(ShardDescriptor descriptor) {
+        String ownerAddress = Transitions.getOwnerAddress(descriptor);
+        ClusterStatus.Shard.Builder shard = status.addShardsBuilder()
+                .setStore(descriptor.getStore())
+                .setShardId(descriptor.getShardId())
+                .setEpoch(descriptor.getEpoch())
+                .setRange(descriptor.getRange())
+                .setLeaderName(ownerAddress.isEmpty() ? "" : registry.getName(ownerAddress));
+        for (Replica member : descriptor.getReplicasList()) {
+            ClusterStatus.ShardReplica.Builder replica =
+                    shard.addReplicasBuilder().setNodeName(registry.getName(member.getAddress()));
+            TrackedNode.StoreReplica report = registry.findStoreReplica(member);
+            if (report == null) {
+                replica.setState(describeAbsence(member.getAddress()));
+                continue;
+            }
+            StoreReplicaStatus reported = report.status();
+            replica.setState(reported.getState().name().toLowerCase(Locale.ROOT))
+                    .setAppliedVersion(reported.getAppliedVersion())
+                    .setSizeBytes(reported.getSizeBytes())
+                    .setChunkCount(reported.getChunkCount())
+                    .setPendingCount(reported.getPendingCount())
+                    .setLagMillis(reported.getLagMillis());
+            shard.setWritesPerSecond(Math.max(shard.getWritesPerSecond(), reported.getChangesPerSecond()))
+                    .setReadsPerSecond(shard.getReadsPerSecond() + reported.getReadsPerSecond());
+        }
+    }
+
+    private void addMove(ShardDescriptor shard, ShardTransition transition) {
+        String destinations = Transitions.listNewReplicas(shard, transition).stream()
+                .map(replica -> registry.getName(replica.getAddress()))
+                .collect(Collectors.joining(" and "));
+        status.addOperationsBuilder()
+                .setOperationId("transition-" + transition.getTransitionId())
+                .setKind(classifyMove(Transitions.listAddresses(shard.getReplicasList())))
+                .setShardId(shard.getShardId())
+                .setProgress(cluster.getCopyProgress(shard, transition))
+                .setDetail("copying " + ShardTables.formatRole(shard.getStore()) + " shard " + shard.getShardId()
+                        + " to " + destinations);
+    }
+
+    private String classifyMove(List<String> addresses) {
+        return addresses.stream()
+                        .allMatch(address -> registry.getHealth(address).isUp())
+                ? "move"
+                : "repair";
+    }
+}

@@ -1,0 +1,178 @@
+package com.worthwise.control;
+
+import com.google.protobuf.Empty;
+import com.worthwise.consensus.RaftHost;
+import com.worthwise.control.planner.ClusterView.GroupView;
+import com.worthwise.control.planner.Step;
+import com.worthwise.control.planner.Subject;
+import com.worthwise.control.planner.Transitions;
+import com.worthwise.protocol.ControlMethods;
+import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.LogMethods;
+import com.worthwise.protocol.message.ChangeMembershipRequest;
+import com.worthwise.protocol.message.ChangeMembershipRequest.Action;
+import com.worthwise.protocol.message.CreatePartitionReplicaRequest;
+import com.worthwise.protocol.message.Replica;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Executes the planner's steps. A step is attempted once, and the next planning round decides again from what it then
+ * observes. A step counts as running until its effect is visible in the view or, after a failure, for a retry delay.
+ */
+final class StepRunner {
+    private static final Logger LOGGER = LoggerFactory.getLogger(StepRunner.class);
+    private static final long RETRY_DELAY_MILLIS = 500;
+    /** How long a membership change may take to appear in a heartbeat. */
+    private static final long OBSERVATION_TIMEOUT_MILLIS = 3000;
+
+    private final LeaderContext context;
+    private final PartitionTracker partitions;
+    private final TrackedGroup controllerGroup;
+    private final OperationManager operations;
+    private final ShardChanges shardChanges;
+    private final Map<Subject, RunningStep> runningSteps = new LinkedHashMap<>();
+
+    private static final class RunningStep {
+        final Step step;
+        BooleanSupplier finished = () -> false;
+
+        RunningStep(Step step) {
+            this.step = step;
+        }
+    }
+
+    StepRunner(
+            LeaderContext context,
+            PartitionTracker partitions,
+            TrackedGroup controllerGroup,
+            OperationManager operations) {
+        this.context = context;
+        this.partitions = partitions;
+        this.controllerGroup = controllerGroup;
+        this.operations = operations;
+        shardChanges = new ShardChanges(context, partitions);
+    }
+
+    List<Step> listRunningSteps() {
+        runningSteps.values().removeIf(running -> running.finished.getAsBoolean());
+        return runningSteps.values().stream().map(running -> running.step).toList();
+    }
+
+    void startStep(Step step) {
+        RunningStep running = new RunningStep(step);
+        runningSteps.put(step.subject(), running);
+        context.handleOutcome(
+                executeStep(step),
+                _ -> {
+                    LOGGER.info("{}: {}", formatSubject(step.subject()), describeStep(step));
+                    context.metrics.countStep(step, true);
+                    running.finished = switch (step) {
+                        case Step.AddLearner change -> createObservationCheck(change.group());
+                        case Step.ChangeMembership change -> createObservationCheck(change.group());
+                        default -> () -> true;
+                    };
+                },
+                failure -> {
+                    LOGGER.info(
+                            "{}: cannot {}: {}",
+                            formatSubject(step.subject()),
+                            describeStep(step),
+                            failure.getMessage());
+                    context.metrics.countStep(step, false);
+                    long retryMillis = context.getNowMillis() + RETRY_DELAY_MILLIS;
+                    running.finished = () -> context.getNowMillis() >= retryMillis;
+                });
+    }
+
+    private CompletableFuture<?> executeStep(Step step) {
+        return switch (step) {
+            case Step.SetOwner change -> shardChanges.setOwner(change);
+            case Step.MoveShard move -> shardChanges.prepareMove(move);
+            case Step.SplitShard split -> shardChanges.prepareSplit(split);
+            case Step.CommitTransition commit -> shardChanges.commitTransition(commit);
+            case Step.AbortTransition abort -> shardChanges.abortTransition(abort);
+            case Step.SplitPartition split -> shardChanges.splitPartition(split);
+            case Step.AddLearner addition -> addLearner(addition);
+            case Step.ChangeMembership change -> changeMembership(change.group(), change.action(), change.replica());
+            case Step.StartSplit split -> operations.startAutomaticSplit(split);
+        };
+    }
+
+    private CompletableFuture<Empty> addLearner(Step.AddLearner step) {
+        GroupView group = step.group();
+        CreatePartitionReplicaRequest request = CreatePartitionReplicaRequest.newBuilder()
+                .setPartitionId(group.groupId())
+                .addAllMemberAddresses(group.listAddresses())
+                .build();
+        return context.callNode(
+                        step.address(),
+                        isController(group)
+                                ? ControlMethods.CREATE_CONTROLLER_LEARNER
+                                : LogMethods.CREATE_PARTITION_REPLICA,
+                        request,
+                        LeaderContext.CALL_TIMEOUT)
+                .thenCompose(response -> changeMembership(group, Action.ADD_LEARNER, response.getReplica()));
+    }
+
+    private CompletableFuture<Empty> changeMembership(GroupView group, Action action, Replica replica) {
+        if (isController(group)) {
+            return context.runInTerm(() -> context.group
+                    .changeMembership(action, replica, group.membershipIndex())
+                    .thenApply(_ -> Empty.getDefaultInstance()));
+        }
+        return context.callNode(
+                group.leaderAddress(),
+                LogMethods.CHANGE_MEMBERSHIP,
+                ChangeMembershipRequest.newBuilder()
+                        .setPartitionId(group.groupId())
+                        .setAction(action)
+                        .setReplica(replica)
+                        .setExpectedMembershipIndex(group.membershipIndex())
+                        .build(),
+                LeaderContext.CALL_TIMEOUT);
+    }
+
+    private BooleanSupplier createObservationCheck(GroupView before) {
+        TrackedGroup group = isController(before) ? controllerGroup : partitions.getPartition(before.groupId()).group;
+        long deadlineMillis = context.getNowMillis() + OBSERVATION_TIMEOUT_MILLIS;
+        return () -> group.getMembershipIndex() != before.membershipIndex()
+                || !(group.getLeaderAddress().isEmpty()
+                        || group.getLeaderAddress().equals(before.leaderAddress()))
+                || context.getNowMillis() >= deadlineMillis;
+    }
+
+    private static boolean isController(GroupView group) {
+        return group.groupId() == RaftHost.CONTROLLER_GROUP_ID;
+    }
+
+    private static String formatSubject(Subject subject) {
+        if (subject.partitionId() == RaftHost.CONTROLLER_GROUP_ID) {
+            return "controller group";
+        }
+        return "partition " + subject.partitionId() + (subject.shardId() == 0 ? "" : " shard " + subject.shardId());
+    }
+
+    private static String describeStep(Step step) {
+        return switch (step) {
+            case Step.SetOwner change -> "make " + change.owner().getAddress() + " the embedding owner";
+            case Step.MoveShard move -> "prepare a copy to " + move.newAddresses() + " (" + move.reason() + ")";
+            case Step.SplitShard split ->
+                "prepare a split onto " + split.lowerAddresses() + " and " + split.upperAddresses();
+            case Step.CommitTransition commit -> "cut over to " + Transitions.listAddresses(commit.newReplicas());
+            case Step.AbortTransition abort -> "abort the transition (" + abort.reason() + ")";
+            case Step.SplitPartition split -> "split at " + KeyRanges.formatKey(split.splitKey());
+            case Step.AddLearner addition -> "add a learner at " + addition.address() + " (" + addition.reason() + ")";
+            case Step.ChangeMembership change ->
+                change.action().name().toLowerCase(Locale.ROOT).replace('_', ' ') + " at "
+                        + change.replica().getAddress();
+            case Step.StartSplit split -> "start a split (" + split.reason() + ")";
+        };
+    }
+}

@@ -1,0 +1,169 @@
+package com.worthwise.control;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.control.message.OperationRecord;
+import com.worthwise.control.message.SweepProgress;
+import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.ShardTables;
+import com.worthwise.protocol.message.KeyRange;
+import com.worthwise.protocol.message.OperationStatus;
+import com.worthwise.protocol.message.Replica;
+import com.worthwise.protocol.message.Role;
+import com.worthwise.protocol.message.ShardDescriptor;
+import com.worthwise.protocol.message.VerificationCounts;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Visits a key range in each of the three stores, with several concurrent cursors. A cursor is a key, not a shard, so it
+ * stays valid across splits and moves. It advances, together with the results for the keys that it passes, only after
+ * all replicas have been visited for them.
+ */
+abstract class SweepOperation extends Operation {
+    private static final int MAX_CURSORS_PER_STORE = 32;
+    private static final int MAX_FINDINGS = 5;
+
+    /** The store and end key of each cursor with a visit in flight. */
+    private final Set<CursorId> busyCursors = new HashSet<>();
+
+    private final Map<CursorId, Long> progressMillisByCursor = new HashMap<>();
+
+    private record CursorId(Role store, ByteString endKey) {}
+
+    /**
+     * The outcome of one visit.
+     *
+     * @param endKey the first key that was not visited, or empty if that is the end of all keys
+     */
+    record Visit(ByteString endKey, VerificationCounts counts, List<String> findings) {}
+
+    SweepOperation(ClusterObserver cluster, OperationRecord record) {
+        super(cluster, record);
+    }
+
+    /** Returns cursors over one workspace or, for an empty {@code workspaceKey}, about one for each store node. */
+    static SweepProgress createProgress(ClusterObserver cluster, ByteString workspaceKey) {
+        SweepProgress.Builder progress = SweepProgress.newBuilder().setWorkspaceKey(workspaceKey);
+        KeyRange range = Keys.getPrefixRange(workspaceKey);
+        List<TrackedPartition> partitions = cluster.partitions().listPartitions(range);
+        for (Role store : ShardTables.STORE_ROLES) {
+            long nodeCount = cluster.registry().getNodes().stream()
+                    .filter(node -> node.descriptor.getRolesList().contains(store))
+                    .count();
+            int cursorCount = Math.clamp(Math.min(nodeCount, partitions.size()), 1, MAX_CURSORS_PER_STORE);
+            ByteString startKey = range.getStartKey();
+            for (int index = 1; index <= cursorCount; index++) {
+                ByteString endKey = index == cursorCount
+                        ? range.getEndKey()
+                        : partitions
+                                .get(index * partitions.size() / cursorCount)
+                                .location
+                                .getRange()
+                                .getStartKey();
+                progress.addCursorsBuilder().setStore(store).setRemainingRange(KeyRanges.createRange(startKey, endKey));
+                startKey = endKey;
+            }
+        }
+        return progress.build();
+    }
+
+    abstract SweepProgress.Builder getProgress();
+
+    /** Visits {@code range}, which lies within {@code shard}, or a part of it that begins at its start. */
+    abstract CompletableFuture<Visit> visitRange(ShardDescriptor shard, KeyRange range);
+
+    abstract void recordCounts(VerificationCounts counts);
+
+    /** Every cursor has reached its end. */
+    abstract void finishSweep();
+
+    @Override
+    final void advance() {
+        if (getProgress().getCursorsCount() == 0) {
+            finishSweep();
+        }
+        List.copyOf(getProgress().getCursorsList()).forEach(this::startVisit);
+    }
+
+    final String describeReplica(ShardDescriptor shard, Replica replica) {
+        return ShardTables.formatRole(shard.getStore()) + " shard " + shard.getShardId() + " on node "
+                + cluster.registry().getName(replica.getAddress());
+    }
+
+    private void startVisit(SweepProgress.Cursor cursor) {
+        KeyRange remaining = cursor.getRemainingRange();
+        CursorId cursorId = new CursorId(cursor.getStore(), remaining.getEndKey());
+        if (!isRunning() || !busyCursors.add(cursorId)) {
+            return;
+        }
+        progressMillisByCursor.putIfAbsent(cursorId, context.getNowMillis());
+        context.handleOutcome(
+                CompletableFuture.completedFuture(remaining.getStartKey())
+                        .thenApply(key -> cluster.getShard(cursor.getStore(), key))
+                        .thenCompose(
+                                shard -> visitRange(shard, KeyRanges.intersectRanges(shard.getRange(), remaining))),
+                visit -> {
+                    busyCursors.remove(cursorId);
+                    progressMillisByCursor.remove(cursorId);
+                    if (isRunning()) {
+                        advanceCursor(cursor, visit);
+                    }
+                },
+                failure -> {
+                    busyCursors.remove(cursorId);
+                    long stalledMillis = context.getNowMillis() - progressMillisByCursor.getOrDefault(cursorId, 0L);
+                    if (stalledMillis > context.limits.stallTimeoutMillis()) {
+                        finishOperation(
+                                OperationStatus.State.FAILED,
+                                "no progress for " + stalledMillis + " ms: " + failure.getMessage());
+                    }
+                    setDetail("waiting: " + failure.getMessage());
+                });
+    }
+
+    private void advanceCursor(SweepProgress.Cursor cursor, Visit visit) {
+        SweepProgress.Builder progress = getProgress();
+        recordCounts(visit.counts());
+        visit.findings().stream()
+                .limit(Math.max(0, MAX_FINDINGS - progress.getFindingsCount()))
+                .forEach(progress::addFindings);
+        int index = progress.getCursorsList().indexOf(cursor);
+        KeyRange remaining = cursor.getRemainingRange();
+        if (visit.endKey().equals(remaining.getEndKey())) {
+            progress.removeCursors(index);
+        } else {
+            progress.setCursors(
+                    index,
+                    cursor.toBuilder().setRemainingRange(remaining.toBuilder().setStartKey(visit.endKey())));
+            startVisit(progress.getCursors(index));
+        }
+        double remainingShare = progress.getCursorsList().stream()
+                .map(SweepProgress.Cursor::getRemainingRange)
+                .mapToDouble(range -> (range.getEndKey().isEmpty() ? 1 : getPosition(range.getEndKey()))
+                        - getPosition(range.getStartKey()))
+                .sum();
+        record.getStatusBuilder().setProgress((float) (1 - remainingShare / ShardTables.STORE_ROLES.size()));
+        setDetail("visiting " + progress.getCursorsCount() + " remaining key ranges");
+        if (progress.getCursorsCount() == 0) {
+            finishSweep();
+        }
+    }
+
+    /** Returns the position of {@code key} in the swept range, from 0 to 1, which its hash bytes give. */
+    private double getPosition(ByteString key) {
+        ByteString prefix = getProgress().getWorkspaceKey();
+        if (!key.startsWith(prefix)) {
+            return 1;
+        }
+        double position = 0;
+        for (int index = Math.min(key.size(), prefix.size() + Integer.BYTES) - 1; index >= prefix.size(); index--) {
+            position = (position + Byte.toUnsignedInt(key.byteAt(index))) / 256;
+        }
+        return position;
+    }
+}

@@ -1,0 +1,90 @@
+package com.worthwise.control;
+
+import com.worthwise.control.planner.ClusterView.GroupView;
+import com.worthwise.control.planner.ClusterView.MemberView;
+import com.worthwise.protocol.message.PartitionReplicaStatus;
+import com.worthwise.protocol.message.Replica;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The membership and leader of a Raft group, from the reports of its replicas, which can be late or reordered. */
+final class TrackedGroup {
+    private final long groupId;
+    private final LeaderContext context;
+    private PartitionReplicaStatus membership;
+    private long membershipMillis;
+    private String leaderAddress = "";
+    private long leaderReportMillis;
+
+    /** {@code members} is a guess that the first report replaces. */
+    TrackedGroup(long groupId, List<Replica> members, LeaderContext context) {
+        this.groupId = groupId;
+        this.context = context;
+        PartitionReplicaStatus.Builder guess = PartitionReplicaStatus.newBuilder();
+        members.forEach(member -> guess.addMembersBuilder().setReplica(member));
+        membership = guess.build();
+    }
+
+    /** Records the report of the replica at {@code address}, and returns true if it is that of the current leader. */
+    boolean recordStatus(String address, PartitionReplicaStatus status) {
+        boolean leaderless = getLeaderAddress().isEmpty();
+        // Without a current leader a lower term is accepted too, since a forced recovery can lower it.
+        boolean fromLeader = status.getLeader()
+                && (leaderless
+                        || status.getTerm() > membership.getTerm()
+                        || (status.getTerm() == membership.getTerm()
+                                && status.getMembershipIndex() >= membership.getMembershipIndex()));
+        if (fromLeader) {
+            leaderAddress = address;
+            leaderReportMillis = context.getNowMillis();
+        } else if (!status.getLeader() && address.equals(leaderAddress)) {
+            leaderAddress = "";
+        }
+        if (fromLeader
+                || (leaderless
+                        && status.getMembersCount() > 0
+                        && (membership.getMembersCount() == 0
+                                || status.getMembershipIndex() > membership.getMembershipIndex()))) {
+            if (status.getMembershipIndex() != membership.getMembershipIndex()) {
+                membershipMillis = context.getNowMillis();
+            }
+            membership = status;
+        }
+        return fromLeader;
+    }
+
+    /** Returns the address of the leader, or an empty string if none has reported within the failure timeout. */
+    String getLeaderAddress() {
+        return context.getNowMillis() - leaderReportMillis > context.limits.failureTimeoutMillis() ? "" : leaderAddress;
+    }
+
+    long getMembershipIndex() {
+        return membership.getMembershipIndex();
+    }
+
+    List<Replica> listMembers() {
+        return membership.getMembersList().stream()
+                .map(PartitionReplicaStatus.Member::getReplica)
+                .toList();
+    }
+
+    /** Returns the latest report of the leader or, if none has reported, of another replica. */
+    PartitionReplicaStatus getStatus() {
+        return membership;
+    }
+
+    GroupView createView(NodeRegistry registry) {
+        List<MemberView> members = new ArrayList<>();
+        for (PartitionReplicaStatus.Member member : membership.getMembersList()) {
+            TrackedNode.GroupReplica report = registry.findGroupReplica(groupId, member.getReplica());
+            long progressMillis = Math.max(membershipMillis, report == null ? 0 : report.progressMillis());
+            members.add(new MemberView(
+                    member.getReplica(),
+                    member.getLearner(),
+                    member.getCaughtUp(),
+                    member.getCaughtUp() ? 0 : context.getNowMillis() - progressMillis));
+        }
+        return new GroupView(
+                groupId, membership.getMembershipIndex(), getLeaderAddress(), members, membership.getSizeBytes());
+    }
+}

@@ -1,0 +1,85 @@
+package com.worthwise.control;
+
+import com.worthwise.protocol.message.HeartbeatRequest;
+import com.worthwise.protocol.message.NodeDescriptor;
+import com.worthwise.protocol.message.PartitionReplicaStatus;
+import com.worthwise.protocol.message.StoreReplicaStatus;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A registered node and its latest heartbeat. Times are those of {@link LeaderContext#getNowMillis}. */
+final class TrackedNode {
+    NodeDescriptor descriptor;
+    /** False until this leader has received a heartbeat. */
+    boolean reported;
+
+    boolean saving;
+    long heartbeatMillis;
+    long upSinceMillis;
+    long freeDiskBytes;
+    long totalDiskBytes;
+
+    private Map<Long, StoreReplica> storeReplicas = Map.of();
+    private Map<Long, GroupReplica> groupReplicas = Map.of();
+
+    /** The latest status of a store replica, when it entered that state, and when it last made progress. */
+    record StoreReplica(
+            StoreReplicaStatus status, long stateSinceMillis, long progressMillis, MovingAverage requestRate) {}
+
+    record GroupReplica(PartitionReplicaStatus status, long progressMillis) {}
+
+    TrackedNode(NodeDescriptor descriptor) {
+        this.descriptor = descriptor;
+    }
+
+    @Nullable
+    StoreReplica findStoreReplica(long replicaId) {
+        return storeReplicas.get(replicaId);
+    }
+
+    @Nullable
+    GroupReplica findGroupReplica(long groupId) {
+        return groupReplicas.get(groupId);
+    }
+
+    void recordReplicas(HeartbeatRequest heartbeat, long nowMillis, long loadWindowMillis) {
+        Map<Long, StoreReplica> stores = HashMap.newHashMap(heartbeat.getStoreReplicasCount());
+        for (StoreReplicaStatus status : heartbeat.getStoreReplicasList()) {
+            StoreReplica previous = storeReplicas.get(status.getReplicaId());
+            StoreReplica current = previous == null || previous.status.getState() != status.getState()
+                    ? new StoreReplica(status, nowMillis, nowMillis, new MovingAverage(loadWindowMillis, nowMillis))
+                    : new StoreReplica(
+                            status,
+                            previous.stateSinceMillis,
+                            hasProgressed(previous.status, status) ? nowMillis : previous.progressMillis,
+                            previous.requestRate);
+            current.requestRate.addSample((long) status.getChangesPerSecond() + status.getReadsPerSecond(), nowMillis);
+            stores.put(status.getReplicaId(), current);
+        }
+        storeReplicas = stores;
+        Map<Long, GroupReplica> groups = new HashMap<>();
+        heartbeat.getPartitionReplicasList().forEach(status -> recordGroupReplica(groups, status, nowMillis));
+        if (heartbeat.hasControllerReplica()) {
+            recordGroupReplica(groups, heartbeat.getControllerReplica(), nowMillis);
+        }
+        groupReplicas = groups;
+    }
+
+    private void recordGroupReplica(Map<Long, GroupReplica> groups, PartitionReplicaStatus status, long nowMillis) {
+        GroupReplica previous = groupReplicas.get(status.getPartitionId());
+        long progressMillis = previous != null
+                        && previous.status.getAppliedVersion() == status.getAppliedVersion()
+                        && previous.status.getSizeBytes() == status.getSizeBytes()
+                ? previous.progressMillis
+                : nowMillis;
+        groups.put(status.getPartitionId(), new GroupReplica(status, progressMillis));
+    }
+
+    private static boolean hasProgressed(StoreReplicaStatus previous, StoreReplicaStatus current) {
+        return previous.getAppliedVersion() != current.getAppliedVersion()
+                || previous.getChunkCount() != current.getChunkCount()
+                || previous.getPendingCount() != current.getPendingCount()
+                || previous.getCopyProgress() != current.getCopyProgress();
+    }
+}

@@ -1,0 +1,128 @@
+package com.worthwise.control;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.control.planner.ClusterView.PartitionView;
+import com.worthwise.control.planner.ClusterView.ReplicaView;
+import com.worthwise.protocol.message.PartitionDescriptor;
+import com.worthwise.protocol.message.PartitionLocation;
+import com.worthwise.protocol.message.PartitionReplicaStatus;
+import com.worthwise.protocol.message.Replica;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What the controller leader knows of one log partition. {@link PartitionTracker} updates it. */
+final class TrackedPartition {
+    final long partitionId;
+    final TrackedGroup group;
+    final long createdMillis;
+
+    /** With the last known leader. */
+    PartitionLocation location;
+
+    List<Replica> members;
+    /** Null until a replica has sent it to this leader. */
+    @Nullable
+    PartitionDescriptor descriptor;
+
+    long descriptorMillis;
+    /** The nodes that hold an assignment for this partition. */
+    Set<String> assignedAddresses = Set.of();
+
+    boolean publishing;
+    boolean fetching;
+    int fetchCount;
+
+    private final LeaderContext context;
+    private final long loadWindowMillis;
+    private final MovingAverage writeRate;
+    private MovingAverage busiestWorkspaceWriteRate;
+    private ByteString busiestWorkspaceKey = ByteString.EMPTY;
+
+    TrackedPartition(PartitionLocation location, List<Replica> members, LeaderContext context, long loadWindowMillis) {
+        this.location = location;
+        this.members = members;
+        this.context = context;
+        this.loadWindowMillis = loadWindowMillis;
+        partitionId = location.getPartitionId();
+        group = new TrackedGroup(partitionId, members, context);
+        createdMillis = context.getNowMillis();
+        writeRate = new MovingAverage(loadWindowMillis, createdMillis);
+        busiestWorkspaceWriteRate = new MovingAverage(loadWindowMillis, createdMillis);
+    }
+
+    /** Returns the descriptor, or throws UNAVAILABLE if none is known. */
+    PartitionDescriptor getDescriptor() {
+        if (descriptor == null) {
+            throw new RpcException(RpcStatus.UNAVAILABLE, "partition " + partitionId + " has not reported its shards");
+        }
+        return descriptor;
+    }
+
+    /** Returns the address of the leader, or throws UNAVAILABLE if none is known. */
+    String getLeaderAddress() {
+        String address = group.getLeaderAddress();
+        if (address.isEmpty()) {
+            throw new RpcException(RpcStatus.UNAVAILABLE, "partition " + partitionId + " has no leader");
+        }
+        return address;
+    }
+
+    void recordLoad(PartitionReplicaStatus leaderStatus) {
+        long nowMillis = context.getNowMillis();
+        writeRate.addSample(leaderStatus.getWritesPerSecond(), nowMillis);
+        if (!leaderStatus.getBusiestWorkspaceKey().equals(busiestWorkspaceKey)) {
+            busiestWorkspaceKey =
+                    ByteString.copyFrom(leaderStatus.getBusiestWorkspaceKey().toByteArray());
+            busiestWorkspaceWriteRate = new MovingAverage(loadWindowMillis, nowMillis);
+        }
+        busiestWorkspaceWriteRate.addSample(leaderStatus.getBusiestWorkspaceWritesPerSecond(), nowMillis);
+    }
+
+    /** Returns the store replicas of {@code descriptor}, those that transitions create included. */
+    static List<Replica> listStoreReplicas(PartitionDescriptor descriptor) {
+        List<Replica> replicas = new ArrayList<>();
+        descriptor.getShardsList().forEach(shard -> replicas.addAll(shard.getReplicasList()));
+        if (descriptor.getTransitionsCount() == 0) {
+            return replicas;
+        }
+        Set<Replica> distinct = new LinkedHashSet<>(replicas);
+        descriptor.getTransitionsList().stream()
+                .flatMap(transition -> transition.getTargetsList().stream())
+                .forEach(target -> distinct.addAll(target.getReplicasList()));
+        return List.copyOf(distinct);
+    }
+
+    PartitionView createView(NodeRegistry registry) {
+        long nowMillis = context.getNowMillis();
+        Map<Long, ReplicaView> replicas = new HashMap<>();
+        for (Replica replica : listStoreReplicas(getDescriptor())) {
+            TrackedNode.StoreReplica report = registry.findStoreReplica(replica);
+            if (report != null) {
+                replicas.put(
+                        replica.getReplicaId(),
+                        new ReplicaView(
+                                report.status().getState(),
+                                report.status().getChunkCount(),
+                                report.status().getSizeBytes(),
+                                report.requestRate().getValue(),
+                                nowMillis - report.stateSinceMillis(),
+                                nowMillis - report.progressMillis()));
+            }
+        }
+        return new PartitionView(
+                getDescriptor(),
+                group.createView(registry),
+                replicas,
+                nowMillis - descriptorMillis,
+                writeRate.getValue(),
+                busiestWorkspaceKey,
+                busiestWorkspaceWriteRate.getValue());
+    }
+}

@@ -1,0 +1,123 @@
+package com.worthwise.control.planner;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.protocol.message.PartitionDescriptor;
+import com.worthwise.protocol.message.Replica;
+import com.worthwise.protocol.message.Role;
+import com.worthwise.protocol.message.ShardDescriptor;
+import com.worthwise.protocol.message.StoreReplicaStatus;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.ToLongFunction;
+
+/**
+ * What the controller observes at the start of a planning round.
+ *
+ * @param nodes the registered nodes. An address that is not among them counts as lost.
+ * @param runningSteps steps whose effect the view may not show yet. Their subjects get no further step.
+ * @param pendingSplits the boundaries that split operations wait for
+ * @param unsplittableSubjects shards and partitions for which no split key was found recently
+ */
+public record ClusterView(
+        List<NodeView> nodes,
+        List<PartitionView> partitions,
+        GroupView controller,
+        List<Step> runningSteps,
+        List<PendingSplit> pendingSplits,
+        Set<Subject> unsplittableSubjects) {
+
+    /** The liveness of a node, from best to worst. */
+    public enum Health {
+        /** Up for long enough to receive optional moves and leadership. */
+        STABLE,
+        UP,
+        DOWN,
+        /** Down for the repair delay. */
+        LOST;
+
+        public boolean isUp() {
+            return this == STABLE || this == UP;
+        }
+    }
+
+    public record NodeView(
+            String address,
+            List<Role> roles,
+            String failureDomain,
+            Health health,
+            boolean draining,
+            long freeDiskBytes,
+            long totalDiskBytes) {}
+
+    /**
+     * A Raft group: a partition or the controller.
+     *
+     * @param leaderAddress empty unless a leader has reported recently
+     */
+    public record GroupView(
+            long groupId, long membershipIndex, String leaderAddress, List<MemberView> members, long sizeBytes) {
+        public List<String> listAddresses() {
+            return members.stream().map(MemberView::getAddress).toList();
+        }
+    }
+
+    /** {@code stalledMillis} is the time since the member last was caught up or made progress. */
+    public record MemberView(Replica replica, boolean learner, boolean caughtUp, long stalledMillis) {
+        public String getAddress() {
+            return replica.getAddress();
+        }
+    }
+
+    /**
+     * A store replica on a node that is up.
+     *
+     * @param requestsPerSecond the moving average of changes and reads
+     * @param stateMillis the time in {@code state}
+     * @param stalledMillis the time since the replica last made progress
+     */
+    public record ReplicaView(
+            StoreReplicaStatus.State state,
+            long chunkCount,
+            long sizeBytes,
+            double requestsPerSecond,
+            long stateMillis,
+            long stalledMillis) {}
+
+    /**
+     * An initialized partition. The rates are moving averages.
+     *
+     * @param replicas the reported store replicas, by replica ID
+     * @param descriptorAgeMillis the time since the descriptor last changed
+     */
+    public record PartitionView(
+            PartitionDescriptor descriptor,
+            GroupView group,
+            Map<Long, ReplicaView> replicas,
+            long descriptorAgeMillis,
+            double writesPerSecond,
+            ByteString busiestWorkspaceKey,
+            double busiestWorkspaceWritesPerSecond) {
+        public long getPartitionId() {
+            return descriptor.getPartitionId();
+        }
+
+        public boolean hasState(Replica replica, StoreReplicaStatus.State state) {
+            ReplicaView view = replicas.get(replica.getReplicaId());
+            return view != null && view.state() == state;
+        }
+
+        /** Returns the highest value of {@code measure} among the reported replicas of {@code shard}, or 0. */
+        public long measureShard(ShardDescriptor shard, ToLongFunction<ReplicaView> measure) {
+            long maximum = 0;
+            for (Replica replica : shard.getReplicasList()) {
+                ReplicaView view = replicas.get(replica.getReplicaId());
+                maximum = view == null ? maximum : Math.max(maximum, measure.applyAsLong(view));
+            }
+            return maximum;
+        }
+    }
+
+    /** A shard or partition that is to be split at {@code splitKey}, which is empty while it is being chosen. */
+    public record PendingSplit(Subject subject, Role store, ByteString splitKey) {}
+}

@@ -1,0 +1,167 @@
+package com.worthwise.control.planner;
+
+import com.worthwise.control.planner.ClusterView.GroupView;
+import com.worthwise.control.planner.ClusterView.Health;
+import com.worthwise.control.planner.ClusterView.MemberView;
+import com.worthwise.protocol.message.ChangeMembershipRequest.Action;
+import com.worthwise.protocol.message.Role;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Repairs Raft groups and finishes their moves. Every move is the same sequence: add a learner, promote it, then remove
+ * the least suitable of the four voters. So the membership alone says which step is next.
+ */
+final class GroupRules {
+    private static final long CONTROLLER_GROUP_ID = 0;
+    /** A learner that restarted waits for every voter, so while one is down it is replaced after this short stall. */
+    private static final int BLOCKED_LEARNER_FAILURE_TIMEOUTS = 5;
+
+    private GroupRules() {}
+
+    static void planGroups(Round round) {
+        planGroup(round, round.view.controller());
+        round.view.partitions().forEach(partition -> planGroup(round, partition.group()));
+    }
+
+    /** Adds a learner, and counts the move that follows from it. */
+    static void addLearner(Round round, GroupView group, String address, String reason) {
+        round.addStep(new Step.AddLearner(Subject.ofGroup(group.groupId()), group, address, reason));
+        if (group.groupId() != CONTROLLER_GROUP_ID) {
+            NodePool pool = round.getPool(Role.LOG);
+            pool.countReplica(address, 1, group.sizeBytes());
+            pool.countCopies(group.listAddresses(), List.of(address), group.sizeBytes());
+        }
+    }
+
+    static void changeMembership(Round round, GroupView group, Action action, MemberView member) {
+        round.addStep(new Step.ChangeMembership(Subject.ofGroup(group.groupId()), group, action, member.replica()));
+        if (action == Action.TRANSFER_LEADERSHIP && group.groupId() != CONTROLLER_GROUP_ID) {
+            round.getPool(Role.LOG).countLeader(group.leaderAddress(), -1);
+            round.getPool(Role.LOG).countLeader(member.getAddress(), 1);
+        }
+    }
+
+    private static void planGroup(Round round, GroupView group) {
+        NodePool pool = round.getPool(Role.LOG);
+        List<MemberView> voters =
+                group.members().stream().filter(member -> !member.learner()).toList();
+        MemberView leaving = chooseLeavingVoter(round, group, voters);
+        if (leaving != null && group.groupId() != CONTROLLER_GROUP_ID) {
+            pool.countReplica(leaving.getAddress(), -1, group.sizeBytes());
+        }
+        if (group.leaderAddress().isEmpty() || round.hasStep(Subject.ofGroup(group.groupId()))) {
+            return;
+        }
+        if (leaving != null && voters.size() > pool.replicationFactor) {
+            removeVoter(round, group, voters, leaving);
+        } else if (voters.size() < group.members().size()) {
+            group.members().stream()
+                    .filter(MemberView::learner)
+                    .findFirst()
+                    .ifPresent(learner -> planLearner(round, group, voters, learner));
+        } else {
+            planRepair(round, group);
+        }
+    }
+
+    /** Returns the voter that is removed when the running move ends, or null if the group has no member too many. */
+    private static @Nullable MemberView chooseLeavingVoter(Round round, GroupView group, List<MemberView> voters) {
+        NodePool pool = round.getPool(Role.LOG);
+        List<String> addresses = new ArrayList<>(group.listAddresses());
+        if (round.findStep(Subject.ofGroup(group.groupId())) instanceof Step.AddLearner step
+                && !addresses.contains(step.address())) {
+            addresses.add(step.address());
+        }
+        if (addresses.size() <= pool.replicationFactor) {
+            return null;
+        }
+        return voters.stream()
+                .max(Comparator.<MemberView, Boolean>comparing(
+                                voter -> pool.getHealth(voter.getAddress()) == Health.LOST)
+                        .thenComparing(
+                                voter -> !pool.getHealth(voter.getAddress()).isUp())
+                        .thenComparing(voter -> !pool.isRetained(voter.getAddress()))
+                        .thenComparing(voter -> pool.isDomainOverused(voter.getAddress(), addresses))
+                        .thenComparing(voter -> pool.isDiskLow(voter.getAddress()))
+                        .thenComparingInt(voter -> pool.getReplicaCount(voter.getAddress()))
+                        .thenComparing(voter -> !voter.getAddress().equals(group.leaderAddress())))
+                .orElse(null);
+    }
+
+    private static void removeVoter(Round round, GroupView group, List<MemberView> voters, MemberView leaving) {
+        NodePool pool = round.getPool(Role.LOG);
+        List<MemberView> healthyOthers = voters.stream()
+                .filter(voter -> !voter.equals(leaving)
+                        && voter.caughtUp()
+                        && pool.getHealth(voter.getAddress()).isUp())
+                .toList();
+        // A healthy voter stays until all others are healthy, so that a move never reduces the group's redundancy.
+        if (leaving.caughtUp()
+                && pool.getHealth(leaving.getAddress()).isUp()
+                && healthyOthers.size() < voters.size() - 1) {
+            return;
+        }
+        if (!leaving.getAddress().equals(group.leaderAddress())) {
+            changeMembership(round, group, Action.REMOVE_MEMBER, leaving);
+            return;
+        }
+        healthyOthers.stream()
+                .min(Comparator.<MemberView, Boolean>comparing(voter -> !pool.isRetained(voter.getAddress()))
+                        .thenComparingInt(voter -> pool.getLeaderCount(voter.getAddress())))
+                .ifPresent(successor -> changeMembership(round, group, Action.TRANSFER_LEADERSHIP, successor));
+    }
+
+    private static void planLearner(Round round, GroupView group, List<MemberView> voters, MemberView learner) {
+        NodePool pool = round.getPool(Role.LOG);
+        boolean anyVoterDown = voters.stream()
+                .anyMatch(voter -> !pool.getHealth(voter.getAddress()).isUp());
+        long stallTimeoutMillis = anyVoterDown
+                ? BLOCKED_LEARNER_FAILURE_TIMEOUTS * round.limits.failureTimeoutMillis()
+                : round.limits.stallTimeoutMillis();
+        if (!pool.isRetained(learner.getAddress()) || learner.stalledMillis() > stallTimeoutMillis) {
+            changeMembership(round, group, Action.REMOVE_MEMBER, learner);
+        } else if (learner.caughtUp() && pool.getHealth(learner.getAddress()).isUp()) {
+            changeMembership(round, group, Action.PROMOTE_LEARNER, learner);
+        }
+    }
+
+    private static void planRepair(Round round, GroupView group) {
+        NodePool pool = round.getPool(Role.LOG);
+        List<String> addresses = group.listAddresses();
+        List<String> retained = addresses.stream().filter(pool::isRetained).toList();
+        if (retained.size() >= pool.replicationFactor) {
+            if (group.groupId() == CONTROLLER_GROUP_ID) {
+                planControllerDomains(round, group);
+            }
+            return;
+        }
+        boolean anyLost = addresses.stream().anyMatch(address -> pool.getHealth(address) == Health.LOST);
+        if (group.groupId() != CONTROLLER_GROUP_ID && !pool.hasSourceCapacity(addresses, NodePool.Priority.REQUIRED)) {
+            return;
+        }
+        NodeLoad destination =
+                pool.chooseDestination(retained, addresses, group.sizeBytes(), NodePool.Priority.REQUIRED);
+        if (destination != null) {
+            String reason = anyLost
+                    ? "a member is lost"
+                    : retained.size() < addresses.size() ? "a member is draining" : "too few members";
+            addLearner(round, group, destination.getAddress(), reason);
+        }
+    }
+
+    /** The controller group is not balanced, but it follows the failure domains as partitions do. */
+    private static void planControllerDomains(Round round, GroupView group) {
+        NodePool pool = round.getPool(Role.LOG);
+        List<String> addresses = group.listAddresses();
+        if (addresses.stream().anyMatch(address -> pool.isDomainOverused(address, addresses))
+                && group.members().stream().allMatch(MemberView::caughtUp)) {
+            NodeLoad destination = pool.chooseDestination(addresses, addresses, 0, NodePool.Priority.OPTIONAL);
+            if (destination != null) {
+                addLearner(round, group, destination.getAddress(), "members share a failure domain");
+            }
+        }
+    }
+}

@@ -1,0 +1,24 @@
+package com.worthwise.control.planner;
+
+import java.util.List;
+
+/** Decides the next steps. Rules that run earlier in a round get the nodes' copy capacity first. */
+public final class Planner {
+    /** {@code visitCount} is the number of shards and nodes that the round examined, a measure of its work. */
+    public record Plan(List<Step> steps, long visitCount) {}
+
+    private Planner() {}
+
+    /** Returns at most one step for each subject, and none for the subjects of the running steps. */
+    public static Plan planSteps(ClusterView view, PlannerLimits limits) {
+        Round round = new Round(view, limits);
+        GroupRules.planGroups(round);
+        ShardRules.planShards(round);
+        SplitRules.planPendingSplits(round);
+        SplitRules.planAutomaticSplits(round);
+        for (NodePool pool : round.getPools()) {
+            new BalanceRules(round, pool).planMoves();
+        }
+        return new Plan(round.steps, round.getVisitCount());
+    }
+}

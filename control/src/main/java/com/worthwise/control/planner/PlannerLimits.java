@@ -1,0 +1,21 @@
+package com.worthwise.control.planner;
+
+import com.worthwise.protocol.message.Role;
+
+/** The thresholds of the planner. {@code ControlSettings} describes each. */
+public record PlannerLimits(
+        long maxShardChunks,
+        long maxShardRequestsPerSecond,
+        long maxPartitionBytes,
+        long maxPartitionWritesPerSecond,
+        long hotWorkspaceWritesPerSecond,
+        int maxCopiesPerNode,
+        long minFreeDiskBytes,
+        long failureTimeoutMillis,
+        long stallTimeoutMillis) {
+
+    /** Returns the number of replicas of a partition or shard, given enough nodes. */
+    public static int getReplicationFactor(Role role) {
+        return role == Role.LOG ? 3 : 2;
+    }
+}

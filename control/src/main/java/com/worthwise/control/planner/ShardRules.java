@@ -1,0 +1,150 @@
+package com.worthwise.control.planner;
+
+import com.worthwise.control.planner.ClusterView.Health;
+import com.worthwise.control.planner.ClusterView.PartitionView;
+import com.worthwise.control.planner.ClusterView.ReplicaView;
+import com.worthwise.protocol.message.Replica;
+import com.worthwise.protocol.message.Role;
+import com.worthwise.protocol.message.ShardDescriptor;
+import com.worthwise.protocol.message.ShardTransition;
+import com.worthwise.protocol.message.StoreReplicaStatus.State;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Finishes or aborts transitions, replaces failed embedding owners, and repairs store shards. */
+final class ShardRules {
+    private ShardRules() {}
+
+    static void planShards(Round round) {
+        for (PartitionView partition : round.view.partitions()) {
+            if (partition.group().leaderAddress().isEmpty()) {
+                continue;
+            }
+            Map<Long, ShardTransition> transitions = Transitions.indexBySource(partition.descriptor());
+            for (ShardDescriptor shard : partition.descriptor().getShardsList()) {
+                Subject subject = Subject.ofShard(partition.getPartitionId(), shard);
+                if (!round.hasStep(subject) && shard.getStore() == Role.VECTOR) {
+                    planOwnerFailover(round, partition, shard, subject);
+                }
+                if (round.hasStep(subject)) {
+                    continue;
+                }
+                ShardTransition transition = transitions.get(shard.getShardId());
+                if (transition != null) {
+                    planTransition(round, partition, shard, transition);
+                } else {
+                    planRepair(round, partition, shard, subject);
+                }
+            }
+        }
+    }
+
+    private static void planOwnerFailover(
+            Round round, PartitionView partition, ShardDescriptor shard, Subject subject) {
+        NodePool pool = round.getPool(Role.VECTOR);
+        ReplicaView owner = partition.replicas().get(shard.getOwnerReplicaId());
+        boolean catchingUp = owner != null
+                && owner.state() != State.SERVING
+                && owner.state() != State.READY_FOR_CUT_OVER
+                && owner.stateMillis() > round.limits.failureTimeoutMillis();
+        if (pool.getHealth(Transitions.getOwnerAddress(shard)).isUp() && !catchingUp) {
+            return;
+        }
+        shard.getReplicasList().stream()
+                .filter(replica -> partition.hasState(replica, State.SERVING))
+                .findFirst()
+                .ifPresent(successor -> round.addShardStep(new Step.SetOwner(subject, shard, successor), 0));
+    }
+
+    private static void planTransition(
+            Round round, PartitionView partition, ShardDescriptor shard, ShardTransition transition) {
+        NodePool pool = round.getPool(shard.getStore());
+        Subject subject = Subject.ofShard(partition.getPartitionId(), shard);
+        List<Replica> newReplicas = Transitions.listNewReplicas(shard, transition);
+        for (Replica replica : newReplicas) {
+            String problem = findProblem(round, pool, partition, replica);
+            if (problem != null) {
+                round.addStep(new Step.AbortTransition(
+                        subject, transition, "target " + replica.getAddress() + " " + problem));
+                return;
+            }
+        }
+        Map<Boolean, List<Replica>> oldReplicasByKept = shard.getReplicasList().stream()
+                .collect(Collectors.partitioningBy(transition.getTargets(0).getReplicasList()::contains));
+        // A cut-over that retires a serving replica must not leave a failed one in its stead.
+        boolean retiresServing = oldReplicasByKept.getOrDefault(false, List.of()).stream()
+                .anyMatch(replica -> partition.hasState(replica, State.SERVING));
+        List<Replica> mustServe = retiresServing ? oldReplicasByKept.getOrDefault(true, List.of()) : List.of();
+        if (mustServe.stream().anyMatch(replica -> pool.getHealth(replica.getAddress()) == Health.LOST)) {
+            round.addStep(new Step.AbortTransition(subject, transition, "a replica that was to stay is lost"));
+        } else if (newReplicas.stream().allMatch(replica -> partition.hasState(replica, State.READY_FOR_CUT_OVER))
+                && mustServe.stream().allMatch(replica -> partition.hasState(replica, State.SERVING))) {
+            round.addStep(new Step.CommitTransition(subject, transition, newReplicas, mustServe));
+        }
+    }
+
+    /** Returns why the new {@code replica} of a transition is given up, or null. */
+    private static @Nullable String findProblem(Round round, NodePool pool, PartitionView partition, Replica replica) {
+        if (!pool.isRetained(replica.getAddress())) {
+            return pool.getHealth(replica.getAddress()) == Health.LOST ? "is lost" : "is draining";
+        }
+        ReplicaView view = partition.replicas().get(replica.getReplicaId());
+        if (!pool.getHealth(replica.getAddress()).isUp()
+                || (view != null && view.state() == State.READY_FOR_CUT_OVER)) {
+            return null;
+        }
+        if (pool.isDiskLow(replica.getAddress())) {
+            return "is low on disk space";
+        }
+        long stalledMillis = view != null
+                ? view.stalledMillis()
+                : pool.getHealth(replica.getAddress()) == Health.STABLE ? partition.descriptorAgeMillis() : 0;
+        return stalledMillis > round.limits.stallTimeoutMillis()
+                ? "made no progress for " + stalledMillis + " ms"
+                : null;
+    }
+
+    private static void planRepair(Round round, PartitionView partition, ShardDescriptor shard, Subject subject) {
+        NodePool pool = round.getPool(shard.getStore());
+        List<Replica> kept = new ArrayList<>(shard.getReplicasList());
+        kept.removeIf(replica -> !pool.isRetained(replica.getAddress()));
+        if (kept.size() >= pool.replicationFactor) {
+            return;
+        }
+        List<String> excluded = new ArrayList<>(Transitions.listAddresses(shard.getReplicasList()));
+        if (!pool.hasSourceCapacity(excluded, NodePool.Priority.REQUIRED)) {
+            return;
+        }
+        long sizeBytes = partition.measureShard(shard, ReplicaView::sizeBytes);
+        List<String> peers = new ArrayList<>(Transitions.listAddresses(kept));
+        List<String> newAddresses = new ArrayList<>();
+        while (peers.size() < pool.replicationFactor) {
+            NodeLoad destination = pool.chooseDestination(peers, excluded, sizeBytes, NodePool.Priority.REQUIRED);
+            if (destination == null) {
+                break;
+            }
+            newAddresses.add(destination.getAddress());
+            peers.add(destination.getAddress());
+            excluded.add(destination.getAddress());
+        }
+        if (newAddresses.isEmpty()) {
+            return;
+        }
+        // A replica without a replacement stays, even a lost one, since its node may return.
+        List<Replica> outgoing = shard.getReplicasList().stream()
+                .filter(replica -> !kept.contains(replica))
+                .sorted(Comparator.comparing(replica -> pool.getHealth(replica.getAddress())))
+                .toList();
+        outgoing.stream().limit(pool.replicationFactor - peers.size()).forEach(kept::add);
+        String reason = outgoing.isEmpty()
+                ? "too few replicas"
+                : pool.getHealth(outgoing.getLast().getAddress()) == Health.LOST
+                        ? "a replica is lost"
+                        : "a replica is draining";
+        round.addShardStep(new Step.MoveShard(subject, shard, kept, newAddresses, reason), sizeBytes);
+    }
+}

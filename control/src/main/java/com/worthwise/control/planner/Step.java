@@ -1,0 +1,58 @@
+package com.worthwise.control.planner;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.control.planner.ClusterView.GroupView;
+import com.worthwise.protocol.message.ChangeMembershipRequest;
+import com.worthwise.protocol.message.KeyRange;
+import com.worthwise.protocol.message.Replica;
+import com.worthwise.protocol.message.Role;
+import com.worthwise.protocol.message.ShardDescriptor;
+import com.worthwise.protocol.message.ShardTransition;
+import java.util.List;
+
+/**
+ * One action that the planner decided on. It carries the state that it was derived from, and has no effect if that state
+ * is outdated.
+ */
+public sealed interface Step {
+    Subject subject();
+
+    record SetOwner(Subject subject, ShardDescriptor shard, Replica owner) implements Step {}
+
+    /** Prepares a move or repair, after which {@code shard} has {@code keptReplicas} and one on each new address. */
+    record MoveShard(
+            Subject subject,
+            ShardDescriptor shard,
+            List<Replica> keptReplicas,
+            List<String> newAddresses,
+            String reason)
+            implements Step {}
+
+    /** Prepares a split. The first address of each half is its embedding owner. */
+    record SplitShard(
+            Subject subject,
+            ShardDescriptor shard,
+            ByteString splitKey,
+            List<String> lowerAddresses,
+            List<String> upperAddresses)
+            implements Step {}
+
+    /** Cuts over, if {@code newReplicas} confirm that they are ready and {@code servingReplicas} that they serve. */
+    record CommitTransition(
+            Subject subject, ShardTransition transition, List<Replica> newReplicas, List<Replica> servingReplicas)
+            implements Step {}
+
+    record AbortTransition(Subject subject, ShardTransition transition, String reason) implements Step {}
+
+    record SplitPartition(Subject subject, GroupView group, ByteString splitKey) implements Step {}
+
+    record AddLearner(Subject subject, GroupView group, String address, String reason) implements Step {}
+
+    /** Promotes a learner, removes a member or transfers leadership. */
+    record ChangeMembership(Subject subject, GroupView group, ChangeMembershipRequest.Action action, Replica replica)
+            implements Step {}
+
+    /** Starts an operation that halves {@code range} or, given a {@code workspaceKey}, isolates that workspace. */
+    record StartSplit(Subject subject, Role store, KeyRange range, ByteString workspaceKey, String reason)
+            implements Step {}
+}
