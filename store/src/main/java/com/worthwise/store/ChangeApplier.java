@@ -45,10 +45,8 @@ final class ChangeApplier {
 
     /**
      * Applies {@code batch} atomically, or has no effect unless it starts at the applied version and has this range.
-     *
-     * @param lagging true if the replica has been out of sync for long, so that the batch spans much log time
      */
-    void applyBatch(FetchChangesResponse batch, boolean lagging) {
+    void applyBatch(FetchChangesResponse batch) {
         ReplicaCheckpoint previous = database.getCheckpoint();
         if (batch.getAfterVersion() != previous.getAppliedVersion()
                 || batch.getThroughVersion() < batch.getAfterVersion()
@@ -68,8 +66,7 @@ final class ChangeApplier {
         Runnable afterDeletion = deleter.deleteWorkspaces(deletedWorkspaceKeys, mutations, next);
         next.setChunkCount(next.getChunkCount() + countAddedChunks(changes));
         // Behind the barrier, an earlier batch may have omitted the version that a change of this one replaces.
-        boolean catchingUp =
-                lagging || batch.getMayHaveSkipped() || previous.getAppliedVersion() < previous.getBarrierVersion();
+        boolean catchingUp = batch.getMayHaveSkipped() || previous.getAppliedVersion() < previous.getBarrierVersion();
         Runnable onCommit = store.applyChanges(
                 new ChangeBatch(deletedWorkspaceKeys, changes, previous.getFreshness(), catchingUp), mutations);
         database.commitBatch(mutations, next.build(), onCommit);

@@ -143,7 +143,6 @@ final class FeedFollower {
     }
 
     private void handleResponse(PartitionRoute route, String address, long sentMillis, FetchChangesResponse response) {
-        boolean lagging = behindSource || getLagMillis() > MAX_SOURCE_LAG_MILLIS;
         failureCount = 0;
         timeoutCount = 0;
         long knownEpoch = tracker.getDescriptor().getEpoch();
@@ -159,7 +158,7 @@ final class FeedFollower {
         if (behindSource && !idle) {
             fetchChanges(response.getThroughVersion());
         }
-        applier.applyBatch(response, lagging);
+        applier.applyBatch(response);
         listener.handleBatchApplied();
         if (idle) {
             // A source with an outdated descriptor answers at once, every time.

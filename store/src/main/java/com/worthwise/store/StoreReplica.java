@@ -315,6 +315,10 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
     }
 
     private void runTick() {
+        if (state == State.COPYING) {
+            // Without a feed, nothing else tells the replica that its transition was aborted.
+            context.router().refreshDescriptor(getRoute());
+        }
         tracker.pollRoute();
         updateState(false);
         refreshStatus();
