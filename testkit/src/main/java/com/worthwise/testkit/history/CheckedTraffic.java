@@ -1,0 +1,190 @@
+package com.worthwise.testkit.history;
+
+import com.worthwise.runtime.Clock;
+import com.worthwise.runtime.EventLoop;
+import com.worthwise.runtime.Futures;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/**
+ * Open-loop traffic with the edit mix of the reference workload. A fifth of it goes to a few very hot pages, on which
+ * writes overlap. It also has what the checks need: conditional writes, reads, filters, exact searches, searches for a
+ * page right after its ack, and the deletion and reopening of workspaces.
+ */
+public final class CheckedTraffic {
+    private static final Duration TICK_INTERVAL = Duration.ofMillis(5);
+    private static final Duration REOPEN_DELAY = Duration.ofMillis(300);
+    private static final int MAX_IN_FLIGHT_COUNT = 4000;
+    private static final int HOT_PAGE_COUNT = 4;
+    private static final int MAX_PARAGRAPH_COUNT = 60;
+    private static final int USER_COUNT = 3;
+    private static final int GROUP_COUNT = 4;
+
+    private final CheckedClient client;
+    private final HistoryChecker checker;
+    private final EventLoop loop;
+    private final Clock clock;
+    private final RandomGenerator random;
+    private final List<WorkspaceHistory> workspaces;
+    private final Shape shape;
+    private int inFlightCount;
+    private boolean running;
+    private int generation;
+
+    /**
+     * @param medianParagraphCount of a new page
+     * @param workspaceDeletionRate the share of writes that delete and reopen a workspace other than the first
+     */
+    public record Shape(
+            double writesPerSecond, double searchesPerSecond, int medianParagraphCount, double workspaceDeletionRate) {}
+
+    /** The first of {@code workspaces} is the busiest and has the hot pages. Call all methods on the client's loop. */
+    public CheckedTraffic(
+            CheckedClient client, Clock clock, RandomGenerator random, List<WorkspaceHistory> workspaces, Shape shape) {
+        this.client = client;
+        this.checker = client.getChecker();
+        this.loop = client.getConnection().getLoop();
+        this.clock = clock;
+        this.random = random;
+        this.workspaces = List.copyOf(workspaces);
+        this.shape = shape;
+    }
+
+    public void start() {
+        running = true;
+        generation++;
+        long startNanos = clock.getMonotonicNanos();
+        runAtRate(generation, startNanos, 0, shape.writesPerSecond, this::sendWrite);
+        runAtRate(generation, startNanos, 0, shape.searchesPerSecond, () -> sendSearch(chooseDocument()));
+        runAtRate(generation, startNanos, 0, shape.searchesPerSecond / 2, () -> client.readDocument(chooseDocument()));
+    }
+
+    public void stop() {
+        running = false;
+        generation++;
+    }
+
+    /** Returns the number of requests without an outcome, and of workspaces that wait to be reopened. */
+    public int getInFlightCount() {
+        return inFlightCount;
+    }
+
+    /** Begins the put of a new page with a lognormal number of paragraphs. */
+    public Write beginNewPage(WorkspaceHistory workspace) {
+        int paragraphCount = Math.clamp(
+                Math.round(shape.medianParagraphCount * Math.exp(random.nextGaussian())), 1, MAX_PARAGRAPH_COUNT);
+        return checker.beginPut(
+                workspace.addDocument(), IntStream.range(0, paragraphCount).toArray(), chooseAccess(), 0);
+    }
+
+    private void runAtRate(
+            int runGeneration,
+            long startNanos,
+            long startedCount,
+            double rate,
+            Supplier<CompletableFuture<?>> operation) {
+        if (runGeneration != generation || rate == 0) {
+            return;
+        }
+        long dueCount = (long) ((clock.getMonotonicNanos() - startNanos) * 1e-9 * rate);
+        for (long count = startedCount; count < dueCount && inFlightCount < MAX_IN_FLIGHT_COUNT; count++) {
+            trackOperation(operation.get());
+        }
+        loop.schedule(TICK_INTERVAL, () -> runAtRate(runGeneration, startNanos, dueCount, rate, operation));
+    }
+
+    private void trackOperation(CompletableFuture<?> operation) {
+        inFlightCount++;
+        operation.whenComplete((_, _) -> inFlightCount--);
+    }
+
+    private CompletableFuture<?> sendWrite() {
+        if (workspaces.size() > 1 && random.nextDouble() < shape.workspaceDeletionRate) {
+            return deleteAndReopen(workspaces.get(random.nextInt(1, workspaces.size())));
+        }
+        Write write = beginEdit(chooseDocument());
+        DocumentHistory document = write.document;
+        return client.sendWrite(write).thenAccept(status -> {
+            // A search right after the ack races with the stores, which is when a stale hit is most likely.
+            if (running && status == 200 && document != null && random.nextInt(write.kind.isDeletion() ? 2 : 20) == 0) {
+                trackOperation(sendSearch(document));
+            }
+        });
+    }
+
+    private Write beginEdit(DocumentHistory document) {
+        int percentile = random.nextInt(100);
+        long ifVersion = random.nextInt(percentile >= 93 ? 2 : 10) == 0 ? document.getLatestVersion() : 0;
+        int[] paragraphIds = document.getParagraphIds();
+        if (percentile >= 93) {
+            return checker.beginDelete(document, ifVersion);
+        } else if (percentile >= 85) {
+            return beginNewPage(document.workspace);
+        } else if (percentile >= 73) {
+            return checker.beginPatch(document, chooseAccess(), ifVersion);
+        } else if (paragraphIds.length == 0 || (percentile >= 63 && paragraphIds.length < MAX_PARAGRAPH_COUNT)) {
+            int index = random.nextInt(paragraphIds.length + 1);
+            paragraphIds = Arrays.copyOf(paragraphIds, paragraphIds.length + 1);
+            System.arraycopy(paragraphIds, index, paragraphIds, index + 1, paragraphIds.length - 1 - index);
+            paragraphIds[index] = chooseParagraphId();
+        } else if (percentile >= 3) {
+            paragraphIds[random.nextInt(paragraphIds.length)] = chooseParagraphId();
+        }
+        return checker.beginPut(document, paragraphIds, chooseAccess(), ifVersion);
+    }
+
+    /** Repeats each step until it succeeds, so that no workspace stays deleted. */
+    private CompletableFuture<?> deleteAndReopen(WorkspaceHistory workspace) {
+        Write deletion = checker.beginWorkspaceDeletion(workspace);
+        return client.sendWrite(deletion)
+                .thenCompose(status -> Futures.createDelay(loop, REOPEN_DELAY)
+                        .thenCompose(_ -> status == 200
+                                ? client.reopenWorkspace(workspace, deletion.version)
+                                : CompletableFuture.completedFuture(status)))
+                .thenCompose(status -> status == 200 || status == 410 || status == 412
+                        ? CompletableFuture.completedFuture(true)
+                        : deleteAndReopen(workspace).thenApply(_ -> true));
+    }
+
+    private CompletableFuture<?> sendSearch(DocumentHistory document) {
+        Probe probe = Probe.createExactProbe(document, random.nextInt(), random.nextInt(10) < 7 ? 10 : 50)
+                // An exact search scans the whole workspace.
+                .withExact(random.nextInt(2 + document.workspace.getDocuments().size() / 500) == 0)
+                .withAccess(
+                        random.nextBoolean() ? 0 : 1 + random.nextInt(USER_COUNT),
+                        random.nextInt(5) == 0 ? random.nextInt(GROUP_COUNT) : null);
+        return client.runSearch(random.nextInt(20) == 0 ? probe.withMinVersion(document.getLatestVersion()) : probe);
+    }
+
+    private DocumentHistory chooseDocument() {
+        boolean hot = random.nextInt(5) == 0;
+        WorkspaceHistory workspace = workspaces.get(hot ? 0 : chooseSkewedIndex(workspaces.size(), 2));
+        List<DocumentHistory> documents = workspace.getDocuments();
+        if (documents.isEmpty()) {
+            return workspace.addDocument();
+        }
+        return documents.get(
+                hot
+                        ? random.nextInt(Math.min(HOT_PAGE_COUNT, documents.size()))
+                        : chooseSkewedIndex(documents.size(), 5));
+    }
+
+    /** Exponents 2 and 5 approximate Zipf distributions of 0.5 and 0.8. */
+    private int chooseSkewedIndex(int count, int exponent) {
+        return (int) (count * Math.pow(random.nextDouble(), exponent));
+    }
+
+    /** A quarter of the IDs are small, so that text returns to a page and also occurs twice in it. */
+    private int chooseParagraphId() {
+        return random.nextInt(random.nextInt(4) == 0 ? 8 : 1 << 20);
+    }
+
+    private Access chooseAccess() {
+        return new Access(random.nextInt(10) < 7 ? 0 : 1 + random.nextInt(USER_COUNT), random.nextInt(GROUP_COUNT));
+    }
+}

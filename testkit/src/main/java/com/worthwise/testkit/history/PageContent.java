@@ -1,0 +1,62 @@
+package com.worthwise.testkit.history;
+
+import com.worthwise.protocol.ChunkList;
+import com.worthwise.protocol.Chunker;
+import com.worthwise.testkit.workload.TextGenerator;
+import java.io.ByteArrayOutputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.stream.IntStream;
+
+/** The text of one put, as the seeds of its paragraphs, with the upper half of each chunk's hash. */
+final class PageContent {
+    static final PageContent EMPTY = new PageContent(0, new int[0], 0);
+
+    private static final byte[] SEPARATOR = {'\n', '\n'};
+
+    private final long pageSeed;
+    private final int[] paragraphIds;
+    private final int paragraphBytes;
+    private final long[] chunkHashes;
+
+    PageContent(long pageSeed, int[] paragraphIds, int paragraphBytes) {
+        this.pageSeed = pageSeed;
+        this.paragraphIds = paragraphIds.clone();
+        this.paragraphBytes = paragraphBytes;
+        ChunkList chunks = Chunker.splitText(renderBytes());
+        chunkHashes = IntStream.range(0, chunks.getChunkCount())
+                .mapToLong(index -> chunks.getHash(index).high())
+                .toArray();
+    }
+
+    int[] getParagraphIds() {
+        return paragraphIds.clone();
+    }
+
+    int getChunkCount() {
+        return chunkHashes.length;
+    }
+
+    long getChunkHash(int chunkIndex) {
+        return chunkHashes[chunkIndex];
+    }
+
+    String renderText() {
+        return new String(renderBytes(), StandardCharsets.UTF_8);
+    }
+
+    String renderChunk(int chunkIndex) {
+        byte[] text = renderBytes();
+        ChunkList chunks = Chunker.splitText(text);
+        return new String(
+                text, chunks.getStartByte(chunkIndex), chunks.getLengthBytes(chunkIndex), StandardCharsets.UTF_8);
+    }
+
+    private byte[] renderBytes() {
+        ByteArrayOutputStream text = new ByteArrayOutputStream();
+        for (int paragraphId : paragraphIds) {
+            text.writeBytes(TextGenerator.createParagraph(pageSeed, paragraphId, paragraphBytes));
+            text.writeBytes(SEPARATOR);
+        }
+        return text.toByteArray();
+    }
+}

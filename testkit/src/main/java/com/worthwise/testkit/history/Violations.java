@@ -1,0 +1,32 @@
+package com.worthwise.testkit.history;
+
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+
+/** Counts violations by promise and keeps the first descriptions of each. Thread-safe. */
+public final class Violations {
+    private static final int MAX_EXAMPLES_PER_PROMISE = 5;
+
+    private final Map<Promise, Long> counts = new EnumMap<>(Promise.class);
+    private final List<String> examples = new ArrayList<>();
+
+    public synchronized void addViolation(Promise promise, String description) {
+        if (counts.merge(promise, 1L, Long::sum) <= MAX_EXAMPLES_PER_PROMISE) {
+            examples.add(promise + ": " + description);
+        }
+    }
+
+    public synchronized long getTotalCount() {
+        return counts.values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    public synchronized Map<Promise, Long> getCounts() {
+        return new EnumMap<>(counts);
+    }
+
+    public synchronized List<String> getExamples() {
+        return List.copyOf(examples);
+    }
+}
