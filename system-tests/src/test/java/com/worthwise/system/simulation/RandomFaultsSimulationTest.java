@@ -1,0 +1,72 @@
+package com.worthwise.system.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.worthwise.testkit.fault.ClusterOperator;
+import com.worthwise.testkit.fault.FaultKind;
+import com.worthwise.testkit.fault.RandomFaults;
+import com.worthwise.testkit.history.CheckedTraffic;
+import com.worthwise.testkit.history.Violations;
+import com.worthwise.testkit.scenario.CheckedLoad;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Runs the whole cluster under every fault, with lost unsynced writes. The seed selects the topology, the traffic and the
+ * faults. To replay a failure, or to run other seeds, set {@code -Dsimulation.first_seed} and {@code
+ * -Dsimulation.seed_count}.
+ */
+class RandomFaultsSimulationTest {
+    private static final List<String> TOPOLOGIES = List.of("all=3", SimulatedCluster.SEPARATE_ROLES, "all=5", "log=4,text=3,metadata=3,vector=3,gateway=2");
+
+    static LongStream listSeeds() {
+        long firstSeed = Long.getLong("simulation.first_seed", 1);
+        return LongStream.range(firstSeed, firstSeed + Long.getLong("simulation.seed_count", 24));
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("listSeeds")
+    void keepsEveryPromise(long seed) {
+        runSeed(seed, Duration.ofSeconds(90));
+    }
+
+    @Test
+    void repeatsRunForEqualSeed() {
+        assertThat(runSeed(3, Duration.ofSeconds(30))).isEqualTo(runSeed(3, Duration.ofSeconds(30)));
+    }
+
+    /** Returns the trace hash of the run. */
+    private static long runSeed(long seed, Duration faultDuration) {
+        SplittableRandom random = new SplittableRandom(seed);
+        // A repair delay below the longest fault makes replicas move to other nodes.
+        Map<String, String> settings = Map.of("repair.delay", random.nextBoolean() ? "4s" : "60s");
+        SimulatedCluster cluster = new SimulatedCluster(seed, TOPOLOGIES.get(Math.floorMod(seed, TOPOLOGIES.size())), settings);
+        List<String> workspaceIds = IntStream.range(0, 8).mapToObj(index -> "workspace-" + index).toList();
+        Violations violations = new Violations();
+        CheckedLoad load = new CheckedLoad(cluster, violations, random.split(), workspaceIds, new CheckedTraffic.Shape(40, 10, 3, 0.002), 600);
+        load.getWorkspaces().forEach(workspace -> load.addPages(workspace, 5));
+        load.addPages(load.getWorkspaces().getFirst(), 50);
+        RandomFaults faults = new RandomFaults(cluster, random.split(), List.of(FaultKind.values()), workspaceIds, Duration.ofSeconds(12),
+                event -> System.out.println("seed " + seed + " at " + cluster.getSimulation().getNowNanos() / 1_000_000 + " ms: " + event));
+
+        load.startTraffic();
+        faults.injectFaults(faultDuration);
+        cluster.getOperator().waitUntilHealthy();
+        cluster.waitFor(Duration.ofSeconds(2));
+        load.stopTraffic();
+        load.auditWorkspaces();
+        load.verifyStores(ClusterOperator.RECOVERY_TIMEOUT);
+
+        System.out.println("seed " + seed + ": " + load.getOutcomeCounts());
+        assertThat(violations.getExamples()).as("replay with -Dsimulation.first_seed=%d -Dsimulation.seed_count=1", seed).isEmpty();
+        assertThat(load.getOutcomeCounts()).containsKeys("write 200", "search 200", "read 200");
+        return cluster.getSimulation().getTraceHash();
+    }
+}

@@ -1,0 +1,239 @@
+package com.worthwise.system.simulation;
+
+import com.worthwise.embedder.fake.FakeEmbedderHandler;
+import com.worthwise.node.Node;
+import com.worthwise.node.NodeSettings;
+import com.worthwise.protocol.ShardTables;
+import com.worthwise.protocol.message.NodeDescriptor;
+import com.worthwise.protocol.message.Role;
+import com.worthwise.runtime.Clock;
+import com.worthwise.runtime.EventLoop;
+import com.worthwise.runtime.Futures;
+import com.worthwise.runtime.http.HttpClient;
+import com.worthwise.runtime.settings.Settings;
+import com.worthwise.simulator.NodeStoppedError;
+import com.worthwise.simulator.SimulatedDisk;
+import com.worthwise.simulator.SimulatedNetwork;
+import com.worthwise.simulator.SimulatedNode;
+import com.worthwise.simulator.Simulation;
+import com.worthwise.testkit.fault.ClusterOperator;
+import com.worthwise.testkit.fault.TestCluster;
+import com.worthwise.testkit.history.ApiConnection;
+import java.net.URI;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Production nodes, the fake embedder and clients in one simulation. Node {@code log-1} is at {@code log-1:1}. */
+public final class SimulatedCluster implements TestCluster {
+    public static final String SEPARATE_ROLES = "log=3,text=2,metadata=2,vector=2,gateway=2";
+
+    private static final String API_KEY = "simulated-administrator-key";
+    private static final int DIMENSIONS = 64;
+    private static final List<Role> ALL_ROLES = List.of(Role.LOG, Role.TEXT, Role.METADATA, Role.VECTOR, Role.GATEWAY);
+    private static final SimulatedNetwork.Faults MESSAGE_FAULTS = new SimulatedNetwork.Faults(0.01, 0.05, 0.05, Duration.ofSeconds(2));
+
+    private final Simulation simulation;
+    private final Map<String, List<Role>> rolesByName = new LinkedHashMap<>();
+    private final Map<String, Node> nodesByName = new HashMap<>();
+    private final Map<String, SimulatedDisk> savedDisks = new HashMap<>();
+    private final Map<String, Duration> clockOffsets = new HashMap<>();
+    private final List<String> seedAddresses;
+    private final Settings settings;
+    private final SimulatedNode clientNode;
+    private final ClusterOperator operator;
+
+    /** Starts the nodes of {@code topology}, such as {@code all=3}, and runs until the cluster is healthy. */
+    public SimulatedCluster(long seed, String topology, Map<String, String> overrides) {
+        simulation = new Simulation(seed);
+        for (String part : topology.split(",", -1)) {
+            String[] roleAndCount = part.split("=", -1);
+            for (int count = Integer.parseInt(roleAndCount[1]); count > 0; count--) {
+                defineNode(roleAndCount[0]);
+            }
+        }
+        seedAddresses = listNodes("log").stream().limit(3).map(SimulatedCluster::getAddress).toList();
+        Map<String, String> values = new TreeMap<>(Map.of(
+                "embedder.document_url", "http://embedder:1" + FakeEmbedderHandler.DOCUMENT_PATH,
+                "embedder.query_url", "http://embedder:1" + FakeEmbedderHandler.QUERY_PATH,
+                "embedder.dimensions", String.valueOf(DIMENSIONS),
+                "log.initial_partition_count", "2",
+                "cluster.expected_node_count", String.valueOf(rolesByName.size())));
+        values.putAll(overrides);
+        settings = new Settings(values);
+        settings.validateAgainst(NodeSettings.ALL);
+
+        SimulatedNode embedder = simulation.startNode("embedder:1", Settings.DEFAULTS);
+        embedder.setHttpHandler(new FakeEmbedderHandler(embedder.getTimer(), embedder, embedder.createRandom(), getDimensions()));
+        clientNode = simulation.startNode("client:1", Settings.DEFAULTS);
+        rolesByName.keySet().forEach(this::startNode);
+        operator = new ClusterOperator(this);
+        operator.waitUntilHealthy();
+    }
+
+    public static String getAddress(String name) {
+        return name + ":1";
+    }
+
+    public Simulation getSimulation() {
+        return simulation;
+    }
+
+    public ClusterOperator getOperator() {
+        return operator;
+    }
+
+    /** Returns the running process of a node, or null. */
+    public SimulatedNode findProcess(String name) {
+        return simulation.findRunningNode(getAddress(name));
+    }
+
+    public Node getNode(String name) {
+        return nodesByName.get(name);
+    }
+
+    /** Starts a new node with {@code role}, which may be {@code all}, and returns its name. */
+    public String addNode(String role) {
+        String name = defineNode(role);
+        startNode(name);
+        return name;
+    }
+
+    @Override
+    public Clock getClock() {
+        return clientNode;
+    }
+
+    @Override
+    public int getDimensions() {
+        return Integer.parseInt(settings.values().get("embedder.dimensions"));
+    }
+
+    @Override
+    public ApiConnection createConnection() {
+        return connectTo(listNodes("gateway"));
+    }
+
+    @Override
+    public ApiConnection createEmbedderConnection() {
+        return connectTo(List.of("embedder"));
+    }
+
+    public ApiConnection connectTo(List<String> names) {
+        List<HttpClient> clients = names.stream().map(name -> clientNode.createHttpClient(URI.create("http://" + getAddress(name)))).toList();
+        return new ApiConnection(clientNode.createEventLoop("client"), clients, API_KEY);
+    }
+
+    @Override
+    public <T> T runOnLoop(EventLoop loop, Supplier<CompletableFuture<T>> action) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        loop.execute(() -> Futures.forwardOutcome(action.get(), result));
+        return simulation.waitForResult(result);
+    }
+
+    @Override
+    public void waitFor(Duration duration) {
+        simulation.runFor(duration);
+    }
+
+    @Override
+    public List<String> listNodes(String role) {
+        return rolesByName.keySet().stream()
+                .filter(name -> rolesByName.get(name).stream().map(ShardTables::formatRole).anyMatch(role::equals))
+                .toList();
+    }
+
+    @Override
+    public void startNode(String name) {
+        if (findProcess(name) != null) {
+            return;
+        }
+        SimulatedNode process = simulation.startNode(getAddress(name), settings);
+        process.jumpWallClock(clockOffsets.getOrDefault(name, Duration.ZERO));
+        NodeDescriptor descriptor = NodeDescriptor.newBuilder()
+                .setName(name)
+                .addAllRoles(rolesByName.get(name))
+                .setFailureDomain(name)
+                .setCoreCount(8)
+                .build();
+        Node node = new Node(process, descriptor, seedAddresses, API_KEY);
+        nodesByName.put(name, node);
+        try {
+            node.start();
+        } catch (NodeStoppedError _) {
+            // The simulation has recorded the halt, and fails the run unless the test allows it.
+            return;
+        }
+        if (node.getGateway() != null) {
+            process.setHttpHandler(node.getGateway());
+        }
+    }
+
+    @Override
+    public void killNode(String name) {
+        if (findProcess(name) != null) {
+            findProcess(name).crash();
+        }
+    }
+
+    @Override
+    public void pauseNode(String name) {
+        findProcess(name).pause();
+    }
+
+    @Override
+    public void resumeNode(String name) {
+        findProcess(name).resume();
+    }
+
+    @Override
+    public void emptyDisk(String name) {
+        simulation.replaceDisk(getAddress(name), new SimulatedDisk());
+    }
+
+    @Override
+    public void saveDisk(String name) {
+        savedDisks.put(name, simulation.getDisk(getAddress(name)).createCopy());
+    }
+
+    @Override
+    public void restoreDisk(String name) {
+        simulation.replaceDisk(getAddress(name), savedDisks.get(name).createCopy());
+    }
+
+    @Override
+    public void jumpClock(String name, Duration offset) {
+        clockOffsets.merge(name, offset, Duration::plus);
+        if (findProcess(name) != null) {
+            findProcess(name).jumpWallClock(offset);
+        }
+    }
+
+    @Override
+    public void blockLink(String senderName, String receiverName) {
+        simulation.getNetwork().blockLink(getAddress(senderName), getAddress(receiverName));
+    }
+
+    @Override
+    public void healPartitions() {
+        simulation.getNetwork().healPartitions();
+    }
+
+    @Override
+    public void setMessageFaults(boolean enabled) {
+        simulation.getNetwork().setFaults(enabled ? MESSAGE_FAULTS : SimulatedNetwork.Faults.NONE);
+    }
+
+    private String defineNode(String role) {
+        String prefix = (role.equals("all") ? "node" : role) + "-";
+        String name = prefix + (1 + rolesByName.keySet().stream().filter(other -> other.startsWith(prefix)).count());
+        rolesByName.put(name, role.equals("all") ? ALL_ROLES : List.of(Role.valueOf(role.toUpperCase(Locale.ROOT))));
+        return name;
+    }
+}

@@ -1,0 +1,100 @@
+package com.worthwise.testkit.fault;
+
+import com.worthwise.client.model.ClusterStatus;
+import com.worthwise.client.model.Operation;
+import com.worthwise.testkit.history.ApiConnection;
+import com.worthwise.testkit.history.ApiConnection.Reply;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Blocking requests to the gateways and the fake embedder of a {@link TestCluster}. */
+public final class ClusterOperator {
+    /** How long a cluster may take to recover before a scenario counts it as stuck. */
+    public static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(5);
+
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+
+    private final TestCluster cluster;
+    private final ApiConnection gateways;
+    private final ApiConnection embedder;
+
+    /** A condition did not hold in time. */
+    public static final class WaitTimeoutException extends RuntimeException {
+        WaitTimeoutException(String message) {
+            super(message);
+        }
+    }
+
+    public ClusterOperator(TestCluster cluster) {
+        this.cluster = cluster;
+        gateways = cluster.createConnection();
+        embedder = cluster.createEmbedderConnection();
+    }
+
+    public Reply sendRequest(String method, String uri, @Nullable Object body) {
+        return cluster.runOnLoop(gateways.getLoop(), () -> gateways.sendRequest(method, uri, body));
+    }
+
+    /** Polls {@code attempt} until it has a value, or throws {@link WaitTimeoutException}. */
+    public <T> T waitForValue(String description, Duration timeout, Supplier<Optional<T>> attempt) {
+        long deadlineNanos = cluster.getClock().getMonotonicNanos() + timeout.toNanos();
+        while (true) {
+            Optional<T> value = attempt.get();
+            if (value.isPresent()) {
+                return value.get();
+            }
+            if (cluster.getClock().getMonotonicNanos() > deadlineNanos) {
+                throw new WaitTimeoutException("timeout after " + timeout + " waiting for " + description + "; status: " + findStatus(""));
+            }
+            cluster.waitFor(POLL_INTERVAL);
+        }
+    }
+
+    /** Returns the status of the cluster, or of one workspace unless {@code workspaceId} is empty. */
+    public Optional<ClusterStatus> findStatus(String workspaceId) {
+        Reply reply = sendRequest("GET", "/v1/admin/cluster" + (workspaceId.isEmpty() ? "" : "?workspace_id=" + workspaceId), null);
+        return reply.status() == 200 ? Optional.of(reply.parseBody(ClusterStatus.class)) : Optional.empty();
+    }
+
+    public ClusterStatus waitUntilHealthy() {
+        return waitForValue("a healthy cluster", RECOVERY_TIMEOUT, () -> findStatus("").filter(ClusterStatus::isHealthy));
+    }
+
+    /** Starts an operation, such as one of {@code splits}, and returns its ID, or empty if the request failed. */
+    public Optional<String> tryStartOperation(String collection, Map<String, String> body) {
+        Reply reply = sendRequest("POST", "/v1/admin/" + collection, body);
+        return reply.status() == 202 ? Optional.of(reply.parseTree().path("operation_id").asText()) : Optional.empty();
+    }
+
+    public String startOperation(String collection, Map<String, String> body) {
+        return waitForValue("the start of " + collection + " " + body, RECOVERY_TIMEOUT, () -> tryStartOperation(collection, body));
+    }
+
+    /** Returns the operation once it has succeeded or failed. */
+    public Operation waitForOperation(String operationId, Duration timeout) {
+        return waitForValue("operation " + operationId, timeout, () -> Optional.of(sendRequest("GET", "/v1/admin/operations/" + operationId, null))
+                .filter(reply -> reply.status() == 200)
+                .map(reply -> reply.parseBody(Operation.class))
+                .filter(operation -> !operation.isRunning()));
+    }
+
+    /** Sets fields of the configuration of the fake embedder's document pool. */
+    public void configureEmbedder(Map<String, ?> fields) {
+        callEmbedder("PUT", "/config", Map.of("documents", fields));
+    }
+
+    public long getEmbeddedChunkCount() {
+        return callEmbedder("GET", "/stats", null).parseTree().path("documents").path("input_count").asLong();
+    }
+
+    private Reply callEmbedder(String method, String uri, @Nullable Object body) {
+        Reply reply = cluster.runOnLoop(embedder.getLoop(), () -> embedder.sendRequest(method, uri, body));
+        if (reply.status() != 200) {
+            throw new IllegalStateException(method + " " + uri + " of the fake embedder got status " + reply.status());
+        }
+        return reply;
+    }
+}
