@@ -24,7 +24,8 @@ import org.junit.jupiter.params.provider.MethodSource;
  * -Dsimulation.seed_count}.
  */
 class RandomFaultsSimulationTest {
-    private static final List<String> TOPOLOGIES = List.of("all=3", SimulatedCluster.SEPARATE_ROLES, "all=5", "log=4,text=3,metadata=3,vector=3,gateway=2");
+    private static final List<String> TOPOLOGIES =
+            List.of("all=3", SimulatedCluster.SEPARATE_ROLES, "all=5", "log=4,text=3,metadata=3,vector=3,gateway=2");
 
     static LongStream listSeeds() {
         long firstSeed = Long.getLong("simulation.first_seed", 1);
@@ -47,14 +48,23 @@ class RandomFaultsSimulationTest {
         SplittableRandom random = new SplittableRandom(seed);
         // A repair delay below the longest fault makes replicas move to other nodes.
         Map<String, String> settings = Map.of("repair.delay", random.nextBoolean() ? "4s" : "60s");
-        SimulatedCluster cluster = new SimulatedCluster(seed, TOPOLOGIES.get(Math.floorMod(seed, TOPOLOGIES.size())), settings);
-        List<String> workspaceIds = IntStream.range(0, 8).mapToObj(index -> "workspace-" + index).toList();
+        SimulatedCluster cluster =
+                new SimulatedCluster(seed, TOPOLOGIES.get(Math.floorMod(seed, TOPOLOGIES.size())), settings);
+        List<String> workspaceIds =
+                IntStream.range(0, 8).mapToObj(index -> "workspace-" + index).toList();
         Violations violations = new Violations();
-        CheckedLoad load = new CheckedLoad(cluster, violations, random.split(), workspaceIds, new CheckedTraffic.Shape(40, 10, 3, 0.002), 600);
+        CheckedLoad load = new CheckedLoad(
+                cluster, violations, random.split(), workspaceIds, new CheckedTraffic.Shape(40, 10, 3, 0.002), 600);
         load.getWorkspaces().forEach(workspace -> load.addPages(workspace, 5));
         load.addPages(load.getWorkspaces().getFirst(), 50);
-        RandomFaults faults = new RandomFaults(cluster, random.split(), List.of(FaultKind.values()), workspaceIds, Duration.ofSeconds(12),
-                event -> System.out.println("seed " + seed + " at " + cluster.getSimulation().getNowNanos() / 1_000_000 + " ms: " + event));
+        RandomFaults faults = new RandomFaults(
+                cluster,
+                random.split(),
+                List.of(FaultKind.values()),
+                workspaceIds,
+                Duration.ofSeconds(12),
+                event -> System.out.println(
+                        "seed " + seed + " at " + cluster.getSimulation().getNowNanos() / 1_000_000 + " ms: " + event));
 
         load.startTraffic();
         faults.injectFaults(faultDuration);
@@ -65,7 +75,9 @@ class RandomFaultsSimulationTest {
         load.verifyStores(ClusterOperator.RECOVERY_TIMEOUT);
 
         System.out.println("seed " + seed + ": " + load.getOutcomeCounts());
-        assertThat(violations.getExamples()).as("replay with -Dsimulation.first_seed=%d -Dsimulation.seed_count=1", seed).isEmpty();
+        assertThat(violations.getExamples())
+                .as("replay with -Dsimulation.first_seed=%d -Dsimulation.seed_count=1", seed)
+                .isEmpty();
         assertThat(load.getOutcomeCounts()).containsKeys("write 200", "search 200", "read 200");
         return cluster.getSimulation().getTraceHash();
     }

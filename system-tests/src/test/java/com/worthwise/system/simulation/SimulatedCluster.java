@@ -37,7 +37,8 @@ public final class SimulatedCluster implements TestCluster {
     private static final String API_KEY = "simulated-administrator-key";
     private static final int DIMENSIONS = 64;
     private static final List<Role> ALL_ROLES = List.of(Role.LOG, Role.TEXT, Role.METADATA, Role.VECTOR, Role.GATEWAY);
-    private static final SimulatedNetwork.Faults MESSAGE_FAULTS = new SimulatedNetwork.Faults(0.01, 0.05, 0.05, Duration.ofSeconds(2));
+    private static final SimulatedNetwork.Faults MESSAGE_FAULTS =
+            new SimulatedNetwork.Faults(0.01, 0.05, 0.05, Duration.ofSeconds(2));
 
     private final Simulation simulation;
     private final Map<String, List<Role>> rolesByName = new LinkedHashMap<>();
@@ -58,19 +59,28 @@ public final class SimulatedCluster implements TestCluster {
                 defineNode(roleAndCount[0]);
             }
         }
-        seedAddresses = listNodes("log").stream().limit(3).map(SimulatedCluster::getAddress).toList();
+        seedAddresses = listNodes("log").stream()
+                .limit(3)
+                .map(SimulatedCluster::getAddress)
+                .toList();
         Map<String, String> values = new TreeMap<>(Map.of(
-                "embedder.document_url", "http://embedder:1" + FakeEmbedderHandler.DOCUMENT_PATH,
-                "embedder.query_url", "http://embedder:1" + FakeEmbedderHandler.QUERY_PATH,
-                "embedder.dimensions", String.valueOf(DIMENSIONS),
-                "log.initial_partition_count", "2",
-                "cluster.expected_node_count", String.valueOf(rolesByName.size())));
+                "embedder.document_url",
+                "http://embedder:1" + FakeEmbedderHandler.DOCUMENT_PATH,
+                "embedder.query_url",
+                "http://embedder:1" + FakeEmbedderHandler.QUERY_PATH,
+                "embedder.dimensions",
+                String.valueOf(DIMENSIONS),
+                "log.initial_partition_count",
+                "2",
+                "cluster.expected_node_count",
+                String.valueOf(rolesByName.size())));
         values.putAll(overrides);
         settings = new Settings(values);
         settings.validateAgainst(NodeSettings.ALL);
 
         SimulatedNode embedder = simulation.startNode("embedder:1", Settings.DEFAULTS);
-        embedder.setHttpHandler(new FakeEmbedderHandler(embedder.getTimer(), embedder, embedder.createRandom(), getDimensions()));
+        embedder.setHttpHandler(
+                new FakeEmbedderHandler(embedder.getTimer(), embedder, embedder.createRandom(), getDimensions()));
         clientNode = simulation.startNode("client:1", Settings.DEFAULTS);
         rolesByName.keySet().forEach(this::startNode);
         operator = new ClusterOperator(this);
@@ -126,7 +136,9 @@ public final class SimulatedCluster implements TestCluster {
     }
 
     public ApiConnection connectTo(List<String> names) {
-        List<HttpClient> clients = names.stream().map(name -> clientNode.createHttpClient(URI.create("http://" + getAddress(name)))).toList();
+        List<HttpClient> clients = names.stream()
+                .map(name -> clientNode.createHttpClient(URI.create("http://" + getAddress(name))))
+                .toList();
         return new ApiConnection(clientNode.createEventLoop("client"), clients, API_KEY);
     }
 
@@ -145,7 +157,9 @@ public final class SimulatedCluster implements TestCluster {
     @Override
     public List<String> listNodes(String role) {
         return rolesByName.keySet().stream()
-                .filter(name -> rolesByName.get(name).stream().map(ShardTables::formatRole).anyMatch(role::equals))
+                .filter(name -> rolesByName.get(name).stream()
+                        .map(ShardTables::formatRole)
+                        .anyMatch(role::equals))
                 .toList();
     }
 
@@ -232,7 +246,11 @@ public final class SimulatedCluster implements TestCluster {
 
     private String defineNode(String role) {
         String prefix = (role.equals("all") ? "node" : role) + "-";
-        String name = prefix + (1 + rolesByName.keySet().stream().filter(other -> other.startsWith(prefix)).count());
+        String name = prefix
+                + (1
+                        + rolesByName.keySet().stream()
+                                .filter(other -> other.startsWith(prefix))
+                                .count());
         rolesByName.put(name, role.equals("all") ? ALL_ROLES : List.of(Role.valueOf(role.toUpperCase(Locale.ROOT))));
         return name;
     }

@@ -47,7 +47,8 @@ public final class ClusterOperator {
                 return value.get();
             }
             if (cluster.getClock().getMonotonicNanos() > deadlineNanos) {
-                throw new WaitTimeoutException("timeout after " + timeout + " waiting for " + description + "; status: " + findStatus(""));
+                throw new WaitTimeoutException(
+                        "timeout after " + timeout + " waiting for " + description + "; status: " + findStatus(""));
             }
             cluster.waitFor(POLL_INTERVAL);
         }
@@ -55,30 +56,38 @@ public final class ClusterOperator {
 
     /** Returns the status of the cluster, or of one workspace unless {@code workspaceId} is empty. */
     public Optional<ClusterStatus> findStatus(String workspaceId) {
-        Reply reply = sendRequest("GET", "/v1/admin/cluster" + (workspaceId.isEmpty() ? "" : "?workspace_id=" + workspaceId), null);
+        Reply reply = sendRequest(
+                "GET", "/v1/admin/cluster" + (workspaceId.isEmpty() ? "" : "?workspace_id=" + workspaceId), null);
         return reply.status() == 200 ? Optional.of(reply.parseBody(ClusterStatus.class)) : Optional.empty();
     }
 
     public ClusterStatus waitUntilHealthy() {
-        return waitForValue("a healthy cluster", RECOVERY_TIMEOUT, () -> findStatus("").filter(ClusterStatus::isHealthy));
+        return waitForValue(
+                "a healthy cluster", RECOVERY_TIMEOUT, () -> findStatus("").filter(ClusterStatus::isHealthy));
     }
 
     /** Starts an operation, such as one of {@code splits}, and returns its ID, or empty if the request failed. */
     public Optional<String> tryStartOperation(String collection, Map<String, String> body) {
         Reply reply = sendRequest("POST", "/v1/admin/" + collection, body);
-        return reply.status() == 202 ? Optional.of(reply.parseTree().path("operation_id").asText()) : Optional.empty();
+        return reply.status() == 202
+                ? Optional.of(reply.parseTree().path("operation_id").asText())
+                : Optional.empty();
     }
 
     public String startOperation(String collection, Map<String, String> body) {
-        return waitForValue("the start of " + collection + " " + body, RECOVERY_TIMEOUT, () -> tryStartOperation(collection, body));
+        return waitForValue(
+                "the start of " + collection + " " + body, RECOVERY_TIMEOUT, () -> tryStartOperation(collection, body));
     }
 
     /** Returns the operation once it has succeeded or failed. */
     public Operation waitForOperation(String operationId, Duration timeout) {
-        return waitForValue("operation " + operationId, timeout, () -> Optional.of(sendRequest("GET", "/v1/admin/operations/" + operationId, null))
-                .filter(reply -> reply.status() == 200)
-                .map(reply -> reply.parseBody(Operation.class))
-                .filter(operation -> !operation.isRunning()));
+        return waitForValue(
+                "operation " + operationId,
+                timeout,
+                () -> Optional.of(sendRequest("GET", "/v1/admin/operations/" + operationId, null))
+                        .filter(reply -> reply.status() == 200)
+                        .map(reply -> reply.parseBody(Operation.class))
+                        .filter(operation -> !operation.isRunning()));
     }
 
     /** Sets fields of the configuration of the fake embedder's document pool. */
@@ -87,7 +96,11 @@ public final class ClusterOperator {
     }
 
     public long getEmbeddedChunkCount() {
-        return callEmbedder("GET", "/stats", null).parseTree().path("documents").path("input_count").asLong();
+        return callEmbedder("GET", "/stats", null)
+                .parseTree()
+                .path("documents")
+                .path("input_count")
+                .asLong();
     }
 
     private Reply callEmbedder(String method, String uri, @Nullable Object body) {

@@ -19,8 +19,8 @@ import java.util.random.RandomGenerator;
 public final class RandomFaults {
     private static final List<String> ROLES = List.of("log", "text", "metadata", "vector", "gateway");
     private static final List<String> SPLIT_STORES = List.of("log", "text", "metadata", "vector", "vector");
-    private static final List<String> EMBEDDER_FAULT_RATES =
-            List.of("error_rate", "throttle_rate", "short_batch_rate", "shuffle_rate", "wrong_dimensions_rate", "nan_rate");
+    private static final List<String> EMBEDDER_FAULT_RATES = List.of(
+            "error_rate", "throttle_rate", "short_batch_rate", "shuffle_rate", "wrong_dimensions_rate", "nan_rate");
     private static final int MAX_SPLIT_COUNT = 40;
 
     private final TestCluster cluster;
@@ -35,7 +35,13 @@ public final class RandomFaults {
     private final Set<String> affectedNodes = new HashSet<>();
 
     /** {@code workspaceIds} are the candidates for splits. {@code eventLog} receives a line for each fault. */
-    public RandomFaults(TestCluster cluster, RandomGenerator random, List<FaultKind> kinds, List<String> workspaceIds, Duration maxFaultDuration, Consumer<String> eventLog) {
+    public RandomFaults(
+            TestCluster cluster,
+            RandomGenerator random,
+            List<FaultKind> kinds,
+            List<String> workspaceIds,
+            Duration maxFaultDuration,
+            Consumer<String> eventLog) {
         this.cluster = cluster;
         this.operator = new ClusterOperator(cluster);
         this.random = random;
@@ -72,7 +78,11 @@ public final class RandomFaults {
         affectedNodes.clear();
         List<Runnable> recoveries = new ArrayList<>(List.of(beginFault(kind)));
         FaultKind secondKind = chooseElement(kinds);
-        if (secondKind != kind && kind != FaultKind.KILL_ALL && secondKind != FaultKind.KILL_ALL && !isDiskFault(secondKind) && random.nextBoolean()) {
+        if (secondKind != kind
+                && kind != FaultKind.KILL_ALL
+                && secondKind != FaultKind.KILL_ALL
+                && !isDiskFault(secondKind)
+                && random.nextBoolean()) {
             cluster.waitFor(chooseDuration().dividedBy(4));
             recoveries.add(beginFault(secondKind));
         }
@@ -119,7 +129,9 @@ public final class RandomFaults {
             case SPLIT -> {
                 if (faultCounts.getOrDefault(kind, 0L) <= MAX_SPLIT_COUNT) {
                     String workspaceId = random.nextBoolean() ? workspaceIds.getFirst() : chooseElement(workspaceIds);
-                    operator.tryStartOperation("splits", new TreeMap<>(Map.of("store", chooseElement(SPLIT_STORES), "workspace_id", workspaceId)));
+                    operator.tryStartOperation(
+                            "splits",
+                            new TreeMap<>(Map.of("store", chooseElement(SPLIT_STORES), "workspace_id", workspaceId)));
                 }
                 yield () -> {};
             }
@@ -180,7 +192,10 @@ public final class RandomFaults {
     }
 
     private List<String> listNodes() {
-        return ROLES.stream().flatMap(role -> cluster.listNodes(role).stream()).distinct().toList();
+        return ROLES.stream()
+                .flatMap(role -> cluster.listNodes(role).stream())
+                .distinct()
+                .toList();
     }
 
     /** Short faults, which race with elections and retries, are the most likely. */

@@ -40,11 +40,20 @@ public final class CheckedLoad {
     private final CheckedTraffic traffic;
 
     /** Nothing else may write to the workspaces {@code workspaceIds}. The first is the busiest. */
-    public CheckedLoad(TestCluster cluster, Violations violations, RandomGenerator random, List<String> workspaceIds, CheckedTraffic.Shape shape, int paragraphBytes) {
+    public CheckedLoad(
+            TestCluster cluster,
+            Violations violations,
+            RandomGenerator random,
+            List<String> workspaceIds,
+            CheckedTraffic.Shape shape,
+            int paragraphBytes) {
         this.cluster = cluster;
         this.violations = violations;
         operator = new ClusterOperator(cluster);
-        client = new CheckedClient(cluster.createConnection(), new HistoryChecker(cluster.getClock(), violations, paragraphBytes), cluster.getDimensions());
+        client = new CheckedClient(
+                cluster.createConnection(),
+                new HistoryChecker(cluster.getClock(), violations, paragraphBytes),
+                cluster.getDimensions());
         loop = client.getConnection().getLoop();
         workspaces = workspaceIds.stream().map(WorkspaceHistory::new).toList();
         traffic = new CheckedTraffic(client, cluster.getClock(), random, workspaces, shape);
@@ -72,7 +81,9 @@ public final class CheckedLoad {
         for (int sentCount = 0; sentCount < pageCount; sentCount += BATCH_SIZE) {
             int batchSize = Math.min(BATCH_SIZE, pageCount - sentCount);
             runOnLoop(() -> {
-                List<Write> writes = Stream.generate(() -> traffic.beginNewPage(workspace)).limit(batchSize).toList();
+                List<Write> writes = Stream.generate(() -> traffic.beginNewPage(workspace))
+                        .limit(batchSize)
+                        .toList();
                 return client.sendBatch(writes);
             });
         }
@@ -85,7 +96,10 @@ public final class CheckedLoad {
     /** Stops the traffic and waits for the outcomes of its requests. */
     public void stopTraffic() {
         loop.execute(traffic::stop);
-        operator.waitForValue("the requests in flight", ClusterOperator.RECOVERY_TIMEOUT, () -> Optional.of(readOnLoop(traffic::getInFlightCount)).filter(count -> count == 0));
+        operator.waitForValue(
+                "the requests in flight",
+                ClusterOperator.RECOVERY_TIMEOUT,
+                () -> Optional.of(readOnLoop(traffic::getInFlightCount)).filter(count -> count == 0));
     }
 
     public Map<String, Long> getOutcomeCounts() {
@@ -98,19 +112,27 @@ public final class CheckedLoad {
             List<DocumentHistory> documents = readOnLoop(() -> List.copyOf(workspace.getDocuments()));
             for (int index = 0; index < Math.min(AUDIT_SEARCHES_PER_WORKSPACE, documents.size()); index++) {
                 DocumentHistory document = documents.get(index);
-                operator.waitForValue("a complete search without lag in " + workspace, ClusterOperator.RECOVERY_TIMEOUT,
-                        () -> runOnLoop(() -> client.runSearch(Probe.createExactProbe(document, 0, 1000).withExact(documents.size() < 100_000)))
+                operator.waitForValue(
+                        "a complete search without lag in " + workspace,
+                        ClusterOperator.RECOVERY_TIMEOUT,
+                        () -> runOnLoop(() -> client.runSearch(Probe.createExactProbe(document, 0, 1000)
+                                        .withExact(documents.size() < 100_000)))
                                 .filter(CheckedLoad::isCurrent));
             }
             int stride = Math.max(1, documents.size() / MAX_AUDITED_DOCUMENTS_PER_WORKSPACE);
             for (int start = 0; start < documents.size(); start += BATCH_SIZE * stride) {
-                List<DocumentHistory> batch = IntStream.iterate(start, index -> index < documents.size(), index -> index + stride)
+                List<DocumentHistory> batch = IntStream.iterate(
+                                start, index -> index < documents.size(), index -> index + stride)
                         .limit(BATCH_SIZE)
                         .mapToObj(documents::get)
                         .toList();
-                operator.waitForValue("reads in " + workspace, ClusterOperator.RECOVERY_TIMEOUT,
-                        () -> Optional.of(runOnLoop(() -> Futures.collectResults(batch.stream().map(client::readDocument).toList())))
-                                .filter(statuses -> statuses.stream().allMatch(status -> status == 200 || status == 404 || status == 410)));
+                operator.waitForValue(
+                        "reads in " + workspace,
+                        ClusterOperator.RECOVERY_TIMEOUT,
+                        () -> Optional.of(runOnLoop(() -> Futures.collectResults(
+                                        batch.stream().map(client::readDocument).toList())))
+                                .filter(statuses -> statuses.stream()
+                                        .allMatch(status -> status == 200 || status == 404 || status == 410)));
             }
         }
     }
@@ -118,7 +140,9 @@ public final class CheckedLoad {
     /** Compares the rows of every store replica with the log, and records a violation for any difference. */
     public Operation verifyStores(Duration timeout) {
         Operation operation = operator.waitForOperation(operator.startOperation("verifications", Map.of()), timeout);
-        if (!operation.isSucceeded() || operation.result() == null || operation.result().countDifferences() != 0) {
+        if (!operation.isSucceeded()
+                || operation.result() == null
+                || operation.result().countDifferences() != 0) {
             violations.addViolation(Promise.STORES_CONVERGE, "verification ended with " + operation);
         }
         return operation;
