@@ -17,8 +17,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ArchitectureTest {
-    private static final JavaClasses CLASSES =
-            new ClassFileImporter().withImportOption(new ImportOption.DoNotIncludeTests()).importPackages("com.worthwise");
+    private static final JavaClasses CLASSES = new ClassFileImporter()
+            .withImportOption(new ImportOption.DoNotIncludeTests())
+            .importPackages("com.worthwise");
 
     /** The modules that each module may use, together with everything that those may use. */
     private static final Map<String, List<String>> DEPENDENCIES = Map.ofEntries(
@@ -40,13 +41,23 @@ class ArchitectureTest {
             Map.entry("testkit", List.of("launcher", "embedder", "protocol")),
             Map.entry("cli", List.of("node", "testkit")));
 
-    private static final String[] SIMULATED_PACKAGES = Stream.of("routing", "consensus", "log", "control", "store", "vector", "index", "gateway")
+    private static final String[] SIMULATED_PACKAGES = Stream.of(
+                    "routing", "consensus", "log", "control", "store", "vector", "index", "gateway")
             .map(module -> "com.worthwise." + module + "..")
             .toArray(String[]::new);
 
     private static final Set<String> NONDETERMINISTIC_METHODS = Set.of(
-            "System.nanoTime", "System.currentTimeMillis", "Instant.now", "Math.random", "UUID.randomUUID", "ThreadLocalRandom.current",
-            "Thread.sleep", "Thread.start", "CompletableFuture.get", "CompletableFuture.orTimeout", "CompletableFuture.completeOnTimeout",
+            "System.nanoTime",
+            "System.currentTimeMillis",
+            "Instant.now",
+            "Math.random",
+            "UUID.randomUUID",
+            "ThreadLocalRandom.current",
+            "Thread.sleep",
+            "Thread.start",
+            "CompletableFuture.get",
+            "CompletableFuture.orTimeout",
+            "CompletableFuture.completeOnTimeout",
             "CompletableFuture.delayedExecutor");
 
     @Test
@@ -68,8 +79,15 @@ class ArchitectureTest {
     @Test
     void protocolCodeUsesNoSystemClockThreadOrUnseededRandomness() {
         DescribedPredicate<JavaMethodCall> nondeterministic = DescribedPredicate.describe(
-                "nondeterministic", call -> NONDETERMINISTIC_METHODS.contains(call.getTargetOwner().getSimpleName() + "." + call.getName()));
-        noClasses().that().resideInAnyPackage(SIMULATED_PACKAGES).should().callMethodWhere(nondeterministic).check(CLASSES);
+                "nondeterministic",
+                call -> NONDETERMINISTIC_METHODS.contains(
+                        call.getTargetOwner().getSimpleName() + "." + call.getName()));
+        noClasses()
+                .that()
+                .resideInAnyPackage(SIMULATED_PACKAGES)
+                .should()
+                .callMethodWhere(nondeterministic)
+                .check(CLASSES);
     }
 
     @Test
@@ -85,11 +103,18 @@ class ArchitectureTest {
 
     @Test
     void onlyConsensusUsesTheRaftLibrary() {
-        noClasses().that().resideOutsideOfPackage("com.worthwise.consensus..").should().dependOnClassesThat().resideInAPackage("io.microraft..").check(CLASSES);
+        noClasses()
+                .that()
+                .resideOutsideOfPackage("com.worthwise.consensus..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("io.microraft..")
+                .check(CLASSES);
     }
 
     private static boolean mayUse(String module, String usedModule) {
-        return module.equals(usedModule) || DEPENDENCIES.getOrDefault(module, List.of()).stream().anyMatch(next -> mayUse(next, usedModule));
+        return module.equals(usedModule)
+                || DEPENDENCIES.getOrDefault(module, List.of()).stream().anyMatch(next -> mayUse(next, usedModule));
     }
 
     private static String getModule(JavaClass type) {

@@ -41,7 +41,12 @@ class HistoryCheckerTest implements Clock {
     void acceptsOldHitOfSearchThatBeganBeforeTheDelete() {
         ReadStart start = checker.beginRead(workspace);
         checker.recordAck(checker.beginDelete(document, 0), 11);
-        new SearchCheck(checker, probe, start, new SearchResponse(List.of(createHit(put, 10, 1)), new Freshness(10, 10, 0), false)).runChecks(64);
+        new SearchCheck(
+                        checker,
+                        probe,
+                        start,
+                        new SearchResponse(List.of(createHit(put, 10, 1)), new Freshness(10, 10, 0), false))
+                .runChecks(64);
         assertViolated();
     }
 
@@ -156,14 +161,28 @@ class HistoryCheckerTest implements Clock {
     }
 
     private void checkSearch(Freshness freshness, Hit... hits) {
-        new SearchCheck(checker, probe, checker.beginRead(workspace), new SearchResponse(List.of(hits), freshness, false)).runChecks(64);
+        new SearchCheck(
+                        checker,
+                        probe,
+                        checker.beginRead(workspace),
+                        new SearchResponse(List.of(hits), freshness, false))
+                .runChecks(64);
     }
 
     /** Returns a hit with the text of the first put and the attributes of {@code write}. */
     private Hit createHit(Write write, long version, double score) {
         byte[] text = probe.query().getBytes(UTF_8);
         String hash = ChunkHash.hashText(text, 0, text.length).toString();
-        return new Hit(document.getId(), version, 0, hash, String.valueOf(put.id), 0, probe.query(), Map.of("write", write.id, "group", 0), score);
+        return new Hit(
+                document.getId(),
+                version,
+                0,
+                hash,
+                String.valueOf(put.id),
+                0,
+                probe.query(),
+                Map.of("write", write.id, "group", 0),
+                score);
     }
 
     private void assertViolated(Promise... promises) {
