@@ -23,4 +23,12 @@
       <artifactId>hash4j</artifactId>
     </dependency>
   </dependencies>
+  <build>
+    <resources>
+      <!-- Other modules import these definitions from the jar. -->
+      <resource>
+        <directory>src/main/protobuf</directory>
+      </resource>
+    </resources>
+  </build>
 </project>
