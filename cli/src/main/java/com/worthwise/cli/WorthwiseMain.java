@@ -58,8 +58,7 @@ import picocli.CommandLine.ScopeType;
             OperationCommand.Compact.class,
             KeyCommand.class,
             CertificatesCommand.class,
-            RecoverCommand.class,
-            CommandLine.HelpCommand.class
+            RecoverCommand.class
         })
 public final class WorthwiseMain {
     @Option(
