@@ -1,0 +1,78 @@
+import { type Effect, encodeId, type GatewayPool, sleepFor } from "./gateways.js";
+import type { ApiKey, ClusterStatus, Operation, Store } from "./types.js";
+
+const POLL_INTERVAL_MS = 200;
+
+/** The requests that need the admin scope. An omitted `workspaceId` selects the whole cluster. */
+export class AdminClient {
+  readonly #gateways: GatewayPool;
+
+  constructor(gateways: GatewayPool) {
+    this.#gateways = gateways;
+  }
+
+  async getClusterStatus(workspaceId?: string): Promise<ClusterStatus> {
+    return this.#sendRequest(
+      "GET",
+      workspaceId === undefined ? "cluster" : `cluster?workspace_id=${encodeId(workspaceId)}`,
+      "read",
+    );
+  }
+
+  /** Like the other start methods, returns the operation ID. */
+  async startSplit(store: Store, workspaceId: string): Promise<string> {
+    return this.#startOperation("splits", "write", { store, workspace_id: workspaceId });
+  }
+
+  async startVerification(workspaceId?: string): Promise<string> {
+    return this.#startOperation("verifications", "idempotent_write", { workspace_id: workspaceId });
+  }
+
+  async startCompaction(workspaceId?: string): Promise<string> {
+    return this.#startOperation("compactions", "idempotent_write", { workspace_id: workspaceId });
+  }
+
+  async startDrain(nodeName: string): Promise<string> {
+    return this.#startOperation("drains", "write", { node: nodeName });
+  }
+
+  async getOperation(operationId: string): Promise<Operation> {
+    return this.#sendRequest("GET", `operations/${encodeId(operationId)}`, "read");
+  }
+
+  /** Returns the operation once it has ended, or still running after `timeoutMs`. */
+  async waitForOperation(operationId: string, timeoutMs: number): Promise<Operation> {
+    for (const deadlineMs = performance.now() + timeoutMs; ; await sleepFor(POLL_INTERVAL_MS)) {
+      const operation = await this.getOperation(operationId);
+      if (operation.state !== "running" || performance.now() > deadlineMs) return operation;
+    }
+  }
+
+  /** The result's `key` cannot be read again. */
+  async createKey(
+    request: Pick<ApiKey, "name" | "scopes"> & { workspace_ids?: string[] },
+  ): Promise<ApiKey & { key: string }> {
+    return this.#sendRequest("POST", "keys", "write", request);
+  }
+
+  async listKeys(): Promise<ApiKey[]> {
+    return (await this.#sendRequest<{ keys: ApiKey[] }>("GET", "keys", "read")).keys;
+  }
+
+  async revokeKey(keyId: string): Promise<void> {
+    await this.#sendRequest("DELETE", `keys/${encodeId(keyId)}`, "idempotent_write");
+  }
+
+  async #startOperation(collection: string, effect: Effect, body: object): Promise<string> {
+    return (await this.#sendRequest<{ operation_id: string }>("POST", collection, effect, body)).operation_id;
+  }
+
+  #sendRequest<T>(method: string, path: string, effect: Effect, body?: object): Promise<T> {
+    return this.#gateways.sendRequest({
+      method,
+      path: `/v1/admin/${path}`,
+      effect,
+      body: body && JSON.stringify(body),
+    });
+  }
+}

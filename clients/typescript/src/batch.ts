@@ -1,0 +1,83 @@
+import { describeFailedResend, type Effect, type GatewayPool, isOutcomeUnknown, isRetrySafe } from "./gateways.js";
+import type { BatchResult, WriteOperation } from "./types.js";
+
+const MAX_OPERATION_COUNT = 1000;
+// In UTF-16 code units, each of which takes at most 3 bytes of the 32 MiB that a request may have.
+const MAX_BATCH_LENGTH = 4 << 20;
+
+interface Entry {
+  operation: WriteOperation;
+  json: string;
+  mayHaveApplied?: boolean;
+  result?: BatchResult;
+}
+
+export function classifyWrite(conditions: { if_version?: number; source_version?: number }): Effect {
+  return conditions.if_version === undefined && conditions.source_version === undefined ? "write" : "idempotent_write";
+}
+
+/** Divides `operations` into requests, sends those in order, and resends the operations for which that is safe. */
+export async function writeOperations(
+  gateways: GatewayPool,
+  operations: Iterable<WriteOperation>,
+): Promise<BatchResult[]> {
+  const results: BatchResult[] = [];
+  let batch: Entry[] = [];
+  let batchLength = 0;
+  for (const operation of operations) {
+    const json = JSON.stringify(operation);
+    if (batch.length === MAX_OPERATION_COUNT || batchLength + json.length > MAX_BATCH_LENGTH) {
+      results.push(...(await sendWithRetries(gateways, batch)));
+      batch = [];
+      batchLength = 0;
+    }
+    batch.push({ operation, json });
+    batchLength += json.length;
+  }
+  return results.concat(await sendWithRetries(gateways, batch));
+}
+
+async function sendWithRetries(gateways: GatewayPool, batch: Entry[]): Promise<BatchResult[]> {
+  const backoff = gateways.createBackoff();
+  for (let pending = batch; pending.length > 0;) {
+    const body = `{"operations":[${pending.map((entry) => entry.json).join(",")}]}`;
+    const attempt = await gateways.sendOnce<{ results: BatchResult[] }>({
+      method: "POST",
+      path: "/v1/batch",
+      effect: "write",
+      body,
+    });
+    const failure = "problem" in attempt ? attempt : undefined;
+    pending = recordResults(pending, "value" in attempt ? attempt.value.results : pending.map(() => attempt.problem));
+    if (pending.length === 0 || failure?.permanent || !(await backoff.sleepBeforeRetry(failure?.retryAfterMs))) break;
+  }
+  return batch.map((entry) => entry.result as BatchResult);
+}
+
+/** Returns the entries to resend. None of them precedes a finished operation on the same document. */
+function recordResults(entries: Entry[], results: BatchResult[]): Entry[] {
+  const resends: Entry[] = [];
+  const finishedDocuments = new Set<string>();
+  for (const [index, entry] of [...entries.entries()].reverse()) {
+    const result = results[index] ?? {
+      status: 504,
+      code: "outcome_unknown",
+      detail: `the response has no result ${index}`,
+      retryable: false,
+    };
+    const document = JSON.stringify([entry.operation.workspace_id, entry.operation.document_id]);
+    if ("version" in result) {
+      entry.result = result;
+      finishedDocuments.add(document);
+      continue;
+    }
+    entry.result = entry.mayHaveApplied ? describeFailedResend(result) : result;
+    entry.mayHaveApplied ||= isOutcomeUnknown(result);
+    if (isRetrySafe(result, classifyWrite(entry.operation)) && !finishedDocuments.has(document)) {
+      resends.push(entry);
+    } else {
+      finishedDocuments.add(document);
+    }
+  }
+  return resends.reverse();
+}

@@ -1,0 +1,148 @@
+import { AdminClient } from "./admin.js";
+import { classifyWrite, writeOperations } from "./batch.js";
+import { type ClientOptions, encodeId, GatewayPool, WorthwiseError } from "./gateways.js";
+import type {
+  BatchResult,
+  Document,
+  DocumentEntry,
+  PatchFields,
+  PutFields,
+  SearchRequest,
+  SearchResponse,
+  Workspace,
+  WriteCondition,
+  WriteOperation,
+  WriteResult,
+} from "./types.js";
+
+/**
+ * A client of the HTTP API. Failed requests reject with a WorthwiseError. A write is resent only if it certainly had no
+ * effect, or if `source_version` or `if_version` makes the resend harmless.
+ */
+export class WorthwiseClient {
+  readonly admin: AdminClient;
+  readonly #gateways: GatewayPool;
+
+  constructor(options: ClientOptions) {
+    this.#gateways = new GatewayPool(options);
+    this.admin = new AdminClient(this.#gateways);
+  }
+
+  async putDocument(
+    workspaceId: string,
+    documentId: string,
+    fields: PutFields & WriteCondition,
+  ): Promise<WriteResult & { chunk_count: number }> {
+    return this.#writeFields("PUT", formatDocumentPath(workspaceId, documentId), fields);
+  }
+
+  async patchDocument(
+    workspaceId: string,
+    documentId: string,
+    fields: PatchFields & WriteCondition,
+  ): Promise<WriteResult> {
+    return this.#writeFields("PATCH", formatDocumentPath(workspaceId, documentId), fields);
+  }
+
+  async deleteDocument(
+    workspaceId: string,
+    documentId: string,
+    conditions: WriteCondition & { source_version?: number } = {},
+  ): Promise<WriteResult> {
+    const query = conditions.source_version === undefined ? "" : `?source_version=${conditions.source_version}`;
+    const path = formatDocumentPath(workspaceId, documentId) + query;
+    return this.#gateways.sendRequest({
+      method: "DELETE",
+      path,
+      effect: classifyWrite(conditions),
+      ifVersion: conditions.if_version,
+    });
+  }
+
+  /**
+   * Sends any number of operations and returns one result for each, in order. Failures, those of a whole request
+   * included, are results and not rejections. Retries never reorder a document's operations.
+   */
+  async writeBatch(operations: Iterable<WriteOperation>): Promise<BatchResult[]> {
+    return writeOperations(this.#gateways, operations);
+  }
+
+  /** Returns undefined if the document is absent. Rejects with status 410 in a deleted workspace. */
+  async getDocument(workspaceId: string, documentId: string): Promise<Document | undefined> {
+    return this.#readIfPresent(formatDocumentPath(workspaceId, documentId));
+  }
+
+  /** Yields every document, fetching `pageSize` (1 to 1,000) at a time. */
+  async *listDocuments(workspaceId: string, pageSize = 1000): AsyncGenerator<DocumentEntry> {
+    let cursor: string | null = null;
+    do {
+      const path = `${formatWorkspacePath(workspaceId)}/documents?limit=${pageSize}`;
+      const page: { documents: DocumentEntry[]; next_cursor: string | null } = await this.#gateways.sendRequest({
+        method: "GET",
+        path: cursor === null ? path : `${path}&cursor=${encodeURIComponent(cursor)}`,
+        effect: "read",
+      });
+      yield* page.documents;
+      cursor = page.next_cursor;
+    } while (cursor !== null);
+  }
+
+  /** Returns undefined if the workspace was never written. Rejects with status 410 if it is deleted. */
+  async getWorkspace(workspaceId: string): Promise<Workspace | undefined> {
+    return this.#readIfPresent(formatWorkspacePath(workspaceId));
+  }
+
+  /** Creates the workspace, or reopens, empty, the one that was deleted at `deletedVersion`. */
+  async createWorkspace(workspaceId: string, deletedVersion?: number): Promise<WriteResult> {
+    return this.#gateways.sendRequest({
+      method: "PUT",
+      path: formatWorkspacePath(workspaceId),
+      effect: "idempotent_write",
+      ifVersion: deletedVersion,
+    });
+  }
+
+  /** Not resent after an unknown outcome, because another client may have reopened the workspace. */
+  async deleteWorkspace(workspaceId: string): Promise<WriteResult> {
+    return this.#gateways.sendRequest({ method: "DELETE", path: formatWorkspacePath(workspaceId), effect: "write" });
+  }
+
+  async searchWorkspace(workspaceId: string, request: SearchRequest): Promise<SearchResponse> {
+    const path = `${formatWorkspacePath(workspaceId)}/search`;
+    return this.#gateways.sendRequest({
+      method: "POST",
+      path,
+      effect: "read",
+      body: JSON.stringify(request),
+      serverWaitMs: request.timeout_ms,
+    });
+  }
+
+  #writeFields<T>(method: string, path: string, fields: PatchFields & WriteCondition): Promise<T> {
+    const { if_version: ifVersion, ...body } = fields;
+    return this.#gateways.sendRequest({
+      method,
+      path,
+      effect: classifyWrite(fields),
+      body: JSON.stringify(body),
+      ifVersion,
+    });
+  }
+
+  async #readIfPresent<T>(path: string): Promise<T | undefined> {
+    try {
+      return await this.#gateways.sendRequest<T>({ method: "GET", path, effect: "read" });
+    } catch (error) {
+      if (error instanceof WorthwiseError && error.problem.code === "not_found") return undefined;
+      throw error;
+    }
+  }
+}
+
+function formatWorkspacePath(workspaceId: string): string {
+  return `/v1/workspaces/${encodeId(workspaceId)}`;
+}
+
+function formatDocumentPath(workspaceId: string, documentId: string): string {
+  return `${formatWorkspacePath(workspaceId)}/documents/${encodeId(documentId)}`;
+}

@@ -1,0 +1,188 @@
+import type { Problem } from "./types.js";
+
+export interface ClientOptions {
+  /** Base URLs, such as `https://search-1.example.com:7400`. */
+  gateways: string[];
+  apiKey: string;
+  /** Timeout of one attempt. Default: 30,000. */
+  requestTimeoutMs?: number;
+  /** Time after which no retry begins. Default: 30,000; 0 disables retries. */
+  retryTimeoutMs?: number;
+}
+
+/** A request that failed after all permitted retries. Network failures have status 503 or 504, like the API's own. */
+export class WorthwiseError extends Error {
+  override readonly name = "WorthwiseError";
+
+  constructor(readonly problem: Problem) {
+    super(`${problem.detail} (${problem.status} ${problem.code})`);
+  }
+}
+
+/** Determines what may be resent after an unknown outcome. */
+export type Effect = "read" | "idempotent_write" | "write";
+
+export interface ApiRequest {
+  method: string;
+  path: string;
+  effect: Effect;
+  body?: string;
+  ifVersion?: number;
+  /** How long the server may hold the request, which is added to the request timeout. */
+  serverWaitMs?: number;
+}
+
+export type Attempt<T> = { value: T } | { problem: Problem; retryAfterMs?: number; permanent?: boolean };
+
+const AVOIDANCE_PERIOD_MS = 5000;
+const MAX_DELAY_MS = 2000;
+const CONNECT_ERROR_CODE = /^(ECONNREFUSED|ENOTFOUND|EAI_AGAIN|UND_ERR_CONNECT_TIMEOUT)$/;
+const CERTIFICATE_ERROR_CODE = /CERT|UNABLE_TO_VERIFY_LEAF_SIGNATURE/;
+
+/** Percent-encodes an ID. `fetch` resolves dot segments, so a document ".." would address its workspace. */
+export function encodeId(id: string): string {
+  if (id === "" || id === "." || id === "..") {
+    throw new RangeError(`invalid ID ${JSON.stringify(id)}: an ID is not empty, "." or ".."`);
+  }
+  return encodeURIComponent(id);
+}
+
+export function isOutcomeUnknown(problem: Problem): boolean {
+  return problem.status >= 500 && problem.status !== 503;
+}
+
+export function isRetrySafe(problem: Problem, effect: Effect): boolean {
+  return isOutcomeUnknown(problem) ? effect !== "write" : problem.status === 429 || problem.status === 503;
+}
+
+/** A resend's error says nothing about the earlier attempt, so the outcome remains unknown. */
+export function describeFailedResend(problem: Problem): Problem {
+  const detail = `an earlier attempt may have taken effect; its resend got ${problem.status} ${problem.code}: ${problem.detail}`;
+  return isOutcomeUnknown(problem)
+    ? problem
+    : { status: 504, code: "outcome_unknown", detail, retryable: problem.retryable };
+}
+
+function describeLostResponse(effect: Effect, detail: string): Problem {
+  return effect === "read"
+    ? { status: 503, code: "unavailable", detail, retryable: true }
+    : { status: 504, code: "outcome_unknown", detail, retryable: effect === "idempotent_write" };
+}
+
+export function sleepFor(delayMs: number): Promise<void> {
+  return new Promise((resolve) => setTimeout(resolve, delayMs));
+}
+
+/** The delays between the attempts of one request: exponential with jitter, within a total timeout. */
+export class Backoff {
+  readonly #deadlineMs: number;
+  #delayMs = 50;
+
+  constructor(retryTimeoutMs: number) {
+    this.#deadlineMs = performance.now() + retryTimeoutMs;
+  }
+
+  /** Returns false, without sleeping, if the next attempt would begin after the timeout. */
+  async sleepBeforeRetry(retryAfterMs = 0): Promise<boolean> {
+    const delayMs = retryAfterMs + (this.#delayMs * (1 + Math.random())) / 2;
+    this.#delayMs = Math.min(2 * this.#delayMs, MAX_DELAY_MS);
+    if (performance.now() + delayMs > this.#deadlineMs) return false;
+    await sleepFor(delayMs);
+    return true;
+  }
+}
+
+/** Sends requests to the gateways in turn, avoids those that failed recently, and applies the retry rules. */
+export class GatewayPool {
+  readonly #options: ClientOptions;
+  readonly #urls: string[];
+  readonly #avoidedUntilMs = new Map<string, number>();
+  #nextIndex = 0;
+
+  constructor(options: ClientOptions) {
+    if (options.gateways.length === 0 || !options.gateways.every((url) => /^https?:\/\/[^/\s]/.test(url))) {
+      throw new RangeError(
+        `invalid gateways ${JSON.stringify(options.gateways)}: expected at least one http or https URL`,
+      );
+    }
+    this.#options = { ...options, apiKey: options.apiKey.trim() };
+    if (!/^[!-~]+$/.test(this.#options.apiKey)) {
+      throw new RangeError("an API key of printable ASCII characters is required");
+    }
+    this.#urls = options.gateways.map((url) => url.replace(/\/+$/, ""));
+  }
+
+  createBackoff(): Backoff {
+    return new Backoff(this.#options.retryTimeoutMs ?? 30_000);
+  }
+
+  /** Sends `request` until it succeeds or no retry is permitted. */
+  async sendRequest<T>(request: ApiRequest): Promise<T> {
+    const backoff = this.createBackoff();
+    for (let mayHaveApplied = false; ;) {
+      const attempt = await this.sendOnce<T>(request);
+      if ("value" in attempt) return attempt.value;
+      const retry = !attempt.permanent && isRetrySafe(attempt.problem, request.effect);
+      if (!retry || !(await backoff.sleepBeforeRetry(attempt.retryAfterMs))) {
+        throw new WorthwiseError(mayHaveApplied ? describeFailedResend(attempt.problem) : attempt.problem);
+      }
+      mayHaveApplied ||= request.effect !== "read" && isOutcomeUnknown(attempt.problem);
+    }
+  }
+
+  /** Delivers `request` at most once. Gateways that accept no connection are skipped. */
+  async sendOnce<T>(request: ApiRequest): Promise<Attempt<T>> {
+    let code = "";
+    for (const url of this.#orderGateways()) {
+      try {
+        return await this.#sendTo<T>(url, request);
+      } catch (error) {
+        this.#avoidedUntilMs.set(url, performance.now() + AVOIDANCE_PERIOD_MS);
+        code = (error as { cause?: { code?: string } }).cause?.code ?? "";
+        if (!CONNECT_ERROR_CODE.test(code) && !CERTIFICATE_ERROR_CODE.test(code)) {
+          return { problem: describeLostResponse(request.effect, `no valid response from ${url}: ${code || error}`) };
+        }
+      }
+    }
+    const detail = `cannot connect to ${this.#urls.join(", ")}: ${code}`;
+    return {
+      problem: { status: 503, code: "unavailable", detail, retryable: true },
+      permanent: CERTIFICATE_ERROR_CODE.test(code),
+    };
+  }
+
+  #orderGateways(): string[] {
+    const start = this.#nextIndex++ % this.#urls.length;
+    const nowMs = performance.now();
+    const rankGateway = (url: string) => Number((this.#avoidedUntilMs.get(url) ?? 0) > nowMs);
+    return [...this.#urls.slice(start), ...this.#urls.slice(0, start)].sort((a, b) => rankGateway(a) - rankGateway(b));
+  }
+
+  async #sendTo<T>(url: string, request: ApiRequest): Promise<Attempt<T>> {
+    const headers: Record<string, string> = { Authorization: `Bearer ${this.#options.apiKey}` };
+    if (request.body !== undefined) headers["Content-Type"] = "application/json";
+    if (request.ifVersion !== undefined) headers["If-Match"] = `"${request.ifVersion}"`;
+    const timeoutMs = (this.#options.requestTimeoutMs ?? 30_000) + (request.serverWaitMs ?? 0);
+    const response = await fetch(url + request.path, {
+      method: request.method,
+      headers,
+      body: request.body,
+      redirect: "manual",
+      signal: AbortSignal.timeout(timeoutMs),
+    });
+    const text = await response.text();
+    if (response.ok) return { value: response.status === 204 ? undefined : JSON.parse(text) };
+    const retryAfterMs = 1000 * (Number(response.headers.get("Retry-After")) || 0);
+    if (response.headers.get("Content-Type")?.startsWith("application/problem+json")) {
+      return { problem: JSON.parse(text), retryAfterMs };
+    }
+    // A proxy can answer 503 after it forwarded the request, so only a gateway's own 503 is a refusal.
+    const { status } = response;
+    const detail = `${url} answered ${status} without a problem document`;
+    const problem =
+      status >= 500
+        ? describeLostResponse(request.effect, detail)
+        : { status, code: "unexpected_response", detail, retryable: status === 429 };
+    return { problem, retryAfterMs };
+  }
+}

@@ -1,0 +1,130 @@
+// Requests and responses, with the field names of the HTTP API. Versions are below 2^53, so numbers hold them exactly.
+
+export type Attributes = Record<string, string | number | boolean | string[]>;
+
+export interface PatchFields {
+  title?: string;
+  readers?: string[];
+  attributes?: Attributes;
+}
+
+export interface PutFields extends PatchFields {
+  text: string;
+  /** The caller's own counter for the document. It makes the write safe to retry. */
+  source_version?: number;
+}
+
+export interface WriteCondition {
+  /** The write fails with 412 unless the document is live at this version. It makes the write safe to retry. */
+  if_version?: number;
+}
+
+export type WriteOperation = { workspace_id: string; document_id: string } & WriteCondition &
+  (({ op: "put" } & PutFields) | ({ op: "patch" } & PatchFields) | { op: "delete"; source_version?: number });
+
+export interface WriteResult {
+  version: number;
+}
+
+export interface Problem {
+  status: number;
+  code: string;
+  detail: string;
+  retryable: boolean;
+  deleted_version?: number;
+}
+
+/** `"version" in result` distinguishes an acknowledged operation from a failed one. */
+export type BatchResult = { status: 200; version: number } | Problem;
+
+export interface DocumentEntry {
+  document_id: string;
+  version: number;
+  source_version: number | null;
+}
+
+export interface Chunk {
+  chunk_index: number;
+  chunk_hash: string;
+  /** An offset in the UTF-8 text, not a string index. */
+  start_byte: number;
+  text: string;
+}
+
+export interface Document extends DocumentEntry, Required<PatchFields> {
+  text: string;
+  chunks: Chunk[];
+}
+
+export interface Freshness {
+  committed_version: number;
+  searchable_version: number;
+  lag_ms: number;
+}
+
+export interface Workspace {
+  document_count: number;
+  chunk_count: number;
+  freshness: Freshness;
+}
+
+type Scalar = string | number | boolean;
+
+export type Condition = Scalar | Scalar[] | Partial<Record<"gt" | "gte" | "lt" | "lte", string | number>>;
+
+export type SearchRequest = ({ query: string; vector?: never } | { vector: number[]; query?: never }) & {
+  top_k?: number;
+  principals?: string[];
+  filter?: Record<string, Condition>;
+  min_version?: number;
+  exact?: boolean;
+  timeout_ms?: number;
+};
+
+export interface Hit extends Chunk {
+  document_id: string;
+  version: number;
+  title: string;
+  attributes: Attributes;
+  score: number;
+}
+
+export interface SearchResponse {
+  hits: Hit[];
+  freshness: Freshness;
+  partial: boolean;
+}
+
+export type Store = "log" | "text" | "metadata" | "vector";
+
+export interface ClusterStatus {
+  nodes: { name: string; roles: (Store | "gateway")[]; state: string }[];
+  shards: {
+    store: Store;
+    shard_id: string | number;
+    epoch: number;
+    start_key: string;
+    end_key: string | null;
+    leader: string | null;
+    replicas: { node: string; state: string; applied_version: number }[];
+  }[];
+}
+
+export interface Operation {
+  state: "running" | "succeeded" | "failed";
+  detail: string;
+  result?: {
+    checked_document_count: number;
+    missing_count: number;
+    orphaned_count: number;
+    mismatched_count: number;
+  } | null;
+}
+
+export interface ApiKey {
+  key_id: string;
+  name: string;
+  scopes: ("read" | "write" | "admin")[];
+  workspace_ids: string[];
+  revoked: boolean;
+}

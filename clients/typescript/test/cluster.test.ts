@@ -1,0 +1,90 @@
+// Runs against the cluster in WORTHWISE_URL, with the administrator key in WORTHWISE_API_KEY.
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { randomUUID } from "node:crypto";
+import { test } from "node:test";
+import { fileURLToPath } from "node:url";
+import { WorthwiseClient, type WriteOperation } from "../src/index.js";
+
+const gateways = (process.env.WORTHWISE_URL ?? "").split(",");
+const client = new WorthwiseClient({ gateways, apiKey: process.env.WORTHWISE_API_KEY ?? "" });
+const TIMEOUT_MS = 60_000;
+
+test("writes, searches, patches and deletes a document", async () => {
+  const [workspaceId, documentId] = [randomUUID(), "notes/50% café+tea?.md"];
+  const put = await client.putDocument(workspaceId, documentId, {
+    text: "Espresso machine manual 😀",
+    attributes: { floor: 2 },
+  });
+  const request = { query: "espresso", filter: { floor: { gte: 2 } }, timeout_ms: TIMEOUT_MS };
+  const { hits } = await client.searchWorkspace(workspaceId, { ...request, min_version: put.version });
+  assert.deepEqual(
+    hits.map((hit) => [hit.document_id, hit.text]),
+    [[documentId, "Espresso machine manual 😀"]],
+  );
+
+  await client.patchDocument(workspaceId, documentId, { title: "Coffee", if_version: put.version });
+  assert.equal((await client.getDocument(workspaceId, documentId))?.title, "Coffee");
+  await assert.rejects(
+    client.deleteDocument(workspaceId, documentId, { if_version: put.version }),
+    /412 version_mismatch/,
+  );
+  await client.deleteDocument(workspaceId, documentId, { source_version: 1 });
+  assert.equal(await client.getDocument(workspaceId, documentId), undefined);
+  assert.deepEqual((await client.searchWorkspace(workspaceId, request)).hits, []);
+});
+
+test("writes several batches, lists and verifies them, and reopens the deleted workspace", async () => {
+  const workspaceId = randomUUID();
+  const operations = Array.from(
+    { length: 2100 },
+    (_, index): WriteOperation => ({
+      op: "put",
+      workspace_id: workspaceId,
+      document_id: `d${index}`,
+      text: `page ${index}`,
+    }),
+  );
+  const results = await client.writeBatch(operations);
+  const versions = new Map<string, number>();
+  for await (const entry of client.listDocuments(workspaceId)) versions.set(entry.document_id, entry.version);
+  assert.deepEqual(
+    results.map((result) => ("version" in result ? result.version : result)),
+    operations.map((operation) => versions.get(operation.document_id)),
+  );
+
+  const { state, result } = await client.admin.waitForOperation(
+    await client.admin.startVerification(workspaceId),
+    TIMEOUT_MS,
+  );
+  assert.deepEqual(
+    [state, result?.missing_count, result?.orphaned_count, result?.mismatched_count],
+    ["succeeded", 0, 0, 0],
+  );
+  await client.createWorkspace(workspaceId, (await client.deleteWorkspace(workspaceId)).version);
+  assert.equal((await client.getWorkspace(workspaceId))?.document_count, 0);
+});
+
+test("creates, lists and revokes a key", async () => {
+  const { key_id: keyId } = await client.admin.createKey({ name: "test", scopes: ["read"] });
+  await client.admin.revokeKey(keyId);
+  assert.equal((await client.admin.listKeys()).find((key) => key.key_id === keyId)?.revoked, true);
+});
+
+test("the example cites only pages that the user may read", async () => {
+  const workspaceId = randomUUID();
+  await client.putDocument(workspaceId, "board", {
+    text: "Directors have 40 vacation days.",
+    readers: ["group:board"],
+  });
+  const { version } = await client.putDocument(workspaceId, "handbook", {
+    title: "Handbook",
+    text: "Welcome. Everyone has 28 vacation days.",
+  });
+  await client.searchWorkspace(workspaceId, { query: "vacation", min_version: version, timeout_ms: TIMEOUT_MS });
+  const example = fileURLToPath(new URL("../examples/answer-question.js", import.meta.url));
+  const output = execFileSync(process.execPath, [example, workspaceId, "How many vacation days?", "user:ann"], {
+    encoding: "utf8",
+  });
+  assert.equal(output, `Everyone has 28 vacation days. [1]\n[1] Handbook (handbook, version ${version}, byte 0)\n`);
+});
