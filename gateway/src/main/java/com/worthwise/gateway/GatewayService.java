@@ -1,0 +1,180 @@
+package com.worthwise.gateway;
+
+import com.worthwise.embedder.Embedder;
+import com.worthwise.gateway.auth.Authenticator;
+import com.worthwise.gateway.auth.Permissions;
+import com.worthwise.gateway.http.ApiException;
+import com.worthwise.gateway.http.ApiRequest;
+import com.worthwise.gateway.http.ErrorCode;
+import com.worthwise.gateway.metrics.GatewayMetrics;
+import com.worthwise.protocol.message.ApiKey;
+import com.worthwise.routing.NodeContext;
+import com.worthwise.routing.RoleService;
+import com.worthwise.runtime.Clock;
+import com.worthwise.runtime.http.HttpHandler;
+import com.worthwise.runtime.http.HttpRequest;
+import com.worthwise.runtime.http.HttpResponse;
+import io.netty.handler.codec.http.HttpHeaders;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Serves the HTTP API: it authenticates, routes, authorizes and admits each request, in that order. Thread-safe. */
+public final class GatewayService implements RoleService, HttpHandler {
+    private static final String API_PREFIX = "/v1/";
+    private static final String OPENAPI_PATH = "/openapi.json";
+
+    /** A larger body would delay the other connections of a network thread by more than about 0.5 ms. */
+    private static final int MAX_INLINE_BODY_BYTES = 64 << 10;
+
+    private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(15);
+
+    private final NodeContext context;
+    private final Clock clock;
+    private final Authenticator authenticator;
+    private final GatewayMetrics metrics;
+    private final DirectoryCache directory;
+    private final RouteTable routes;
+    private volatile boolean stopping;
+
+    public GatewayService(NodeContext context, Embedder embedder, String administratorKey) {
+        this.context = context;
+        clock = context.environment().getClock();
+        authenticator = new Authenticator(administratorKey);
+        metrics = new GatewayMetrics(context.environment().getMeterRegistry());
+        directory = new DirectoryCache(context, authenticator);
+        routes = new RouteTable(context, embedder, authenticator, metrics);
+    }
+
+    @Override
+    public void start() {
+        directory.loadDirectory();
+        context.controllerLink().addParticipant(directory);
+    }
+
+    @Override
+    public boolean isReady() {
+        return !stopping && directory.isLoaded();
+    }
+
+    @Override
+    public CompletableFuture<@Nullable Void> stopGracefully() {
+        stopping = true;
+        CompletableFuture<@Nullable Void> drained = routes.closeAndDrain();
+        context.environment().getTimer().schedule(DRAIN_TIMEOUT, () -> drained.complete(null));
+        return drained;
+    }
+
+    @Override
+    public @Nullable HttpResponse screenRequest(String method, String uri, HttpHeaders headers) {
+        Route route = null;
+        try {
+            String[] path = splitApiPath(uri);
+            Permissions permissions = authenticator.authenticateRequest(headers);
+            route = routes.findRoute(method, path);
+            if (route == null) {
+                return refuseUnknownRoute(method, path);
+            }
+            permissions.requireScope(route.scope());
+            route.pool().requireCapacity(headers.getInt("content-length", 0));
+            return null;
+        } catch (ApiException e) {
+            return createErrorResponse(route, e);
+        }
+    }
+
+    @Override
+    public CompletableFuture<HttpResponse> handleRequest(HttpRequest request) {
+        if (request.method().equals("GET") && request.uri().equals(OPENAPI_PATH)) {
+            return CompletableFuture.completedFuture(HttpResponse.ofJson(200, readOpenApiDocument()));
+        }
+        Route route = null;
+        try {
+            String[] path = splitApiPath(request.uri());
+            Permissions permissions = authenticator.authenticateRequest(request.headers());
+            route = routes.findRoute(request.method(), path);
+            if (route == null) {
+                return CompletableFuture.completedFuture(refuseUnknownRoute(request.method(), path));
+            }
+            permissions.requireScope(route.scope());
+            ApiRequest apiRequest = new ApiRequest(request, route.extractParameters(path), route.acceptedInputs());
+            String workspaceId = apiRequest.findParameter("workspace_id");
+            if (workspaceId != null) {
+                permissions.requireWorkspace(workspaceId);
+            }
+            return runHandler(route, apiRequest, permissions, request.body().length);
+        } catch (ApiException e) {
+            return CompletableFuture.completedFuture(createErrorResponse(route, e));
+        }
+    }
+
+    private CompletableFuture<HttpResponse> runHandler(
+            Route route, ApiRequest request, Permissions permissions, int bodyBytes) {
+        route.pool().admitRequest(bodyBytes);
+        long startNanos = clock.getMonotonicNanos();
+        Executor executor =
+                bodyBytes > MAX_INLINE_BODY_BYTES ? context.environment().getWorkerExecutor() : Runnable::run;
+        return CompletableFuture.completedFuture(request)
+                .thenComposeAsync(admitted -> route.handler().handleRequest(admitted, permissions), executor)
+                .handle((response, failure) -> {
+                    route.pool().releaseRequest(bodyBytes);
+                    route.timer().record(clock.getMonotonicNanos() - startNanos, TimeUnit.NANOSECONDS);
+                    return failure == null ? response : createErrorResponse(route, ApiException.fromFailure(failure));
+                });
+    }
+
+    private HttpResponse refuseUnknownRoute(String method, String[] path) {
+        String allowedMethods = String.join(", ", routes.listMethods(path));
+        if (allowedMethods.isEmpty()) {
+            throw createUnknownPathError(String.join("/", path));
+        }
+        HttpResponse response = createErrorResponse(
+                null,
+                new ApiException(
+                        ErrorCode.METHOD_NOT_ALLOWED,
+                        "the method must be one of " + allowedMethods + ", but is " + ApiException.quoteInput(method)));
+        Map<String, String> headers = new TreeMap<>(response.headers());
+        headers.put("allow", allowedMethods);
+        return new HttpResponse(response.status(), headers, response.body());
+    }
+
+    private HttpResponse createErrorResponse(@Nullable Route route, ApiException error) {
+        metrics.countError(error.getCode());
+        if (route != null && route.scope() == ApiKey.Scope.WRITE) {
+            metrics.countFailedWrite(error.getCode());
+        }
+        return error.toResponse();
+    }
+
+    private static String[] splitApiPath(String uri) {
+        int queryStart = uri.indexOf('?');
+        String path = queryStart < 0 ? uri : uri.substring(0, queryStart);
+        if (!path.startsWith(API_PREFIX)) {
+            throw createUnknownPathError(path);
+        }
+        return path.split("/", -1);
+    }
+
+    private static ApiException createUnknownPathError(String path) {
+        return new ApiException(
+                ErrorCode.NOT_FOUND,
+                "no endpoint has the path " + ApiException.quoteInput(path)
+                        + "; a slash inside an ID is written %2F, and " + OPENAPI_PATH + " lists the endpoints");
+    }
+
+    private static byte[] readOpenApiDocument() {
+        try (InputStream input = GatewayService.class.getResourceAsStream("openapi.json")) {
+            return Objects.requireNonNull(input, "resource openapi.json").readAllBytes();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

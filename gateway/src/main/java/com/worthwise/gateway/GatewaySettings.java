@@ -1,0 +1,51 @@
+package com.worthwise.gateway;
+
+import com.worthwise.runtime.settings.Setting;
+import java.time.Duration;
+import java.util.List;
+
+/** Settings of the gateway role. */
+public final class GatewaySettings {
+    public static final Setting<Duration> WRITE_LINGER = Setting.ofDuration(
+            "gateway.write_linger",
+            "5ms",
+            "Least interval between write requests to one log partition. Writes that arrive within it share a log entry.");
+    public static final Setting<Duration> WRITE_TIMEOUT = Setting.ofDuration(
+            "gateway.write_timeout",
+            "10s",
+            "How long a write may wait for a leader, and then for the leader's answer, before it gets 503 or 504.");
+    public static final Setting<Duration> QUERY_LINGER = Setting.ofDuration(
+            "gateway.query_linger",
+            "2ms",
+            "Least interval between calls to the query embedder. Queries that arrive within it share a call.");
+    public static final Setting<Duration> HEDGE_DELAY = Setting.ofDuration(
+            "gateway.hedge_delay", "30ms", "Silence of a store node after which a read also goes to another replica.");
+    public static final Setting<Integer> MAX_CONCURRENT_WRITES = Setting.ofInteger(
+            "gateway.max_concurrent_writes",
+            8192,
+            1,
+            1_000_000,
+            "Puts and batches in flight, above which they get 429. Deletes and patches have a separate limit of this size.");
+    public static final Setting<Integer> MAX_CONCURRENT_READS = Setting.ofInteger(
+            "gateway.max_concurrent_reads",
+            4096,
+            1,
+            1_000_000,
+            "Searches and reads in flight, above which they get 429.");
+    public static final Setting<Long> MAX_IN_FLIGHT_BYTES = Setting.ofSize(
+            "gateway.max_in_flight_bytes",
+            "128MiB",
+            "Body bytes of puts and batches in flight, above which they get 429. Deletes and patches, and reads, each have"
+                    + " a separate limit of a quarter of this size.");
+
+    public static final List<Setting<?>> ALL = List.of(
+            WRITE_LINGER,
+            WRITE_TIMEOUT,
+            QUERY_LINGER,
+            HEDGE_DELAY,
+            MAX_CONCURRENT_WRITES,
+            MAX_CONCURRENT_READS,
+            MAX_IN_FLIGHT_BYTES);
+
+    private GatewaySettings() {}
+}

@@ -1,0 +1,57 @@
+package com.worthwise.gateway;
+
+import com.worthwise.gateway.auth.Permissions;
+import com.worthwise.gateway.http.ApiRequest;
+import com.worthwise.protocol.message.ApiKey;
+import com.worthwise.runtime.http.HttpResponse;
+import io.micrometer.core.instrument.Timer;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One endpoint under {@code /v1}.
+ *
+ * @param segments the path, in which a segment in braces is a parameter
+ * @param acceptedInputs the query parameters and conditional headers that it supports
+ */
+record Route(
+        String method,
+        List<String> segments,
+        List<String> acceptedInputs,
+        ApiKey.Scope scope,
+        AdmissionPool pool,
+        Timer timer,
+        Handler handler) {
+
+    /** Serves a request that has been authorized and admitted. It throws or fails with an {@link ApiException}. */
+    @FunctionalInterface
+    interface Handler {
+        CompletableFuture<HttpResponse> handleRequest(ApiRequest request, Permissions permissions);
+    }
+
+    boolean matchesPath(String[] path) {
+        if (path.length != segments.size()) {
+            return false;
+        }
+        for (int index = 0; index < path.length; index++) {
+            if (!segments.get(index).equals(path[index]) && !segments.get(index).startsWith("{")) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Returns the parameters of a matching path, still percent-encoded. */
+    Map<String, String> extractParameters(String[] path) {
+        Map<String, String> parameters = new LinkedHashMap<>();
+        for (int index = 0; index < path.length; index++) {
+            String segment = segments.get(index);
+            if (segment.startsWith("{")) {
+                parameters.put(segment.substring(1, segment.length() - 1), path[index]);
+            }
+        }
+        return parameters;
+    }
+}

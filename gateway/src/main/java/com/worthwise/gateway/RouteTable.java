@@ -1,0 +1,156 @@
+package com.worthwise.gateway;
+
+import com.worthwise.embedder.Embedder;
+import com.worthwise.gateway.admin.ClusterApi;
+import com.worthwise.gateway.admin.KeyApi;
+import com.worthwise.gateway.auth.Authenticator;
+import com.worthwise.gateway.document.BatchApi;
+import com.worthwise.gateway.document.LogWriter;
+import com.worthwise.gateway.document.ReadApi;
+import com.worthwise.gateway.document.WriteApi;
+import com.worthwise.gateway.http.ApiRequest;
+import com.worthwise.gateway.metrics.GatewayMetrics;
+import com.worthwise.gateway.search.SearchApi;
+import com.worthwise.protocol.message.ApiKey;
+import com.worthwise.routing.NodeContext;
+import com.worthwise.runtime.http.HttpResponse;
+import com.worthwise.runtime.settings.Settings;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Wires the endpoints under {@code /v1} to their handlers, scopes and admission pools. */
+final class RouteTable {
+    private static final String WORKSPACE = "/v1/workspaces/{workspace_id}";
+    private static final String DOCUMENT = WORKSPACE + "/documents/{document_id}";
+    private static final int MAX_ADMIN_REQUEST_COUNT = 256;
+    private static final long MAX_ADMIN_BODY_BYTES = 4 << 20;
+
+    private final GatewayMetrics metrics;
+    private final List<Route> routes = new ArrayList<>();
+
+    // Separate pools, so that a flood of puts keeps out neither deletes and patches, nor searches, nor the operator.
+    private final AdmissionPool putPool;
+    private final AdmissionPool updatePool;
+    private final AdmissionPool readPool;
+    private final AdmissionPool adminPool;
+
+    RouteTable(NodeContext context, Embedder embedder, Authenticator authenticator, GatewayMetrics metrics) {
+        this.metrics = metrics;
+        Settings settings = context.environment().getSettings();
+        int maxWriteCount = settings.get(GatewaySettings.MAX_CONCURRENT_WRITES);
+        long maxBytes = settings.get(GatewaySettings.MAX_IN_FLIGHT_BYTES);
+        putPool = new AdmissionPool("put", maxWriteCount, maxBytes, metrics);
+        updatePool = new AdmissionPool("update", maxWriteCount, maxBytes / 4, metrics);
+        readPool = new AdmissionPool("read", settings.get(GatewaySettings.MAX_CONCURRENT_READS), maxBytes / 4, metrics);
+        adminPool = new AdmissionPool("admin", MAX_ADMIN_REQUEST_COUNT, MAX_ADMIN_BODY_BYTES, metrics);
+
+        addWriteRoutes(new LogWriter(
+                context,
+                metrics,
+                settings.get(GatewaySettings.WRITE_LINGER),
+                settings.get(GatewaySettings.WRITE_TIMEOUT)));
+        SearchApi search = new SearchApi(
+                context,
+                embedder,
+                metrics,
+                settings.get(GatewaySettings.QUERY_LINGER),
+                settings.get(GatewaySettings.HEDGE_DELAY));
+        addReadRoutes(search, new ReadApi(context, search.createFreshnessReader()));
+        addAdminRoutes(new ClusterApi(context), new KeyApi(context, authenticator));
+    }
+
+    @Nullable
+    Route findRoute(String method, String[] path) {
+        for (Route route : routes) {
+            if (route.method().equals(method) && route.matchesPath(path)) {
+                return route;
+            }
+        }
+        return null;
+    }
+
+    List<String> listMethods(String[] path) {
+        return routes.stream()
+                .filter(route -> route.matchesPath(path))
+                .map(Route::method)
+                .toList();
+    }
+
+    CompletableFuture<@Nullable Void> closeAndDrain() {
+        return CompletableFuture.allOf(
+                        putPool.closeAndDrain(),
+                        updatePool.closeAndDrain(),
+                        readPool.closeAndDrain(),
+                        adminPool.closeAndDrain())
+                .<@Nullable Void>thenApply(_ -> null);
+    }
+
+    private void addWriteRoutes(LogWriter writer) {
+        WriteApi api = new WriteApi(writer);
+        Group puts = new Group(ApiKey.Scope.WRITE, putPool);
+        Group updates = new Group(ApiKey.Scope.WRITE, updatePool);
+        puts.addRoute("put_document", "PUT", DOCUMENT, api::putDocument, ApiRequest.IF_MATCH);
+        updates.addRoute("patch_document", "PATCH", DOCUMENT, api::patchDocument, ApiRequest.IF_MATCH);
+        updates.addRoute(
+                "delete_document", "DELETE", DOCUMENT, api::deleteDocument, ApiRequest.IF_MATCH, "source_version");
+        updates.addRoute("put_workspace", "PUT", WORKSPACE, api::putWorkspace, ApiRequest.IF_MATCH);
+        updates.addRoute("delete_workspace", "DELETE", WORKSPACE, api::deleteWorkspace);
+        puts.addRouteWithPermissions("batch", "POST", "/v1/batch", new BatchApi(writer, metrics)::writeBatch);
+    }
+
+    private void addReadRoutes(SearchApi search, ReadApi api) {
+        Group reads = new Group(ApiKey.Scope.READ, readPool);
+        reads.addRoute("search", "POST", WORKSPACE + "/search", search::searchWorkspace);
+        reads.addRoute("get_document", "GET", DOCUMENT, api::getDocument);
+        reads.addRoute("list_documents", "GET", WORKSPACE + "/documents", api::listDocuments, "limit", "cursor");
+        reads.addRoute("get_workspace", "GET", WORKSPACE, api::getWorkspace);
+    }
+
+    private void addAdminRoutes(ClusterApi cluster, KeyApi keys) {
+        Group admin = new Group(ApiKey.Scope.ADMIN, adminPool);
+        admin.addRoute("admin", "GET", "/v1/admin/cluster", cluster::getCluster, "workspace_id");
+        admin.addRoute("admin", "POST", "/v1/admin/splits", cluster::startSplit);
+        admin.addRoute("admin", "POST", "/v1/admin/verifications", cluster::startVerification);
+        admin.addRoute("admin", "POST", "/v1/admin/compactions", cluster::startCompaction);
+        admin.addRoute("admin", "POST", "/v1/admin/drains", cluster::startDrain);
+        admin.addRoute("admin", "GET", "/v1/admin/operations/{operation_id}", cluster::getOperation);
+        admin.addRoute("admin", "POST", "/v1/admin/keys", keys::createKey);
+        admin.addRoute("admin", "GET", "/v1/admin/keys", keys::listKeys);
+        admin.addRoute("admin", "DELETE", "/v1/admin/keys/{key_id}", keys::revokeKey);
+    }
+
+    /** The routes that share a scope and a pool. {@code endpoint} is the label of a route's latency histogram. */
+    private final class Group {
+        private final ApiKey.Scope scope;
+        private final AdmissionPool pool;
+
+        Group(ApiKey.Scope scope, AdmissionPool pool) {
+            this.scope = scope;
+            this.pool = pool;
+        }
+
+        void addRoute(
+                String endpoint,
+                String method,
+                String path,
+                Function<ApiRequest, CompletableFuture<HttpResponse>> handler,
+                String... acceptedInputs) {
+            addRouteWithPermissions(endpoint, method, path, (request, _) -> handler.apply(request), acceptedInputs);
+        }
+
+        void addRouteWithPermissions(
+                String endpoint, String method, String path, Route.Handler handler, String... acceptedInputs) {
+            routes.add(new Route(
+                    method,
+                    List.of(path.split("/", -1)),
+                    List.of(acceptedInputs),
+                    scope,
+                    pool,
+                    metrics.createRequestTimer(endpoint),
+                    handler));
+        }
+    }
+}

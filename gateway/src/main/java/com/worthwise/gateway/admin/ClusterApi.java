@@ -1,0 +1,119 @@
+package com.worthwise.gateway.admin;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.gateway.http.ApiException;
+import com.worthwise.gateway.http.ApiRequest;
+import com.worthwise.gateway.http.ErrorCode;
+import com.worthwise.gateway.http.Identifiers;
+import com.worthwise.gateway.http.JsonInput;
+import com.worthwise.gateway.http.JsonOutput;
+import com.worthwise.protocol.ControlMethods;
+import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.ShardTables;
+import com.worthwise.protocol.message.GetClusterStatusRequest;
+import com.worthwise.protocol.message.GetOperationRequest;
+import com.worthwise.protocol.message.Role;
+import com.worthwise.protocol.message.StartOperationRequest;
+import com.worthwise.routing.NodeContext;
+import com.worthwise.runtime.http.HttpResponse;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The cluster's status and its long-running operations. */
+public final class ClusterApi {
+    private static final List<Role> SPLITTABLE_ROLES = List.of(Role.LOG, Role.TEXT, Role.METADATA, Role.VECTOR);
+
+    private final ControllerCalls controller;
+
+    public ClusterApi(NodeContext context) {
+        controller = new ControllerCalls(context);
+    }
+
+    public CompletableFuture<HttpResponse> getCluster(ApiRequest request) {
+        request.requireEmptyBody();
+        GetClusterStatusRequest statusRequest = GetClusterStatusRequest.newBuilder()
+                .setWorkspaceKey(createOptionalWorkspaceKey(request.findParameter("workspace_id")))
+                .build();
+        return controller
+                .readState(ControlMethods.GET_CLUSTER_STATUS, statusRequest, ErrorCode.UNAVAILABLE)
+                .thenApply(status -> JsonOutput.createResponse(200, json -> StatusJson.writeCluster(json, status)));
+    }
+
+    public CompletableFuture<HttpResponse> getOperation(ApiRequest request) {
+        request.requireEmptyBody();
+        GetOperationRequest operationRequest = GetOperationRequest.newBuilder()
+                .setOperationId(request.getPathParameter("operation_id"))
+                .build();
+        return controller
+                .readState(ControlMethods.GET_OPERATION, operationRequest, ErrorCode.NOT_FOUND)
+                .thenApply(status -> JsonOutput.createResponse(200, json -> StatusJson.writeOperation(json, status)));
+    }
+
+    public CompletableFuture<HttpResponse> startSplit(ApiRequest request) {
+        Map<String, String> fields = parseStringFields(request, "store", "workspace_id");
+        String storeName = JsonInput.requireField(fields.get("store"), "store");
+        Role store = SPLITTABLE_ROLES.stream()
+                .filter(role -> ShardTables.formatRole(role).equals(storeName))
+                .findFirst()
+                .orElseThrow(() -> ApiException.ofInvalidRequest(
+                        "store must be log, text, metadata or vector, but is " + ApiException.quoteInput(storeName)));
+        ByteString workspaceKey =
+                createOptionalWorkspaceKey(JsonInput.requireField(fields.get("workspace_id"), "workspace_id"));
+        return startOperation(StartOperationRequest.newBuilder()
+                .setSplit(
+                        StartOperationRequest.Split.newBuilder().setStore(store).setWorkspaceKey(workspaceKey)));
+    }
+
+    public CompletableFuture<HttpResponse> startVerification(ApiRequest request) {
+        return startOperation(StartOperationRequest.newBuilder()
+                .setVerification(
+                        StartOperationRequest.Verification.newBuilder().setWorkspaceKey(parseWorkspaceKey(request))));
+    }
+
+    public CompletableFuture<HttpResponse> startCompaction(ApiRequest request) {
+        return startOperation(StartOperationRequest.newBuilder()
+                .setCompaction(
+                        StartOperationRequest.Compaction.newBuilder().setWorkspaceKey(parseWorkspaceKey(request))));
+    }
+
+    public CompletableFuture<HttpResponse> startDrain(ApiRequest request) {
+        String nodeName =
+                JsonInput.requireField(parseStringFields(request, "node").get("node"), "node");
+        return startOperation(StartOperationRequest.newBuilder()
+                .setDrain(StartOperationRequest.Drain.newBuilder().setNodeName(nodeName)));
+    }
+
+    private CompletableFuture<HttpResponse> startOperation(StartOperationRequest.Builder request) {
+        return controller
+                .changeState(
+                        ControlMethods.START_OPERATION,
+                        request.setOperationId(controller.generateId()).build())
+                .thenApply(status -> JsonOutput.createResponse(
+                        202, json -> json.writeStringField("operation_id", status.getOperationId())));
+    }
+
+    private static ByteString parseWorkspaceKey(ApiRequest request) {
+        return createOptionalWorkspaceKey(
+                parseStringFields(request, "workspace_id").get("workspace_id"));
+    }
+
+    private static ByteString createOptionalWorkspaceKey(@Nullable String workspaceId) {
+        return workspaceId == null
+                ? ByteString.EMPTY
+                : Keys.createWorkspaceKey(Identifiers.requireValid(workspaceId, "workspace_id"));
+    }
+
+    private static Map<String, String> parseStringFields(ApiRequest request, String... acceptedNames) {
+        Map<String, String> fields = new HashMap<>();
+        request.parseBody((input, name) -> {
+            if (!List.of(acceptedNames).contains(name)) {
+                throw JsonInput.createUnknownFieldError(name);
+            }
+            fields.put(name, input.readString(name));
+        });
+        return fields;
+    }
+}

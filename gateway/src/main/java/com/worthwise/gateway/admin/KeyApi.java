@@ -1,0 +1,159 @@
+package com.worthwise.gateway.admin;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
+import com.worthwise.gateway.auth.Authenticator;
+import com.worthwise.gateway.http.ApiException;
+import com.worthwise.gateway.http.ApiRequest;
+import com.worthwise.gateway.http.ErrorCode;
+import com.worthwise.gateway.http.Identifiers;
+import com.worthwise.gateway.http.JsonInput;
+import com.worthwise.gateway.http.JsonOutput;
+import com.worthwise.protocol.ControlMethods;
+import com.worthwise.protocol.message.ApiKey;
+import com.worthwise.protocol.message.ApiKeyList;
+import com.worthwise.routing.ControllerLink;
+import com.worthwise.routing.NodeContext;
+import com.worthwise.runtime.EventLoop;
+import com.worthwise.runtime.Futures;
+import com.worthwise.runtime.http.HttpResponse;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Creates, lists and revokes API keys. Gateways learn of keys from heartbeat responses, so a change is answered only
+ * after this gateway has learned of it and the others have had time for a further heartbeat.
+ */
+public final class KeyApi {
+    private static final int MAX_NAME_BYTES = 256;
+    private static final int MAX_WORKSPACE_COUNT = 1000;
+    private static final int MAX_SCOPE_COUNT = 100;
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+    private static final int MAX_POLL_COUNT = 60;
+    private static final List<ApiKey.Scope> SCOPES = List.of(ApiKey.Scope.READ, ApiKey.Scope.WRITE, ApiKey.Scope.ADMIN);
+
+    private final ControllerCalls controller;
+    private final Authenticator authenticator;
+    private final EventLoop timer;
+
+    public KeyApi(NodeContext context, Authenticator authenticator) {
+        this.authenticator = authenticator;
+        controller = new ControllerCalls(context);
+        timer = context.environment().getTimer();
+    }
+
+    public CompletableFuture<HttpResponse> createKey(ApiRequest request) {
+        ApiKey.Builder builder = ApiKey.newBuilder();
+        request.parseBody((input, name) -> readField(input, name, builder));
+        if (builder.getScopesCount() == 0) {
+            throw ApiException.ofInvalidRequest("scopes must have at least one of read, write and admin");
+        }
+        if (builder.getScopesList().contains(ApiKey.Scope.ADMIN) && builder.getWorkspaceIdsCount() > 0) {
+            throw ApiException.ofInvalidRequest(
+                    "workspace_ids cannot limit a key with the scope admin, which can create any other key");
+        }
+        String secret = Authenticator.generateKey();
+        ApiKey key = builder.setKeyId(controller.generateId())
+                .setKeyHash(Authenticator.hashKey(secret))
+                .build();
+        return storeKey(key)
+                .thenApply(_ -> JsonOutput.createResponse(201, json -> {
+                    writeKey(json, key);
+                    json.writeStringField("key", secret);
+                }));
+    }
+
+    public CompletableFuture<HttpResponse> listKeys(ApiRequest request) {
+        request.requireEmptyBody();
+        return fetchKeys()
+                .thenApply(keys -> JsonOutput.createResponse(
+                        200, json -> JsonOutput.writeObjectsField(json, "keys", keys, KeyApi::writeKey)));
+    }
+
+    public CompletableFuture<HttpResponse> revokeKey(ApiRequest request) {
+        request.requireEmptyBody();
+        String keyId = request.getPathParameter("key_id");
+        return fetchKeys().thenCompose(keys -> {
+            ApiKey revoked = keys.stream()
+                    .filter(key -> key.getKeyId().equals(keyId))
+                    .findFirst()
+                    .orElseThrow(() -> new ApiException(
+                            ErrorCode.NOT_FOUND, "no API key has the ID " + ApiException.quoteInput(keyId)))
+                    .toBuilder()
+                    .setRevoked(true)
+                    .build();
+            return storeKey(revoked).thenApply(_ -> JsonOutput.createResponse(200, json -> writeKey(json, revoked)));
+        });
+    }
+
+    private CompletableFuture<List<ApiKey>> fetchKeys() {
+        return controller
+                .readState(ControlMethods.LIST_API_KEYS, Empty.getDefaultInstance(), ErrorCode.UNAVAILABLE)
+                .thenApply(ApiKeyList::getApiKeysList);
+    }
+
+    private CompletableFuture<@Nullable Void> storeKey(ApiKey key) {
+        return controller
+                .changeState(ControlMethods.PUT_API_KEY, key)
+                .thenCompose(_ -> waitForGateways(key, MAX_POLL_COUNT));
+    }
+
+    private CompletableFuture<@Nullable Void> waitForGateways(ApiKey key, int remainingPollCount) {
+        if (remainingPollCount == 0 || authenticator.isAccepted(key.getKeyHash()) != key.getRevoked()) {
+            return Futures.createDelay(timer, ControllerLink.HEARTBEAT_INTERVAL.multipliedBy(2));
+        }
+        return Futures.createDelay(timer, POLL_INTERVAL).thenCompose(_ -> waitForGateways(key, remainingPollCount - 1));
+    }
+
+    private static void readField(JsonInput input, String name, ApiKey.Builder key) throws IOException {
+        switch (name) {
+            case "name" -> key.setNameBytes(ByteString.copyFrom(input.readUtf8(name, MAX_NAME_BYTES)));
+            case "scopes" ->
+                input.readStrings(name, MAX_SCOPE_COUNT).stream()
+                        .distinct()
+                        .forEach(scope -> key.addScopes(parseScope(scope)));
+            case "workspace_ids" -> {
+                List<String> workspaceIds = input.readStrings(name, MAX_WORKSPACE_COUNT);
+                if (workspaceIds.isEmpty()) {
+                    throw ApiException.ofInvalidRequest(
+                            "workspace_ids must not be empty; omit it to allow all workspaces");
+                }
+                workspaceIds.forEach(
+                        id -> key.addWorkspaceIds(Identifiers.requireValid(id, "an element of workspace_ids")));
+            }
+            default -> throw JsonInput.createUnknownFieldError(name);
+        }
+    }
+
+    private static ApiKey.Scope parseScope(String name) {
+        return SCOPES.stream()
+                .filter(scope -> formatScope(scope).equals(name))
+                .findFirst()
+                .orElseThrow(() -> ApiException.ofInvalidRequest(
+                        "an element of scopes must be read, write or admin, but is " + ApiException.quoteInput(name)));
+    }
+
+    private static String formatScope(ApiKey.Scope scope) {
+        return scope.name().toLowerCase(Locale.ROOT);
+    }
+
+    private static void writeKey(JsonGenerator json, ApiKey key) throws IOException {
+        json.writeStringField("key_id", key.getKeyId());
+        json.writeStringField("name", key.getName());
+        JsonOutput.writeStringsField(
+                json,
+                "scopes",
+                key.getScopesList().stream().map(KeyApi::formatScope).toList());
+        if (key.getWorkspaceIdsCount() == 0) {
+            json.writeNullField("workspace_ids");
+        } else {
+            JsonOutput.writeStringsField(json, "workspace_ids", key.getWorkspaceIdsList());
+        }
+        json.writeBooleanField("revoked", key.getRevoked());
+    }
+}

@@ -1,0 +1,85 @@
+package com.worthwise.gateway.admin;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.worthwise.gateway.http.JsonOutput;
+import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.ShardTables;
+import com.worthwise.protocol.message.ClusterStatus;
+import com.worthwise.protocol.message.NodeDescriptor;
+import com.worthwise.protocol.message.OperationStatus;
+import com.worthwise.protocol.message.VerificationCounts;
+import java.io.IOException;
+import java.util.Locale;
+
+/** Writes the controller's status messages in the form of the API. */
+final class StatusJson {
+    private StatusJson() {}
+
+    static void writeCluster(JsonGenerator json, ClusterStatus status) throws IOException {
+        writeOptionalName(json, "controller_leader", status.getControllerLeaderName());
+        JsonOutput.writeObjectsField(json, "nodes", status.getNodesList(), StatusJson::writeNode);
+        JsonOutput.writeObjectsField(json, "shards", status.getShardsList(), StatusJson::writeShard);
+        JsonOutput.writeObjectsField(json, "operations", status.getOperationsList(), StatusJson::writeOperation);
+    }
+
+    static void writeOperation(JsonGenerator json, OperationStatus status) throws IOException {
+        json.writeStringField("operation_id", status.getOperationId());
+        json.writeStringField("kind", status.getKind());
+        json.writeStringField("state", status.getState().name().toLowerCase(Locale.ROOT));
+        json.writeStringField("detail", status.getDetail());
+        json.writeNumberField("progress", status.getProgress());
+        JsonOutput.writeOptionalField(json, "shard_id", status.getShardId() != 0, status.getShardId());
+        if (!status.hasVerification()) {
+            json.writeNullField("result");
+            return;
+        }
+        VerificationCounts counts = status.getVerification();
+        json.writeObjectFieldStart("result");
+        json.writeNumberField("checked_document_count", counts.getCheckedDocumentCount());
+        json.writeNumberField("missing_count", counts.getMissingCount());
+        json.writeNumberField("orphaned_count", counts.getOrphanedCount());
+        json.writeNumberField("mismatched_count", counts.getMismatchedCount());
+        json.writeNumberField("pending_chunk_count", counts.getPendingChunkCount());
+        json.writeEndObject();
+    }
+
+    private static void writeNode(JsonGenerator json, ClusterStatus.Node status) throws IOException {
+        NodeDescriptor node = status.getNode();
+        json.writeStringField("name", node.getName());
+        JsonOutput.writeStringsField(
+                json,
+                "roles",
+                node.getRolesList().stream().map(ShardTables::formatRole).toList());
+        json.writeStringField("state", status.getState());
+        json.writeStringField("address", node.getAddress());
+        json.writeStringField("failure_domain", node.getFailureDomain());
+        json.writeNumberField("free_disk_bytes", status.getFreeDiskBytes());
+        json.writeNumberField("total_disk_bytes", status.getTotalDiskBytes());
+    }
+
+    private static void writeShard(JsonGenerator json, ClusterStatus.Shard shard) throws IOException {
+        json.writeStringField("store", ShardTables.formatRole(shard.getStore()));
+        json.writeNumberField("shard_id", shard.getShardId());
+        json.writeNumberField("epoch", shard.getEpoch());
+        json.writeStringField("start_key", KeyRanges.formatKey(shard.getRange().getStartKey()));
+        json.writeStringField("end_key", KeyRanges.formatKey(shard.getRange().getEndKey()));
+        writeOptionalName(json, "leader", shard.getLeaderName());
+        json.writeNumberField("writes_per_second", shard.getWritesPerSecond());
+        json.writeNumberField("reads_per_second", shard.getReadsPerSecond());
+        JsonOutput.writeObjectsField(json, "replicas", shard.getReplicasList(), StatusJson::writeReplica);
+    }
+
+    private static void writeReplica(JsonGenerator json, ClusterStatus.ShardReplica replica) throws IOException {
+        json.writeStringField("node", replica.getNodeName());
+        json.writeStringField("state", replica.getState());
+        json.writeNumberField("applied_version", replica.getAppliedVersion());
+        json.writeNumberField("size_bytes", replica.getSizeBytes());
+        json.writeNumberField("chunk_count", replica.getChunkCount());
+        json.writeNumberField("pending_count", replica.getPendingCount());
+        json.writeNumberField("lag_ms", replica.getLagMillis());
+    }
+
+    private static void writeOptionalName(JsonGenerator json, String field, String name) throws IOException {
+        json.writeStringField(field, name.isEmpty() ? null : name);
+    }
+}

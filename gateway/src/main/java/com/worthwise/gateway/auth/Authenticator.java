@@ -1,0 +1,91 @@
+package com.worthwise.gateway.auth;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import com.worthwise.gateway.http.ApiException;
+import com.worthwise.gateway.http.ErrorCode;
+import com.worthwise.protocol.message.ApiKey;
+import io.netty.handler.codec.http.HttpHeaders;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.security.SecureRandom;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Maps bearer tokens to permissions. Thread-safe. Lookups are by hash, so their timing reveals nothing about a key. */
+public final class Authenticator {
+    private static final String BEARER_PREFIX = "Bearer ";
+    private static final String KEY_PREFIX = "wwk_";
+    private static final int SECRET_BYTES = 32;
+
+    private final ByteString administratorKeyHash;
+    private volatile @Nullable Map<ByteString, Permissions> permissionsByHash;
+
+    public Authenticator(String administratorKey) {
+        if (administratorKey.isBlank()) {
+            throw new IllegalArgumentException("administratorKey is blank");
+        }
+        administratorKeyHash = hashKey(administratorKey.strip());
+    }
+
+    /** Returns a new key. It must be unpredictable, so it does not come from the node's seedable generator. */
+    public static String generateKey() {
+        byte[] secret = new byte[SECRET_BYTES];
+        new SecureRandom().nextBytes(secret);
+        return KEY_PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(secret);
+    }
+
+    public static ByteString hashKey(String key) {
+        try {
+            return UnsafeByteOperations.unsafeWrap(
+                    MessageDigest.getInstance("SHA-256").digest(key.getBytes(UTF_8)));
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("the JDK lacks SHA-256", e);
+        }
+    }
+
+    /** Replaces all keys except the administrator's. */
+    public void replaceKeys(List<ApiKey> keys) {
+        Map<ByteString, Permissions> replacement = new HashMap<>();
+        for (ApiKey key : keys) {
+            if (!key.getRevoked()) {
+                replacement.put(
+                        ByteString.copyFrom(key.getKeyHash().toByteArray()),
+                        new Permissions(Set.copyOf(key.getScopesList()), Set.copyOf(key.getWorkspaceIdsList())));
+            }
+        }
+        permissionsByHash = replacement;
+    }
+
+    public boolean isAccepted(ByteString keyHash) {
+        Map<ByteString, Permissions> known = permissionsByHash;
+        return known != null && known.containsKey(keyHash);
+    }
+
+    public Permissions authenticateRequest(HttpHeaders headers) {
+        String authorization = headers.get("authorization");
+        if (authorization == null || !authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
+            throw new ApiException(ErrorCode.UNAUTHORIZED, "the header Authorization: Bearer KEY is required");
+        }
+        String key = authorization.substring(BEARER_PREFIX.length()).strip();
+        ByteString hash = hashKey(key);
+        if (hash.equals(administratorKeyHash)) {
+            return Permissions.ADMINISTRATOR;
+        }
+        Map<ByteString, Permissions> known = permissionsByHash;
+        if (known == null && key.startsWith(KEY_PREFIX)) {
+            throw new ApiException(ErrorCode.UNAVAILABLE, "the gateway has not loaded the API keys yet");
+        }
+        Permissions permissions = known == null ? null : known.get(hash);
+        if (permissions == null) {
+            throw new ApiException(ErrorCode.UNAUTHORIZED, "the API key is unknown or revoked");
+        }
+        return permissions;
+    }
+}

@@ -1,0 +1,109 @@
+package com.worthwise.gateway.document;
+
+import com.worthwise.gateway.metrics.GatewayMetrics;
+import com.worthwise.protocol.message.WriteOperation;
+import com.worthwise.routing.NodeContext;
+import com.worthwise.routing.PartitionRoute;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Routes writes to the queues of their partitions and decides which ones to send again. Thread-safe. */
+public final class LogWriter {
+    private static final long RETRY_DELAY_STEP_MILLIS = 10;
+    private static final long MAX_RETRY_DELAY_MILLIS = 200;
+
+    private final NodeContext context;
+    private final GatewayMetrics metrics;
+    private final Duration linger;
+    private final Duration timeout;
+    private final Map<Long, PartitionWriteQueue> queuesByPartitionId = new ConcurrentHashMap<>();
+
+    public LogWriter(NodeContext context, GatewayMetrics metrics, Duration linger, Duration timeout) {
+        this.context = context;
+        this.metrics = metrics;
+        this.linger = linger;
+        this.timeout = timeout;
+    }
+
+    /** Returns the version of {@code operation} once it is durable, or fails with its {@link ApiException}. */
+    CompletableFuture<Long> writeOperation(WriteOperation operation) {
+        return writeGroups(List.of(List.of(operation))).getFirst().thenApply(outcomes -> switch (outcomes.getFirst()) {
+            case WriteOutcome.Acknowledged acknowledged -> {
+                metrics.countEvent(GatewayMetrics.Event.ACKNOWLEDGED_WRITE);
+                yield acknowledged.version();
+            }
+            case WriteOutcome.Failed failed -> throw failed.error();
+        });
+    }
+
+    /** Writes each group, whose operations have one key, in order and in one log entry. The futures never fail. */
+    List<CompletableFuture<List<WriteOutcome>>> writeGroups(Collection<List<WriteOperation>> groups) {
+        long deadlineMillis = getNowMillis() + timeout.toMillis();
+        List<CompletableFuture<List<WriteOutcome>>> outcomes = new ArrayList<>(groups.size());
+        Set<PartitionWriteQueue> queues = new LinkedHashSet<>();
+        for (List<WriteOperation> operations : groups) {
+            PendingWrite write = new PendingWrite(operations, deadlineMillis);
+            outcomes.add(write.getOutcomes());
+            PartitionRoute route = context.router().findRoute(write.getKey());
+            if (route == null) {
+                routeWrite(write);
+            } else {
+                queues.add(enqueueWrite(route, write));
+            }
+        }
+        queues.forEach(PartitionWriteQueue::requestFlush);
+        return outcomes;
+    }
+
+    /** Sends {@code write} again if that cannot apply it twice and can still succeed, and otherwise completes it. */
+    void handleFailure(PendingWrite write, RpcException failure) {
+        RpcStatus status = failure.getStatus();
+        if (!status.isDefiniteRefusal()) {
+            write.recordUnknownOutcome(failure);
+        }
+        boolean resendable = status.isDefiniteRefusal()
+                ? status != RpcStatus.OVERLOADED && status != RpcStatus.REJECTED
+                : write.isIdempotent();
+        if (!resendable || write.isExpired(getNowMillis())) {
+            write.completeWithFailure(failure);
+            return;
+        }
+        if (!status.isDefiniteRefusal()) {
+            metrics.countEvent(GatewayMetrics.Event.RESENT_WRITE);
+        }
+        long delayMillis = Math.min(MAX_RETRY_DELAY_MILLIS, RETRY_DELAY_STEP_MILLIS * write.countRetry());
+        context.environment().getTimer().schedule(Duration.ofMillis(delayMillis), () -> routeWrite(write));
+    }
+
+    private void routeWrite(PendingWrite write) {
+        context.router().resolveRoute(write.getKey()).whenComplete((route, failure) -> {
+            if (failure == null) {
+                enqueueWrite(route, write).requestFlush();
+            } else {
+                handleFailure(
+                        write, new RpcException(RpcStatus.UNAVAILABLE, "the workspace's log partition is unknown"));
+            }
+        });
+    }
+
+    private PartitionWriteQueue enqueueWrite(PartitionRoute route, PendingWrite write) {
+        PartitionWriteQueue queue = queuesByPartitionId.computeIfAbsent(
+                route.getPartitionId(),
+                _ -> new PartitionWriteQueue(context, route, metrics, linger, timeout, this::handleFailure));
+        queue.addWrite(write);
+        return queue;
+    }
+
+    private long getNowMillis() {
+        return context.environment().getClock().getMonotonicMillis();
+    }
+}

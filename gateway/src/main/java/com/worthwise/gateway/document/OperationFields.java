@@ -1,0 +1,148 @@
+package com.worthwise.gateway.document;
+
+import com.dynatrace.hash4j.hashing.HashStream128;
+import com.dynatrace.hash4j.hashing.Hashing;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import com.worthwise.gateway.http.ApiException;
+import com.worthwise.gateway.http.AttributeJson;
+import com.worthwise.gateway.http.JsonInput;
+import com.worthwise.protocol.Chunker;
+import com.worthwise.protocol.PageText;
+import com.worthwise.protocol.message.Attribute;
+import com.worthwise.protocol.message.AttributeList;
+import com.worthwise.protocol.message.AttributeValue;
+import com.worthwise.protocol.message.DeleteDocument;
+import com.worthwise.protocol.message.DocumentHeader;
+import com.worthwise.protocol.message.PatchDocument;
+import com.worthwise.protocol.message.PutDocument;
+import com.worthwise.protocol.message.StringList;
+import com.worthwise.protocol.message.WriteOperation;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Collects the fields of one document write, from a request or a batch element, and builds its operation. */
+final class OperationFields {
+    private static final int MAX_TEXT_BYTES = 4 << 20;
+    private static final int MAX_TITLE_BYTES = 4 << 10;
+    private static final int MAX_READER_COUNT = 1000;
+
+    private byte @Nullable [] text;
+    private @Nullable ByteString title;
+    private @Nullable StringList readers;
+    private @Nullable List<Attribute> attributes;
+    private @Nullable Long sourceVersion;
+    private @Nullable Long ifVersion;
+
+    void readField(JsonInput input, String name) throws IOException {
+        switch (name) {
+            case "text" -> text = input.readUtf8(name, MAX_TEXT_BYTES);
+            case "title" -> title = UnsafeByteOperations.unsafeWrap(input.readUtf8(name, MAX_TITLE_BYTES));
+            case "readers" ->
+                readers = StringList.newBuilder()
+                        .addAllValues(input.readStrings(name, MAX_READER_COUNT))
+                        .build();
+            case "attributes" -> attributes = AttributeJson.readAttributes(input);
+            case "source_version" -> sourceVersion = input.readInteger(name, 0, JsonInput.MAX_VERSION);
+            default -> throw JsonInput.createUnknownFieldError(name);
+        }
+    }
+
+    void setSourceVersion(@Nullable Long sourceVersion) {
+        this.sourceVersion = sourceVersion;
+    }
+
+    void setIfVersion(@Nullable Long ifVersion) {
+        this.ifVersion = ifVersion;
+    }
+
+    WriteOperation buildPut(ByteString documentKey) {
+        byte[] utf8 = JsonInput.requireField(text, "text");
+        DocumentHeader.Builder header =
+                DocumentHeader.newBuilder().setChunkList(Chunker.splitText(utf8).toBytes());
+        if (title != null) {
+            header.setTitleBytes(title);
+        }
+        if (attributes != null) {
+            header.addAllAttributes(attributes);
+        }
+        PutDocument.Builder put = PutDocument.newBuilder().setHeader(header).setPageText(PageText.compressText(utf8));
+        if (readers != null) {
+            put.setReaders(readers);
+        }
+        return createBuilder(documentKey).setPut(put).build();
+    }
+
+    WriteOperation buildPatch(ByteString documentKey) {
+        requireAbsent(text, "text", "patch");
+        requireAbsent(sourceVersion, "source_version", "patch");
+        PatchDocument.Builder patch = PatchDocument.newBuilder();
+        if (title != null) {
+            patch.setTitleBytes(title);
+        }
+        if (readers != null) {
+            patch.setReaders(readers);
+        }
+        if (attributes != null) {
+            patch.setAttributes(AttributeList.newBuilder().addAllAttributes(attributes));
+        }
+        return createBuilder(documentKey).setPatch(patch).build();
+    }
+
+    WriteOperation buildDelete(ByteString documentKey) {
+        requireAbsent(text, "text", "delete");
+        requireAbsent(title, "title", "delete");
+        requireAbsent(readers, "readers", "delete");
+        requireAbsent(attributes, "attributes", "delete");
+        return createBuilder(documentKey)
+                .setDelete(DeleteDocument.getDefaultInstance())
+                .build();
+    }
+
+    private WriteOperation.Builder createBuilder(ByteString documentKey) {
+        WriteOperation.Builder operation = WriteOperation.newBuilder().setKey(documentKey);
+        if (ifVersion != null) {
+            operation.setIfVersion(ifVersion);
+        }
+        if (sourceVersion != null) {
+            operation.setSourceVersion(sourceVersion).setOperationDigest(computeDigest());
+        }
+        return operation;
+    }
+
+    /**
+     * Hashes what the client sent, after defaults, and not the chunks or the compressed page, which a later release can
+     * compute differently. The order of attributes and the notation of numbers do not matter.
+     */
+    private ByteString computeDigest() {
+        HashStream128 stream = Hashing.xxh3_128().hashStream().putBoolean(text != null);
+        if (text != null) {
+            stream.putByteArray(text);
+        }
+        stream.putByteArray(title == null ? new byte[0] : title.toByteArray());
+        stream.putBoolean(readers != null).putByteArray(readers == null ? new byte[0] : readers.toByteArray());
+        List<Attribute> sorted = new ArrayList<>(attributes == null ? List.of() : attributes);
+        sorted.sort(Comparator.comparing(Attribute::getName));
+        for (Attribute attribute : sorted) {
+            AttributeValue value = attribute.getValue();
+            if (value.hasNumberValue()) {
+                String normalized = new BigDecimal(value.getNumberValue())
+                        .stripTrailingZeros()
+                        .toString();
+                value = AttributeValue.newBuilder().setNumberValue(normalized).build();
+            }
+            stream.putString(attribute.getName()).putByteArray(value.toByteArray());
+        }
+        return UnsafeByteOperations.unsafeWrap(stream.get().toByteArray());
+    }
+
+    private static void requireAbsent(@Nullable Object value, String name, String operation) {
+        if (value != null) {
+            throw ApiException.ofInvalidRequest("unknown field \"" + name + "\" for a " + operation);
+        }
+    }
+}

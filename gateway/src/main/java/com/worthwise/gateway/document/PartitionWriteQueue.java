@@ -1,0 +1,240 @@
+package com.worthwise.gateway.document;
+
+import com.worthwise.gateway.metrics.GatewayMetrics;
+import com.worthwise.gateway.partition.FlushTrigger;
+import com.worthwise.gateway.partition.PartitionReader;
+import com.worthwise.protocol.LogMethods;
+import com.worthwise.protocol.message.GetPartitionRequest;
+import com.worthwise.protocol.message.GetPartitionResponse;
+import com.worthwise.protocol.message.WriteRequest;
+import com.worthwise.protocol.message.WriteResponse;
+import com.worthwise.protocol.message.WriteResult;
+import com.worthwise.routing.NodeContext;
+import com.worthwise.routing.PartitionRoute;
+import com.worthwise.runtime.EventLoop;
+import com.worthwise.runtime.Futures;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Combines the concurrent writes of one partition into requests to its leader. Thread-safe. The admission limits of the
+ * gateway bound the queue.
+ *
+ * <p>A write that reaches a paused or partitioned leader ends with an unknown outcome. So when a request stalls, the
+ * queue holds further writes until a linearizable read has found a working leader or a write has succeeded. A write
+ * that expires in the queue is a definite refusal.
+ */
+final class PartitionWriteQueue {
+    private static final int MAX_REQUEST_BYTES = 1 << 20;
+    private static final int MAX_REQUEST_OPERATION_COUNT = 1024;
+    private static final int MAX_IN_FLIGHT_REQUEST_COUNT = 16;
+    private static final Duration STALL_TIMEOUT = Duration.ofMillis(150);
+    private static final long PROBE_TIMEOUT_MILLIS = 3000;
+
+    /** How long a replaced leader may take to report the outcome of the requests that it had accepted. */
+    private static final Duration REPLACED_LEADER_TIMEOUT = Duration.ofSeconds(1);
+
+    private final NodeContext context;
+    private final PartitionRoute route;
+    private final PartitionReader reader;
+    private final GatewayMetrics metrics;
+    private final Duration timeout;
+    private final BiConsumer<PendingWrite, RpcException> onFailure;
+    private final FlushTrigger trigger;
+    private final EventLoop timer;
+
+    private final Deque<PendingWrite> queue = new ArrayDeque<>();
+    private long queuedBytes;
+    private int inFlightRequestCount;
+    private boolean holding;
+    private @Nullable CompletableFuture<?> leaderProbe;
+
+    PartitionWriteQueue(
+            NodeContext context,
+            PartitionRoute route,
+            GatewayMetrics metrics,
+            Duration linger,
+            Duration timeout,
+            BiConsumer<PendingWrite, RpcException> onFailure) {
+        this.context = context;
+        this.route = route;
+        this.metrics = metrics;
+        this.timeout = timeout;
+        this.onFailure = onFailure;
+        reader = new PartitionReader(context);
+        timer = context.environment().getTimer();
+        trigger = new FlushTrigger(context.environment(), linger, this::flushQueue);
+    }
+
+    synchronized void addWrite(PendingWrite write) {
+        queue.add(write);
+        queuedBytes += write.getSizeBytes();
+    }
+
+    void requestFlush() {
+        boolean probeNeeded;
+        boolean requestFull;
+        synchronized (this) {
+            if (queue.isEmpty()) {
+                return;
+            }
+            probeNeeded = holding;
+            requestFull = queuedBytes >= MAX_REQUEST_BYTES || queue.size() >= MAX_REQUEST_OPERATION_COUNT;
+        }
+        if (probeNeeded) {
+            probeLeader();
+        }
+        if (requestFull) {
+            flushQueue();
+        } else {
+            trigger.requestFlush();
+        }
+    }
+
+    private void flushQueue() {
+        for (PendingWrite write = pollExpiredWrite(); write != null; write = pollExpiredWrite()) {
+            write.completeWithFailure(new RpcException(
+                    RpcStatus.UNAVAILABLE, "log partition " + route.getPartitionId() + " has no responsive leader"));
+        }
+        for (List<PendingWrite> writes = takeWrites(); !writes.isEmpty(); writes = takeWrites()) {
+            sendWrites(writes);
+        }
+    }
+
+    private synchronized @Nullable PendingWrite pollExpiredWrite() {
+        long nowMillis = context.environment().getClock().getMonotonicMillis();
+        return queue.isEmpty() || !queue.getFirst().isExpired(nowMillis) ? null : removeWrite();
+    }
+
+    private PendingWrite removeWrite() {
+        PendingWrite write = queue.removeFirst();
+        queuedBytes -= write.getSizeBytes();
+        return write;
+    }
+
+    private synchronized List<PendingWrite> takeWrites() {
+        if (queue.isEmpty() || holding || inFlightRequestCount >= MAX_IN_FLIGHT_REQUEST_COUNT) {
+            return List.of();
+        }
+        inFlightRequestCount++;
+        List<PendingWrite> writes = new ArrayList<>();
+        int sizeBytes = 0;
+        int operationCount = 0;
+        while (!queue.isEmpty() && sizeBytes < MAX_REQUEST_BYTES && operationCount < MAX_REQUEST_OPERATION_COUNT) {
+            PendingWrite write = removeWrite();
+            writes.add(write);
+            sizeBytes += write.getSizeBytes();
+            operationCount += write.getOperations().size();
+        }
+        return writes;
+    }
+
+    private void sendWrites(List<PendingWrite> writes) {
+        WriteRequest.Builder request = WriteRequest.newBuilder().setPartitionId(route.getPartitionId());
+        for (PendingWrite write : writes) {
+            request.addAllOperations(write.getOperations());
+        }
+        metrics.countEvent(GatewayMetrics.Event.WRITE_BATCH);
+        String leaderAddress = route.getClient().getLeaderAddress();
+        CompletableFuture<WriteResponse> call =
+                route.getClient().callLeaderOnce(LogMethods.WRITE, request.build(), timeout);
+        EventLoop.ScheduledTask stallCheck = timer.schedule(STALL_TIMEOUT, () -> handleStall(call, leaderAddress));
+        call.whenComplete((response, failure) -> {
+            stallCheck.cancel();
+            synchronized (this) {
+                inFlightRequestCount--;
+                holding &= failure != null;
+            }
+            if (failure == null) {
+                handleResponse(writes, response);
+            } else {
+                context.router().learnFromFailure(failure);
+                writes.forEach(write -> onFailure.accept(write, RpcException.fromFailure(failure)));
+            }
+            requestFlush();
+        });
+    }
+
+    private void handleResponse(List<PendingWrite> writes, WriteResponse response) {
+        if (response.hasPartition()) {
+            context.router().learnDescriptor(response.getPartition());
+        }
+        int resultIndex = 0;
+        for (PendingWrite write : writes) {
+            List<WriteResult> results = response.getResultsList()
+                    .subList(resultIndex, resultIndex + write.getOperations().size());
+            resultIndex += results.size();
+            // The operations have one key and one entry, so the range check treats them alike. Admission can refuse
+            // some
+            // of them before that check, and those had no effect either.
+            if (hasMovedResult(results)) {
+                onFailure.accept(write, new RpcException(RpcStatus.MOVED, "the workspace moved to another partition"));
+            } else {
+                write.completeWithResults(results);
+            }
+        }
+    }
+
+    private static boolean hasMovedResult(List<WriteResult> results) {
+        for (WriteResult result : results) {
+            if (result.getOutcome() == WriteResult.Outcome.MOVED) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void handleStall(CompletableFuture<WriteResponse> call, String originalLeaderAddress) {
+        synchronized (this) {
+            if (call.isDone()) {
+                return;
+            }
+            holding = true;
+        }
+        probeLeader().thenRun(() -> {
+            if (!originalLeaderAddress.isEmpty()
+                    && !route.getClient().getLeaderAddress().equals(originalLeaderAddress)) {
+                Futures.failAfterTimeout(
+                        call,
+                        timer,
+                        REPLACED_LEADER_TIMEOUT,
+                        () -> new RpcException(RpcStatus.TIMEOUT, "the partition's leader changed before it answered"));
+            }
+        });
+    }
+
+    /** Returns a future that succeeds when a leader has answered. Concurrent callers share one probe. */
+    private CompletableFuture<?> probeLeader() {
+        CompletableFuture<GetPartitionResponse> probe = new CompletableFuture<>();
+        synchronized (this) {
+            if (leaderProbe != null) {
+                return leaderProbe;
+            }
+            leaderProbe = probe;
+        }
+        probe.whenComplete((_, failure) -> {
+            synchronized (this) {
+                leaderProbe = null;
+                holding &= failure != null && RpcException.fromFailure(failure).getStatus() != RpcStatus.OVERLOADED;
+            }
+            requestFlush();
+        });
+        GetPartitionRequest request = GetPartitionRequest.newBuilder()
+                .setPartitionId(route.getPartitionId())
+                .setLinearizable(true)
+                .build();
+        Futures.forwardOutcome(
+                reader.readFromLeader(
+                        route.getRange().getStartKey(), LogMethods.GET_PARTITION, PROBE_TIMEOUT_MILLIS, _ -> request),
+                probe);
+        return probe;
+    }
+}

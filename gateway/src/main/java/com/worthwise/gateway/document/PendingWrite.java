@@ -1,0 +1,96 @@
+package com.worthwise.gateway.document;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.gateway.http.ApiException;
+import com.worthwise.protocol.message.WriteOperation;
+import com.worthwise.protocol.message.WriteResult;
+import com.worthwise.runtime.rpc.RpcException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The operations of one request on one key, which travel in one log entry. One thread at a time owns an instance: it
+ * passes from the request to a queue, to a call, and possibly back to a queue.
+ */
+final class PendingWrite {
+    private final List<WriteOperation> operations;
+    private final int sizeBytes;
+    private final long deadlineMillis;
+    private final CompletableFuture<List<WriteOutcome>> outcomes = new CompletableFuture<>();
+    private int retryCount;
+
+    /** Why the outcome of an earlier attempt is unknown, or null if no attempt can have taken effect. */
+    private @Nullable String unknownOutcomeCause;
+
+    PendingWrite(List<WriteOperation> operations, long deadlineMillis) {
+        this.operations = operations;
+        this.deadlineMillis = deadlineMillis;
+        int totalBytes = 0;
+        for (WriteOperation operation : operations) {
+            totalBytes += operation.getSerializedSize();
+        }
+        sizeBytes = totalBytes;
+    }
+
+    List<WriteOperation> getOperations() {
+        return operations;
+    }
+
+    ByteString getKey() {
+        return operations.getFirst().getKey();
+    }
+
+    int getSizeBytes() {
+        return sizeBytes;
+    }
+
+    CompletableFuture<List<WriteOutcome>> getOutcomes() {
+        return outcomes;
+    }
+
+    boolean isExpired(long nowMillis) {
+        return nowMillis >= deadlineMillis;
+    }
+
+    /** Returns the number of earlier retries. */
+    int countRetry() {
+        return retryCount++;
+    }
+
+    void recordUnknownOutcome(RpcException failure) {
+        unknownOutcomeCause = String.valueOf(failure.getMessage());
+    }
+
+    /** A repeated sequence of operations could interleave with its first attempt, so only single ones qualify. */
+    boolean isIdempotent() {
+        return operations.size() == 1 && operations.getFirst().hasSourceVersion();
+    }
+
+    void completeWithResults(List<WriteResult> results) {
+        List<WriteOutcome> converted = new ArrayList<>(operations.size());
+        for (int index = 0; index < operations.size(); index++) {
+            WriteOperation operation = operations.get(index);
+            WriteOutcome outcome = WriteOutcome.fromResult(operation, results.get(index));
+            converted.add(outcome instanceof WriteOutcome.Failed failed ? qualifyRefusal(operation, failed) : outcome);
+        }
+        outcomes.complete(converted);
+    }
+
+    void completeWithFailure(RpcException failure) {
+        WriteOutcome.Failed refusal = new WriteOutcome.Failed(ApiException.fromFailure(failure));
+        outcomes.complete(operations.stream()
+                .map(operation -> qualifyRefusal(operation, refusal))
+                .toList());
+    }
+
+    /** A refusal describes the latest attempt only, so it cannot be reported after an unknown outcome. */
+    private WriteOutcome qualifyRefusal(WriteOperation operation, WriteOutcome.Failed refusal) {
+        if (unknownOutcomeCause == null) {
+            return refusal;
+        }
+        boolean retryable = operation.hasSourceVersion() || operation.hasIfVersion();
+        return new WriteOutcome.Failed(ApiException.ofUnknownOutcome(unknownOutcomeCause, retryable));
+    }
+}

@@ -1,0 +1,202 @@
+package com.worthwise.gateway.document;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import com.worthwise.gateway.http.ApiException;
+import com.worthwise.gateway.http.ApiRequest;
+import com.worthwise.gateway.http.AttributeJson;
+import com.worthwise.gateway.http.ErrorCode;
+import com.worthwise.gateway.http.JsonOutput;
+import com.worthwise.gateway.partition.PartitionReader;
+import com.worthwise.gateway.search.FreshnessReader;
+import com.worthwise.protocol.ChunkList;
+import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.LogMethods;
+import com.worthwise.protocol.PageText;
+import com.worthwise.protocol.message.Change;
+import com.worthwise.protocol.message.GetDocumentRequest;
+import com.worthwise.protocol.message.GetDocumentResponse;
+import com.worthwise.protocol.message.ListDocumentsRequest;
+import com.worthwise.protocol.message.ListDocumentsResponse;
+import com.worthwise.protocol.message.WorkspaceState;
+import com.worthwise.routing.NodeContext;
+import com.worthwise.runtime.http.HttpResponse;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** The linearizable reads of documents and workspaces. */
+public final class ReadApi {
+    private static final int DEFAULT_LIMIT = 100;
+    private static final int MAX_LIMIT = 1000;
+
+    /** Bounds the work for one page of a workspace that consists mostly of tombstones. */
+    private static final int MAX_READS_PER_PAGE = 64;
+
+    private static final int MAX_INLINE_PAGE_BYTES = 32 << 10;
+
+    private final PartitionReader reader;
+    private final FreshnessReader freshnessReader;
+    private final Executor workerExecutor;
+
+    public ReadApi(NodeContext context, FreshnessReader freshnessReader) {
+        this.freshnessReader = freshnessReader;
+        reader = new PartitionReader(context);
+        workerExecutor = context.environment().getWorkerExecutor();
+    }
+
+    public CompletableFuture<HttpResponse> getDocument(ApiRequest request) {
+        request.requireEmptyBody();
+        ByteString key = request.createDocumentKey();
+        String documentId = request.getPathParameter("document_id");
+        return reader.readFromLeader(
+                        key,
+                        LogMethods.GET_DOCUMENT,
+                        PartitionReader.DEFAULT_TIMEOUT_MILLIS,
+                        route -> GetDocumentRequest.newBuilder()
+                                .setPartitionId(route.getPartitionId())
+                                .setDocumentKey(key)
+                                .build())
+                .thenCompose(response -> {
+                    requireNotDeleted(response.getWorkspace());
+                    if (!response.hasDocument()) {
+                        throw new ApiException(
+                                ErrorCode.NOT_FOUND,
+                                "document " + ApiException.quoteInput(documentId) + " does not exist");
+                    }
+                    Change document = response.getDocument();
+                    boolean large = document.getPageText().size()
+                                    + document.getHeader().getChunkList().size()
+                            > MAX_INLINE_PAGE_BYTES;
+                    return CompletableFuture.supplyAsync(
+                            () -> JsonOutput.createVersionedResponse(
+                                    document.getVersion(), json -> writeDocument(json, documentId, response)),
+                            large ? workerExecutor : Runnable::run);
+                });
+    }
+
+    public CompletableFuture<HttpResponse> listDocuments(ApiRequest request) {
+        request.requireEmptyBody();
+        ByteString workspaceKey = request.createWorkspaceKey();
+        Long limit = request.findIntegerParameter("limit", 1, MAX_LIMIT);
+        String cursor = request.findParameter("cursor");
+        ListDocumentsRequest first = ListDocumentsRequest.newBuilder()
+                .setWorkspaceKey(workspaceKey)
+                .setAfterKey(cursor == null ? ByteString.EMPTY : decodeCursor(cursor, workspaceKey))
+                .setLimit(limit == null ? DEFAULT_LIMIT : limit.intValue())
+                .build();
+        return fillPage(first, new ArrayList<>(), MAX_READS_PER_PAGE);
+    }
+
+    public CompletableFuture<HttpResponse> getWorkspace(ApiRequest request) {
+        request.requireEmptyBody();
+        ByteString workspaceKey = request.createWorkspaceKey();
+        return reader.checkVersions(workspaceKey, List.of(), PartitionReader.DEFAULT_TIMEOUT_MILLIS)
+                .thenCompose(check -> {
+                    WorkspaceState workspace = check.getWorkspace();
+                    requireLive(workspace);
+                    return freshnessReader
+                            .readFreshness(workspaceKey, check)
+                            .thenApply(freshness -> JsonOutput.createResponse(200, json -> {
+                                json.writeNumberField("document_count", workspace.getDocumentCount());
+                                json.writeNumberField("chunk_count", workspace.getChunkCount());
+                                freshness.writeField(json);
+                            }));
+                });
+    }
+
+    private CompletableFuture<HttpResponse> fillPage(
+            ListDocumentsRequest request, List<ListDocumentsResponse.Entry> entries, int remainingReadCount) {
+        return reader.readFromLeader(
+                        request.getWorkspaceKey(),
+                        LogMethods.LIST_DOCUMENTS,
+                        PartitionReader.DEFAULT_TIMEOUT_MILLIS,
+                        route -> request.toBuilder()
+                                .setPartitionId(route.getPartitionId())
+                                .build())
+                .thenCompose(response -> {
+                    requireLive(response.getWorkspace());
+                    entries.addAll(response.getEntriesList());
+                    int missingCount = request.getLimit() - response.getEntriesCount();
+                    if (response.hasNextAfterKey() && missingCount > 0 && remainingReadCount > 1) {
+                        ListDocumentsRequest next = request.toBuilder()
+                                .setAfterKey(response.getNextAfterKey())
+                                .setLimit(missingCount)
+                                .build();
+                        return fillPage(next, entries, remainingReadCount - 1);
+                    }
+                    return CompletableFuture.completedFuture(JsonOutput.createResponse(200, json -> {
+                        JsonOutput.writeObjectsField(json, "documents", entries, ReadApi::writeEntry);
+                        json.writeStringField(
+                                "next_cursor",
+                                response.hasNextAfterKey() ? encodeCursor(response.getNextAfterKey()) : null);
+                    }));
+                });
+    }
+
+    private static void writeEntry(JsonGenerator json, ListDocumentsResponse.Entry entry) throws IOException {
+        json.writeStringField("document_id", Keys.getDocumentId(entry.getDocumentKey()));
+        json.writeNumberField("version", entry.getVersion());
+        JsonOutput.writeOptionalField(json, "source_version", entry.hasSourceVersion(), entry.getSourceVersion());
+    }
+
+    private static void writeDocument(JsonGenerator json, String documentId, GetDocumentResponse response)
+            throws IOException {
+        Change document = response.getDocument();
+        byte[] text = new PageText(document.getPageText()).readText();
+        json.writeStringField("document_id", documentId);
+        json.writeNumberField("version", document.getVersion());
+        JsonOutput.writeOptionalField(json, "source_version", response.hasSourceVersion(), response.getSourceVersion());
+        JsonOutput.writeTextField(json, "title", document.getHeader().getTitleBytes());
+        json.writeFieldName("text");
+        json.writeUTF8String(text, 0, text.length);
+        JsonOutput.writeStringsField(json, "readers", document.getReadersList());
+        AttributeJson.writeAttributesField(json, document.getHeader().getAttributesList());
+        ChunkList chunks = new ChunkList(document.getHeader().getChunkList());
+        json.writeArrayFieldStart("chunks");
+        for (int chunkIndex = 0; chunkIndex < chunks.getChunkCount(); chunkIndex++) {
+            json.writeStartObject();
+            json.writeNumberField("chunk_index", chunkIndex);
+            json.writeStringField("chunk_hash", chunks.getHash(chunkIndex).toString());
+            json.writeNumberField("start_byte", chunks.getStartByte(chunkIndex));
+            json.writeFieldName("text");
+            json.writeUTF8String(text, chunks.getStartByte(chunkIndex), chunks.getLengthBytes(chunkIndex));
+            json.writeEndObject();
+        }
+        json.writeEndArray();
+    }
+
+    private static String encodeCursor(ByteString afterKey) {
+        return Base64.getUrlEncoder().withoutPadding().encodeToString(afterKey.toByteArray());
+    }
+
+    private static ByteString decodeCursor(String cursor, ByteString workspaceKey) {
+        ByteString key;
+        try {
+            key = UnsafeByteOperations.unsafeWrap(Base64.getUrlDecoder().decode(cursor));
+        } catch (IllegalArgumentException _) {
+            key = ByteString.EMPTY;
+        }
+        if (!key.startsWith(workspaceKey)) {
+            throw ApiException.ofInvalidRequest("cursor is not a next_cursor of this workspace");
+        }
+        return key;
+    }
+
+    private static void requireLive(WorkspaceState workspace) {
+        requireNotDeleted(workspace);
+        if (workspace.getLatestVersion() == 0) {
+            throw new ApiException(ErrorCode.NOT_FOUND, "the workspace does not exist");
+        }
+    }
+
+    private static void requireNotDeleted(WorkspaceState workspace) {
+        if (workspace.getDeleted()) {
+            throw ApiException.ofDeletedWorkspace(workspace.getDeletedVersion());
+        }
+    }
+}

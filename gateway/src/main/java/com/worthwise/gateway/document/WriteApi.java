@@ -1,0 +1,75 @@
+package com.worthwise.gateway.document;
+
+import com.worthwise.gateway.http.ApiRequest;
+import com.worthwise.gateway.http.JsonInput;
+import com.worthwise.gateway.http.JsonOutput;
+import com.worthwise.protocol.ChunkList;
+import com.worthwise.protocol.message.DeleteWorkspace;
+import com.worthwise.protocol.message.PutWorkspace;
+import com.worthwise.protocol.message.WriteOperation;
+import com.worthwise.runtime.http.HttpResponse;
+import java.util.concurrent.CompletableFuture;
+
+/** The requests that write one document or workspace. */
+public final class WriteApi {
+    private final LogWriter writer;
+
+    public WriteApi(LogWriter writer) {
+        this.writer = writer;
+    }
+
+    public CompletableFuture<HttpResponse> putDocument(ApiRequest request) {
+        WriteOperation operation = parseFields(request).buildPut(request.createDocumentKey());
+        int chunkCount = ChunkList.countChunks(operation.getPut().getHeader().getChunkList());
+        return writer.writeOperation(operation)
+                .thenApply(version -> JsonOutput.createVersionedResponse(version, json -> {
+                    json.writeNumberField("version", version);
+                    json.writeNumberField("chunk_count", chunkCount);
+                }));
+    }
+
+    public CompletableFuture<HttpResponse> patchDocument(ApiRequest request) {
+        return writeOperation(parseFields(request).buildPatch(request.createDocumentKey()));
+    }
+
+    public CompletableFuture<HttpResponse> deleteDocument(ApiRequest request) {
+        request.requireEmptyBody();
+        OperationFields fields = new OperationFields();
+        fields.setIfVersion(request.findIfMatchVersion());
+        fields.setSourceVersion(request.findIntegerParameter("source_version", 0, JsonInput.MAX_VERSION));
+        return writeOperation(fields.buildDelete(request.createDocumentKey()));
+    }
+
+    public CompletableFuture<HttpResponse> putWorkspace(ApiRequest request) {
+        request.requireEmptyBody();
+        WriteOperation.Builder operation = WriteOperation.newBuilder()
+                .setKey(request.createWorkspaceKey())
+                .setPutWorkspace(PutWorkspace.getDefaultInstance());
+        Long ifVersion = request.findIfMatchVersion();
+        if (ifVersion != null) {
+            operation.setIfVersion(ifVersion);
+        }
+        return writeOperation(operation.build());
+    }
+
+    public CompletableFuture<HttpResponse> deleteWorkspace(ApiRequest request) {
+        request.requireEmptyBody();
+        return writeOperation(WriteOperation.newBuilder()
+                .setKey(request.createWorkspaceKey())
+                .setDeleteWorkspace(DeleteWorkspace.getDefaultInstance())
+                .build());
+    }
+
+    private CompletableFuture<HttpResponse> writeOperation(WriteOperation operation) {
+        return writer.writeOperation(operation)
+                .thenApply(version ->
+                        JsonOutput.createVersionedResponse(version, json -> json.writeNumberField("version", version)));
+    }
+
+    private static OperationFields parseFields(ApiRequest request) {
+        OperationFields fields = new OperationFields();
+        fields.setIfVersion(request.findIfMatchVersion());
+        request.parseBody(fields::readField);
+        return fields;
+    }
+}

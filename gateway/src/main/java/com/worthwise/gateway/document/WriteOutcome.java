@@ -1,0 +1,51 @@
+package com.worthwise.gateway.document;
+
+import com.worthwise.gateway.http.ApiException;
+import com.worthwise.gateway.http.ErrorCode;
+import com.worthwise.protocol.message.WriteOperation;
+import com.worthwise.protocol.message.WriteResult;
+
+/** The answer to one write operation. */
+sealed interface WriteOutcome {
+    /** The operation is on a majority of its partition's replicas. */
+    record Acknowledged(long version) implements WriteOutcome {}
+
+    /** The operation was refused, or its outcome is unknown. */
+    record Failed(ApiException error) implements WriteOutcome {}
+
+    /** Converts any result except MOVED. */
+    static WriteOutcome fromResult(WriteOperation operation, WriteResult result) {
+        return switch (result.getOutcome()) {
+            case APPLIED -> new Acknowledged(result.getVersion());
+            case NOT_FOUND -> createFailure(ErrorCode.NOT_FOUND, "the document does not exist");
+            case STALE_SOURCE_VERSION ->
+                createFailure(
+                        ErrorCode.STALE_SOURCE_VERSION,
+                        "source_version " + operation.getSourceVersion() + " is lower than the document's highest");
+            case SOURCE_VERSION_CONFLICT ->
+                createFailure(
+                        ErrorCode.SOURCE_VERSION_CONFLICT,
+                        "source_version " + operation.getSourceVersion() + " was used by a different operation");
+            case WORKSPACE_DELETED -> new Failed(ApiException.ofDeletedWorkspace(result.getVersion()));
+            case VERSION_MISMATCH ->
+                createFailure(
+                        ErrorCode.VERSION_MISMATCH,
+                        "expected version " + operation.getIfVersion() + ", but "
+                                + (result.getVersion() == 0
+                                        ? "there is no live version"
+                                        : "the version is " + result.getVersion()));
+            case BACKLOG_FULL ->
+                createFailure(
+                        ErrorCode.BACKLOG_FULL,
+                        "the backlog of changes that wait to become searchable is at its bound");
+            case DISK_FULL ->
+                createFailure(ErrorCode.OVERLOADED, "the disk of the workspace's log partition is nearly full");
+            case MOVED, UNRECOGNIZED ->
+                new Failed(ApiException.ofUnknownOutcome("unexpected outcome " + result.getOutcomeValue(), false));
+        };
+    }
+
+    private static WriteOutcome createFailure(ErrorCode code, String detail) {
+        return new Failed(new ApiException(code, detail));
+    }
+}

@@ -1,0 +1,106 @@
+package com.worthwise.gateway.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.protobuf.ByteString;
+import com.worthwise.runtime.Futures;
+import com.worthwise.runtime.http.HttpResponse;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
+import java.io.IOException;
+import java.util.Map;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** An error response. It has no stack trace, because refusals are frequent under overload. */
+public final class ApiException extends RuntimeException {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ApiException.class);
+    private static final int MAX_QUOTED_CHARS = 100;
+
+    private final ErrorCode code;
+    private final boolean retryable;
+    private final long deletedVersion;
+
+    public ApiException(ErrorCode code, String detail) {
+        this(code, detail, code.isRetryableRefusal(), 0);
+    }
+
+    private ApiException(ErrorCode code, String detail, boolean retryable, long deletedVersion) {
+        super(detail, null, false, false);
+        this.code = code;
+        this.retryable = retryable;
+        this.deletedVersion = deletedVersion;
+    }
+
+    public static ApiException ofInvalidRequest(String detail) {
+        return new ApiException(ErrorCode.INVALID_REQUEST, detail);
+    }
+
+    public static ApiException ofExceededLimit(String name, long limit, String unit) {
+        return new ApiException(ErrorCode.TOO_LARGE, name + " exceeds the limit of " + limit + " " + unit);
+    }
+
+    public static ApiException ofDeletedWorkspace(long deletedVersion) {
+        return new ApiException(
+                ErrorCode.WORKSPACE_DELETED,
+                "the workspace was deleted at version " + deletedVersion
+                        + "; to reopen it, PUT the workspace with that version in If-Match",
+                false,
+                deletedVersion);
+    }
+
+    public static ApiException ofUnknownOutcome(String cause, boolean retryable) {
+        return new ApiException(
+                ErrorCode.OUTCOME_UNKNOWN, "the request may have taken effect, or may later: " + cause, retryable, 0);
+    }
+
+    /** Returns the error for a request that failed without effect. An unexpected exception is logged. */
+    public static ApiException fromFailure(Throwable failure) {
+        Throwable cause = Futures.unwrapFailure(failure);
+        if (cause instanceof ApiException exception) {
+            return exception;
+        }
+        if (cause instanceof RpcException exception) {
+            return exception.getStatus() == RpcStatus.OVERLOADED
+                    ? new ApiException(ErrorCode.OVERLOADED, "the cluster is overloaded: " + exception.getMessage())
+                    : new ApiException(ErrorCode.UNAVAILABLE, "the cluster did not answer: " + exception.getMessage());
+        }
+        LOGGER.error("request failed unexpectedly", cause);
+        return new ApiException(
+                ErrorCode.INTERNAL_ERROR, "unexpected " + cause.getClass().getName() + "; see the gateway's log");
+    }
+
+    /** Returns client input in quotes for an error message, shortened and without lone surrogates. */
+    public static String quoteInput(String input) {
+        String shortened = input.length() > MAX_QUOTED_CHARS ? input.substring(0, MAX_QUOTED_CHARS) + "..." : input;
+        return '"' + new String(shortened.getBytes(UTF_8), UTF_8) + '"';
+    }
+
+    public ErrorCode getCode() {
+        return code;
+    }
+
+    /** Writes the fields of the problem into the current object. */
+    public void writeFields(JsonGenerator json) throws IOException {
+        json.writeNumberField("status", code.getStatus());
+        json.writeStringField("code", code.getCode());
+        JsonOutput.writeTextField(json, "detail", ByteString.copyFromUtf8(String.valueOf(getMessage())));
+        json.writeBooleanField("retryable", retryable);
+        if (code == ErrorCode.WORKSPACE_DELETED) {
+            json.writeNumberField("deleted_version", deletedVersion);
+        }
+    }
+
+    public HttpResponse toResponse() {
+        Map<String, String> headers = new TreeMap<>();
+        headers.put("content-type", "application/problem+json");
+        if (code.isRetryableRefusal()) {
+            headers.put("retry-after", "1");
+        } else if (code == ErrorCode.UNAUTHORIZED) {
+            headers.put("www-authenticate", "Bearer");
+        }
+        return new HttpResponse(code.getStatus(), headers, JsonOutput.encodeObject(this::writeFields));
+    }
+}

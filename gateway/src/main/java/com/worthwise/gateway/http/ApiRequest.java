@@ -1,0 +1,143 @@
+package com.worthwise.gateway.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.protocol.Keys;
+import com.worthwise.runtime.http.HttpRequest;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A request that was matched to a route, with its path and query parameters decoded. */
+public final class ApiRequest {
+    public static final String IF_MATCH = "If-Match";
+
+    private static final List<String> CONDITIONAL_HEADERS =
+            List.of(IF_MATCH, "If-None-Match", "If-Modified-Since", "If-Unmodified-Since", "If-Range");
+
+    private final HttpRequest request;
+    private final Map<String, String> parameters = new HashMap<>();
+
+    /**
+     * @param encodedPathParameters the percent-encoded IDs in the path, by name
+     * @param acceptedInputs the query parameters and conditional headers that the route supports
+     */
+    public ApiRequest(HttpRequest request, Map<String, String> encodedPathParameters, List<String> acceptedInputs) {
+        this.request = request;
+        encodedPathParameters.forEach((name, encoded) ->
+                parameters.put(name, Identifiers.requireValid(decodeComponent(encoded, name), name)));
+        for (String header : CONDITIONAL_HEADERS) {
+            if (request.headers().contains(header) && !acceptedInputs.contains(header)) {
+                throw ApiException.ofInvalidRequest("this request does not support the conditional header " + header);
+            }
+        }
+        int queryStart = request.uri().indexOf('?');
+        if (queryStart >= 0) {
+            parseQuery(request.uri().substring(queryStart + 1), acceptedInputs);
+        }
+    }
+
+    public String getPathParameter(String name) {
+        return Objects.requireNonNull(parameters.get(name), name);
+    }
+
+    public @Nullable String findParameter(String name) {
+        return parameters.get(name);
+    }
+
+    public @Nullable Long findIntegerParameter(String name, long min, long max) {
+        String text = parameters.get(name);
+        return text == null ? null : parseInteger(text, name, min, max);
+    }
+
+    public ByteString createWorkspaceKey() {
+        return Keys.createWorkspaceKey(getPathParameter("workspace_id"));
+    }
+
+    public ByteString createDocumentKey() {
+        return Keys.createDocumentKey(createWorkspaceKey(), getPathParameter("document_id"));
+    }
+
+    /** Returns the version in the If-Match header, or null without one. */
+    public @Nullable Long findIfMatchVersion() {
+        if (!request.headers().contains(IF_MATCH)) {
+            return null;
+        }
+        String value = String.join(", ", request.headers().getAll(IF_MATCH)).strip();
+        if (!value.startsWith("\"") || value.indexOf('"', 1) != value.length() - 1) {
+            throw ApiException.ofInvalidRequest(
+                    "If-Match must be one version in double quotes, but is " + ApiException.quoteInput(value));
+        }
+        return parseInteger(
+                value.substring(1, value.length() - 1), "the version in If-Match", 1, JsonInput.MAX_VERSION);
+    }
+
+    public void parseBody(JsonInput.FieldReader reader) {
+        JsonInput.parseBody(request.body(), reader);
+    }
+
+    /** Accepts no body, or an object without fields. */
+    public void requireEmptyBody() {
+        if (request.body().length > 0) {
+            parseBody((_, name) -> {
+                throw JsonInput.createUnknownFieldError(name);
+            });
+        }
+    }
+
+    private void parseQuery(String query, List<String> acceptedInputs) {
+        for (String pair : query.replace('+', ' ').split("&", -1)) {
+            if (pair.isEmpty()) {
+                continue;
+            }
+            String[] parts = pair.split("=", 2);
+            String name = decodeComponent(parts[0], "the name of a query parameter");
+            if (!acceptedInputs.contains(name) || name.equals(IF_MATCH)) {
+                throw ApiException.ofInvalidRequest("unknown query parameter " + ApiException.quoteInput(name));
+            }
+            if (parameters.put(name, parts.length == 2 ? decodeComponent(parts[1], name) : "") != null) {
+                throw ApiException.ofInvalidRequest("duplicate query parameter " + ApiException.quoteInput(name));
+            }
+        }
+    }
+
+    private static long parseInteger(String text, String name, long min, long max) {
+        boolean digitsOnly =
+                !text.isEmpty() && text.length() <= 18 && text.chars().allMatch(digit -> digit >= '0' && digit <= '9');
+        long value = digitsOnly ? Long.parseLong(text) : -1;
+        if (value < min || value > max) {
+            throw JsonInput.createRangeError(name, text, min, max);
+        }
+        return value;
+    }
+
+    /** Unlike the library decoders, this one refuses malformed UTF-8 instead of substituting U+FFFD. */
+    private static String decodeComponent(String encoded, String name) {
+        // The server maps each byte of the request line to one char.
+        byte[] bytes = encoded.getBytes(StandardCharsets.ISO_8859_1);
+        int length = 0;
+        for (int index = 0; index < bytes.length; index++) {
+            byte value = bytes[index];
+            if (value == '%') {
+                if (index + 2 >= bytes.length
+                        || !HexFormat.isHexDigit(bytes[index + 1])
+                        || !HexFormat.isHexDigit(bytes[index + 2])) {
+                    throw ApiException.ofInvalidRequest(name + " has malformed percent-encoding at index " + index);
+                }
+                value = (byte)
+                        (HexFormat.fromHexDigit(bytes[index + 1]) << 4 | HexFormat.fromHexDigit(bytes[index + 2]));
+                index += 2;
+            }
+            bytes[length++] = value;
+        }
+        byte[] decoded = Arrays.copyOf(bytes, length);
+        JsonInput.requireUtf8(decoded, name);
+        return new String(decoded, UTF_8);
+    }
+}

@@ -1,0 +1,252 @@
+package com.worthwise.gateway.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
+import com.google.protobuf.UnsafeByteOperations;
+import com.worthwise.runtime.http.HttpHandler;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A strict streaming reader of a request body. Each {@code read} method consumes the current value, and its {@code name}
+ * parameter names that value in the {@link ApiException} for a wrong type or range. An {@link IOException} means that
+ * the body is not JSON.
+ */
+public final class JsonInput {
+    /** The largest version and source version, 2^53 - 1. */
+    public static final long MAX_VERSION = (1L << 53) - 1;
+
+    private static final JsonFactory FACTORY = JsonFactory.builder()
+            .disable(JsonFactory.Feature.CHARSET_DETECTION)
+            .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+            .enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER)
+            .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxStringLength(HttpHandler.MAX_BODY_BYTES)
+                    .build())
+            .build();
+
+    private final JsonParser parser;
+
+    /** Consumes the value of the field {@code name}. */
+    @FunctionalInterface
+    public interface FieldReader {
+        void readField(JsonInput input, String name) throws IOException;
+    }
+
+    private JsonInput(JsonParser parser) {
+        this.parser = parser;
+    }
+
+    /** Passes each field of the object in {@code body} to {@code reader}. */
+    public static void parseBody(byte[] body, FieldReader reader) {
+        requireUtf8(body, "the request body");
+        try (JsonParser parser = FACTORY.createParser(body)) {
+            parser.nextToken();
+            new JsonInput(parser).readObject("the request body", reader);
+            if (parser.nextToken() != null) {
+                throw ApiException.ofInvalidRequest("the request body has content after its JSON object");
+            }
+        } catch (JsonProcessingException e) {
+            String cause = e.getOriginalMessage();
+            if (e instanceof StreamConstraintsException && cause.startsWith("Name length")) {
+                throw ApiException.ofExceededLimit("a field name", StreamReadConstraints.DEFAULT_MAX_NAME_LEN, "bytes");
+            }
+            throw ApiException.ofInvalidRequest("the request body is not valid JSON: " + cause
+                    + (e.getLocation() == null
+                            ? ""
+                            : " at byte " + e.getLocation().getByteOffset()));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    public static ApiException createUnknownFieldError(String name) {
+        return ApiException.ofInvalidRequest("unknown field " + ApiException.quoteInput(name));
+    }
+
+    /** Returns {@code value}, or throws for the missing field {@code name}. */
+    public static <T> T requireField(@Nullable T value, String name) {
+        if (value == null) {
+            throw ApiException.ofInvalidRequest(name + " is required");
+        }
+        return value;
+    }
+
+    /** Jackson accepts overlong forms and encoded surrogates, so bodies are checked before it parses them. */
+    static void requireUtf8(byte[] bytes, String name) {
+        if (UnsafeByteOperations.unsafeWrap(bytes).isValidUtf8()) {
+            return;
+        }
+        ByteBuffer input = ByteBuffer.wrap(bytes);
+        CharBuffer output = CharBuffer.allocate(4096);
+        var decoder = UTF_8.newDecoder();
+        while (decoder.decode(input, output, true).isOverflow()) {
+            output.clear();
+        }
+        throw ApiException.ofInvalidRequest(name + " has malformed UTF-8 at byte " + input.position());
+    }
+
+    public JsonToken getToken() {
+        return parser.currentToken();
+    }
+
+    public void readObject(String name, FieldReader reader) throws IOException {
+        requireType(getToken() == JsonToken.START_OBJECT, name, "an object");
+        Set<String> fieldNames = new HashSet<>();
+        for (String fieldName = parser.nextFieldName(); fieldName != null; fieldName = parser.nextFieldName()) {
+            requirePairedSurrogates(fieldName, "a field name");
+            if (!fieldNames.add(fieldName)) {
+                throw ApiException.ofInvalidRequest(
+                        "duplicate key " + ApiException.quoteInput(fieldName) + " in " + name);
+            }
+            parser.nextToken();
+            reader.readField(this, fieldName);
+        }
+    }
+
+    /** Enters a list, whose elements {@link #advanceToElement} then visits. */
+    public void enterList(String name) {
+        requireType(getToken() == JsonToken.START_ARRAY, name, "a list");
+    }
+
+    /** Returns false at the end of the list. */
+    public boolean advanceToElement() throws IOException {
+        return parser.nextToken() != JsonToken.END_ARRAY;
+    }
+
+    public int getDepth() {
+        return parser.getParsingContext().getNestingDepth();
+    }
+
+    /** Skips the rest of the current element of the list at {@code depth}, after an error inside that element. */
+    public void skipToDepth(int depth) throws IOException {
+        while (getDepth() > depth) {
+            parser.nextToken();
+        }
+    }
+
+    public String readString(String name) throws IOException {
+        requireType(getToken() == JsonToken.VALUE_STRING, name, "a string");
+        String value = parser.getText();
+        requirePairedSurrogates(value, name);
+        return value;
+    }
+
+    public byte[] readUtf8(String name, int maxBytes) throws IOException {
+        byte[] bytes = readString(name).getBytes(UTF_8);
+        if (bytes.length > maxBytes) {
+            throw ApiException.ofExceededLimit(name, maxBytes, "bytes");
+        }
+        return bytes;
+    }
+
+    public String readIdentifier(String name) throws IOException {
+        return Identifiers.requireValid(readString(name), name);
+    }
+
+    public List<String> readStrings(String name, int maxCount) throws IOException {
+        enterList(name);
+        String elementName = "an element of " + name;
+        List<String> values = new ArrayList<>();
+        while (advanceToElement()) {
+            if (values.size() == maxCount) {
+                throw ApiException.ofExceededLimit(name, maxCount, "elements");
+            }
+            values.add(readString(elementName));
+        }
+        return values;
+    }
+
+    public long readInteger(String name, long min, long max) throws IOException {
+        requireType(getToken() == JsonToken.VALUE_NUMBER_INT, name, "an integer");
+        if (parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER
+                || parser.getLongValue() < min
+                || parser.getLongValue() > max) {
+            throw createRangeError(name, parser.getText(), min, max);
+        }
+        return parser.getLongValue();
+    }
+
+    public double readDouble(String name) throws IOException {
+        requireType(getToken().isNumeric(), name, "a number");
+        double value = parser.getDoubleValue();
+        if (!Double.isFinite(value)) {
+            throw ApiException.ofInvalidRequest(name + " is outside the range of a 64-bit float");
+        }
+        return value;
+    }
+
+    /** Returns a number as it was written. */
+    public String readNumberLiteral(String name) throws IOException {
+        String literal = parser.getText();
+        // A negative exponent can underflow to zero as a double and still overflow the scale of a BigDecimal.
+        if (readDouble(name) == 0 && !hasSupportedScale(literal)) {
+            throw ApiException.ofInvalidRequest(name + " is outside the range of a 64-bit float");
+        }
+        return literal;
+    }
+
+    public boolean readBoolean(String name) {
+        requireType(getToken().isBoolean(), name, "true or false");
+        return getToken() == JsonToken.VALUE_TRUE;
+    }
+
+    public ApiException createTypeError(String name, String expected) {
+        String actual = switch (parser.currentToken()) {
+            case null -> "empty";
+            case VALUE_NULL -> "null";
+            case VALUE_STRING -> "a string";
+            case VALUE_NUMBER_INT -> "an integer";
+            case VALUE_NUMBER_FLOAT -> "a number with a fraction or exponent";
+            case VALUE_TRUE, VALUE_FALSE -> "a boolean";
+            case START_ARRAY -> "a list";
+            default -> "an object";
+        };
+        return ApiException.ofInvalidRequest(name + " must be " + expected + ", but is " + actual);
+    }
+
+    static ApiException createRangeError(String name, String value, long min, long max) {
+        return ApiException.ofInvalidRequest(
+                name + " must be an integer from " + min + " to " + max + ", but is " + ApiException.quoteInput(value));
+    }
+
+    private void requireType(boolean matches, String name, String expected) {
+        if (!matches) {
+            throw createTypeError(name, expected);
+        }
+    }
+
+    private static boolean hasSupportedScale(String literal) {
+        try {
+            return Math.abs((long) new BigDecimal(literal).scale()) <= 2000;
+        } catch (NumberFormatException _) {
+            return false;
+        }
+    }
+
+    private static void requirePairedSurrogates(String value, String name) {
+        for (int index = 0; index < value.length(); index++) {
+            if (Character.isSurrogate(value.charAt(index))) {
+                if (!Character.isSupplementaryCodePoint(value.codePointAt(index))) {
+                    throw ApiException.ofInvalidRequest(name + " has a lone surrogate at UTF-16 index " + index);
+                }
+                index++;
+            }
+        }
+    }
+}

@@ -1,0 +1,115 @@
+package com.worthwise.gateway.metrics;
+
+import com.worthwise.gateway.http.ErrorCode;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** Declares the meters of a gateway. Thread-safe. */
+public final class GatewayMetrics {
+    private static final String PREFIX = "worthwise.gateway.";
+    private static final Duration[] DURATION_BUCKETS = IntStream.of(
+                    1, 2, 5, 10, 20, 50, 100, 200, 250, 500, 1000, 2000, 5000, 10_000, 60_000)
+            .mapToObj(Duration::ofMillis)
+            .toArray(Duration[]::new);
+
+    private final MeterRegistry registry;
+    private final Map<Event, Counter> eventCounters = new EnumMap<>(Event.class);
+    private final Map<ErrorCode, Counter> errorCounters = new EnumMap<>(ErrorCode.class);
+    private final Map<ErrorCode, Counter> failedWriteCounters = new EnumMap<>(ErrorCode.class);
+    private final Timer searchLag;
+
+    /** The events that are counted without labels. */
+    public enum Event {
+        ACKNOWLEDGED_WRITE("writes.acknowledged", "Write operations that were acknowledged"),
+        RESENT_WRITE("writes.resent", "Write operations that were sent again after an unknown outcome"),
+        WRITE_BATCH("write.batches", "Write requests sent to log partitions"),
+        STALE_CANDIDATE("search.stale.candidates", "Candidates dropped by the version check"),
+        UNRESOLVED_CANDIDATE(
+                "search.unresolved.candidates", "Candidates dropped because a text or metadata shard lagged or failed"),
+        PARTIAL_SEARCH("search.partial", "Search responses with partial set"),
+        REFILL("search.refills", "Additional scans of a vector shard to replace dropped candidates"),
+        REPLAN("search.replans", "Searches restarted because a shard's epoch changed"),
+        HEDGED_READ("hedged.reads", "Shard reads also sent to another replica");
+
+        private final String meterName;
+        private final String description;
+
+        Event(String meterName, String description) {
+            this.meterName = meterName;
+            this.description = description;
+        }
+    }
+
+    public GatewayMetrics(MeterRegistry registry) {
+        this.registry = registry;
+        for (Event event : Event.values()) {
+            eventCounters.put(event, createCounter(event.meterName, event.description));
+        }
+        for (ErrorCode code : ErrorCode.values()) {
+            errorCounters.put(code, createCounter("errors", "Error responses", "code", code.getCode()));
+            failedWriteCounters.put(
+                    code,
+                    createCounter(
+                            "writes.failed",
+                            "Writes that were refused or have an unknown outcome, in batches too",
+                            "code",
+                            code.getCode()));
+        }
+        searchLag = createTimer("search.lag", "lag_ms of search responses");
+    }
+
+    public Timer createRequestTimer(String endpoint) {
+        return createTimer("requests", "Time from receiving a request to its response", "endpoint", endpoint);
+    }
+
+    public void registerInFlightGauges(String pool, Supplier<Number> requestCount, Supplier<Number> bodyBytes) {
+        Gauge.builder(PREFIX + "in.flight.requests", requestCount)
+                .description("Admitted requests without a response")
+                .tag("pool", pool)
+                .register(registry);
+        Gauge.builder(PREFIX + "in.flight.bytes", bodyBytes)
+                .description("Body bytes of admitted requests without a response")
+                .tag("pool", pool)
+                .register(registry);
+    }
+
+    public void countEvent(Event event) {
+        Objects.requireNonNull(eventCounters.get(event)).increment();
+    }
+
+    public void countError(ErrorCode code) {
+        Objects.requireNonNull(errorCounters.get(code)).increment();
+    }
+
+    public void countFailedWrite(ErrorCode code) {
+        Objects.requireNonNull(failedWriteCounters.get(code)).increment();
+    }
+
+    public void recordSearchLag(long lagMillis) {
+        searchLag.record(lagMillis, TimeUnit.MILLISECONDS);
+    }
+
+    private Counter createCounter(String name, String description, String... tags) {
+        return Counter.builder(PREFIX + name)
+                .description(description)
+                .tags(tags)
+                .register(registry);
+    }
+
+    private Timer createTimer(String name, String description, String... tags) {
+        return Timer.builder(PREFIX + name)
+                .description(description)
+                .tags(tags)
+                .serviceLevelObjectives(DURATION_BUCKETS)
+                .register(registry);
+    }
+}

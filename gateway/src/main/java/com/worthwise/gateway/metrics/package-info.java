@@ -1,0 +1,2 @@
+/** The meters of a gateway. */
+package com.worthwise.gateway.metrics;

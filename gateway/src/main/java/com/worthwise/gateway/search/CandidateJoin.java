@@ -1,0 +1,322 @@
+package com.worthwise.gateway.search;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import com.worthwise.gateway.metrics.GatewayMetrics;
+import com.worthwise.protocol.ChunkHash;
+import com.worthwise.protocol.ChunkList;
+import com.worthwise.protocol.DocumentMatcher;
+import com.worthwise.protocol.message.Candidate;
+import com.worthwise.protocol.message.CheckVersionsResponse;
+import com.worthwise.protocol.message.ChunkReference;
+import com.worthwise.protocol.message.Freshness;
+import com.worthwise.protocol.message.MetadataRow;
+import com.worthwise.protocol.message.Role;
+import com.worthwise.protocol.message.ShardDescriptor;
+import com.worthwise.protocol.message.WorkspaceState;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns candidates into hits, for all rounds of one search.
+ *
+ * <p>A candidate becomes a hit only if the version map has its document live at some version V, a metadata row at V or
+ * later lists its hash and passes the filter, and the text store has that hash. The first such row is pinned, so a
+ * document has one version in the response. Each step runs after the previous one has completed, so no lock is needed.
+ */
+final class CandidateJoin {
+    /** How long to wait for a text or metadata shard whose replicas are all behind the version map. */
+    private static final long MAX_LAG_WAIT_MILLIS = 1000;
+
+    /** The least time for a read, so that a scan that ends just before the deadline is not wasted. */
+    private static final long MIN_READ_MILLIS = 100;
+
+    private final ShardPlan plan;
+    private final SearchContext context;
+    private final DocumentMatcher matcher;
+    private final long deadlineMillis;
+    private final Map<ByteString, DocumentState> documentsByKey = new HashMap<>();
+    private final Set<Long> missingShardIds = new HashSet<>();
+    private final List<Hit> hits = new ArrayList<>();
+    private final List<Freshness> freshnessLimits = new ArrayList<>();
+    private @Nullable CheckVersionsResponse latestCheck;
+    private long latestCheckMillis;
+
+    /** A row and the freshness that was read before it. The freshness is null if the shard did not answer. */
+    private static final class DocumentState {
+        final ByteString key;
+        long liveVersion;
+        MetadataRow row = MetadataRow.getDefaultInstance();
+
+        @Nullable
+        Freshness freshness;
+
+        @Nullable
+        ChunkList visibleChunks;
+
+        DocumentState(ByteString key) {
+            this.key = key;
+        }
+
+        /** An absent row at a replica that has reached the live version means that a later delete removed it. */
+        boolean isLagging() {
+            return row.getVersion() < liveVersion && freshness != null && freshness.getVersion() < liveVersion;
+        }
+    }
+
+    private static final class ChunkState {
+        final Candidate candidate;
+        final DocumentState document;
+        int chunkIndex = -1;
+        ByteString text = ByteString.EMPTY;
+
+        @Nullable
+        Freshness freshness;
+
+        ChunkState(Candidate candidate, DocumentState document) {
+            this.candidate = candidate;
+            this.document = document;
+        }
+
+        /** Missing text at a replica that has reached the pinned version means that a later edit removed it. */
+        boolean isLagging() {
+            return chunkIndex >= 0
+                    && text.isEmpty()
+                    && freshness != null
+                    && freshness.getVersion() < document.row.getVersion();
+        }
+    }
+
+    CandidateJoin(ShardPlan plan, DocumentMatcher matcher, long deadlineMillis) {
+        this.plan = plan;
+        this.matcher = matcher;
+        this.deadlineMillis = deadlineMillis;
+        context = plan.context();
+    }
+
+    /** Returns the hits of all rounds, in no particular order. */
+    List<Hit> getHits() {
+        return hits;
+    }
+
+    /** Returns the freshness of each text or metadata shard that lagged or failed at the cost of a candidate. */
+    List<Freshness> getFreshnessLimits() {
+        return freshnessLimits;
+    }
+
+    boolean hasMissingShard() {
+        return !missingShardIds.isEmpty();
+    }
+
+    boolean hasCheckedVersions() {
+        return latestCheck != null;
+    }
+
+    WorkspaceState getWorkspace() {
+        return Objects.requireNonNull(latestCheck).getWorkspace();
+    }
+
+    long estimateLogTimeMillis() {
+        return Objects.requireNonNull(latestCheck).getLogTimeMillis() + context.getNowMillis() - latestCheckMillis;
+    }
+
+    /** Adds the hits among {@code candidates}. It fails if the version map cannot be read, or with MOVED. */
+    CompletableFuture<?> joinCandidates(List<Candidate> candidates) {
+        List<DocumentState> newDocuments = new ArrayList<>();
+        List<ChunkState> chunks = new ArrayList<>(candidates.size());
+        for (Candidate candidate : candidates) {
+            DocumentState document = documentsByKey.get(candidate.getDocumentKey());
+            if (document == null) {
+                document = new DocumentState(candidate.getDocumentKey());
+                documentsByKey.put(document.key, document);
+                newDocuments.add(document);
+            }
+            chunks.add(new ChunkState(candidate, document));
+        }
+        long readDeadlineMillis = getReadDeadlineMillis(Long.MAX_VALUE);
+        return CompletableFuture.allOf(
+                        checkVersions(newDocuments),
+                        readMetadata(newDocuments, readDeadlineMillis, false),
+                        readTexts(chunks, readDeadlineMillis, false))
+                .thenCompose(_ -> readMetadata(
+                        selectItems(newDocuments, DocumentState::isLagging),
+                        getReadDeadlineMillis(MAX_LAG_WAIT_MILLIS),
+                        true))
+                .thenCompose(_ -> {
+                    newDocuments.forEach(this::pinMetadata);
+                    chunks.forEach(CandidateJoin::locateChunk);
+                    return readTexts(
+                            selectItems(chunks, ChunkState::isLagging),
+                            getReadDeadlineMillis(MAX_LAG_WAIT_MILLIS),
+                            true);
+                })
+                .thenRun(() -> chunks.forEach(this::decideChunk));
+    }
+
+    private CompletableFuture<?> checkVersions(List<DocumentState> documents) {
+        if (documents.isEmpty() && latestCheck != null) {
+            return CompletableFuture.completedFuture(null);
+        }
+        long sentMillis = context.getNowMillis();
+        return context.partitionReader()
+                .checkVersions(
+                        plan.workspaceKey(),
+                        listKeys(documents),
+                        Math.max(MIN_READ_MILLIS, deadlineMillis - sentMillis))
+                .thenAccept(check -> {
+                    latestCheck = check;
+                    // The leader read its log time after the last attempt was sent, so this overstates the time since.
+                    latestCheckMillis = Math.max(sentMillis, context.getNowMillis() - MAX_LAG_WAIT_MILLIS);
+                    for (int index = 0; index < documents.size(); index++) {
+                        documents.get(index).liveVersion = check.getVersions(index);
+                    }
+                });
+    }
+
+    private CompletableFuture<?> readMetadata(List<DocumentState> documents, long readDeadlineMillis, boolean waiting) {
+        List<CompletableFuture<?>> reads = new ArrayList<>();
+        for (Map.Entry<ShardDescriptor, List<DocumentState>> entry :
+                plan.groupByShard(Role.METADATA, documents, document -> document.key)) {
+            List<DocumentState> group = entry.getValue();
+            long minVersion = waiting
+                    ? group.stream()
+                            .mapToLong(document -> document.liveVersion)
+                            .max()
+                            .orElse(0)
+                    : 0;
+            reads.add(readShard(
+                    entry.getKey(),
+                    ShardRequest.forMetadata(listKeys(group)),
+                    minVersion,
+                    readDeadlineMillis,
+                    response -> {
+                        for (int index = 0; index < group.size(); index++) {
+                            group.get(index).row = response.getRows(index);
+                            group.get(index).freshness = response.getFreshness();
+                        }
+                    }));
+        }
+        return CompletableFuture.allOf(reads.toArray(new CompletableFuture<?>[0]));
+    }
+
+    private CompletableFuture<?> readTexts(List<ChunkState> chunks, long readDeadlineMillis, boolean waiting) {
+        List<CompletableFuture<?>> reads = new ArrayList<>();
+        for (Map.Entry<ShardDescriptor, List<ChunkState>> entry :
+                plan.groupByShard(Role.TEXT, chunks, chunk -> chunk.document.key)) {
+            List<ChunkState> group = entry.getValue();
+            long minVersion = waiting
+                    ? group.stream()
+                            .mapToLong(chunk -> chunk.document.row.getVersion())
+                            .max()
+                            .orElse(0)
+                    : 0;
+            List<ChunkReference> references = new ArrayList<>(group.size());
+            for (ChunkState chunk : group) {
+                references.add(ChunkReference.newBuilder()
+                        .setDocumentKey(chunk.document.key)
+                        .setChunkHash(chunk.candidate.getChunkHash())
+                        .build());
+            }
+            reads.add(readShard(
+                    entry.getKey(), ShardRequest.forTexts(references), minVersion, readDeadlineMillis, response -> {
+                        for (int index = 0; index < group.size(); index++) {
+                            group.get(index).text = response.getTexts(index);
+                            group.get(index).freshness = response.getFreshness();
+                        }
+                    }));
+        }
+        return CompletableFuture.allOf(reads.toArray(new CompletableFuture<?>[0]));
+    }
+
+    /** The reads of one step complete concurrently, but each one's {@code onResponse} writes its own fields only. */
+    private <Q extends MessageLite, R extends MessageLite> CompletableFuture<?> readShard(
+            ShardDescriptor shard,
+            ShardRequest<Q, R> request,
+            long minVersion,
+            long readDeadlineMillis,
+            Consumer<R> onResponse) {
+        synchronized (this) {
+            if (missingShardIds.contains(shard.getShardId())) {
+                return CompletableFuture.completedFuture(null);
+            }
+        }
+        return plan.readShard(shard, request, minVersion, readDeadlineMillis).thenAccept(answer -> {
+            R response = answer.response();
+            if (response != null) {
+                onResponse.accept(response);
+                return;
+            }
+            synchronized (this) {
+                missingShardIds.add(shard.getShardId());
+                freshnessLimits.add(answer.freshness());
+            }
+        });
+    }
+
+    private void pinMetadata(DocumentState document) {
+        MetadataRow row = document.row;
+        if (document.liveVersion > 0
+                && row.getVersion() >= document.liveVersion
+                && matcher.matchesDocument(row.getReadersList(), row.getHeader().getAttributesList())) {
+            document.visibleChunks = new ChunkList(row.getHeader().getChunkList());
+        }
+    }
+
+    private static void locateChunk(ChunkState chunk) {
+        ChunkList visibleChunks = chunk.document.visibleChunks;
+        if (visibleChunks != null) {
+            chunk.chunkIndex = visibleChunks.findChunk(ChunkHash.fromBytes(chunk.candidate.getChunkHash()));
+        }
+    }
+
+    private void decideChunk(ChunkState chunk) {
+        DocumentState document = chunk.document;
+        if (document.visibleChunks != null && chunk.chunkIndex >= 0 && !chunk.text.isEmpty()) {
+            hits.add(new Hit(
+                    document.key,
+                    document.row,
+                    document.visibleChunks,
+                    chunk.chunkIndex,
+                    chunk.text,
+                    chunk.candidate.getScore()));
+            return;
+        }
+        boolean lagging = document.isLagging() || chunk.isLagging();
+        if (lagging) {
+            freshnessLimits.add(Objects.requireNonNull(document.isLagging() ? document.freshness : chunk.freshness));
+        }
+        boolean unanswered = document.liveVersion > 0 && (document.freshness == null || chunk.freshness == null);
+        context.metrics()
+                .countEvent(
+                        lagging || unanswered
+                                ? GatewayMetrics.Event.UNRESOLVED_CANDIDATE
+                                : GatewayMetrics.Event.STALE_CANDIDATE);
+    }
+
+    /** Leaves a quarter of the remaining time for replacing the candidates of a shard that does not answer. */
+    private long getReadDeadlineMillis(long maxWaitMillis) {
+        long nowMillis = context.getNowMillis();
+        return nowMillis + Math.clamp((deadlineMillis - nowMillis) * 3 / 4, MIN_READ_MILLIS, maxWaitMillis);
+    }
+
+    private static List<ByteString> listKeys(List<DocumentState> documents) {
+        List<ByteString> keys = new ArrayList<>(documents.size());
+        documents.forEach(document -> keys.add(document.key));
+        return keys;
+    }
+
+    private static <T> List<T> selectItems(List<T> items, Predicate<T> predicate) {
+        List<T> selected = new ArrayList<>(items);
+        selected.removeIf(predicate.negate());
+        return selected;
+    }
+}

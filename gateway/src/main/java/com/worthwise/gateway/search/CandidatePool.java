@@ -1,0 +1,80 @@
+package com.worthwise.gateway.search;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.protocol.message.Candidate;
+import com.worthwise.protocol.message.SearchVectorsResponse;
+import com.worthwise.protocol.message.ShardDescriptor;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The candidates of one search from all vector shards, handed out once each and in descending score. */
+final class CandidatePool {
+    private static final Comparator<Candidate> BY_DESCENDING_SCORE =
+            (left, right) -> Float.compare(right.getScore(), left.getScore());
+
+    private final Set<ChunkKey> seenChunks = new HashSet<>();
+    private final List<Candidate> unusedCandidates = new ArrayList<>();
+    private final Map<Long, OpenShard> openShardsById = new LinkedHashMap<>();
+
+    private record ChunkKey(ByteString documentKey, ByteString chunkHash) {}
+
+    /** A shard that has more candidates, none of them above {@code lowestScore}. */
+    record OpenShard(ShardDescriptor shard, int requestedCount, float lowestScore) {}
+
+    void addResponse(ShardDescriptor shard, int requestedCount, SearchVectorsResponse response) {
+        float lowestScore = Float.POSITIVE_INFINITY;
+        for (Candidate candidate : response.getCandidatesList()) {
+            lowestScore = candidate.getScore();
+            if (seenChunks.add(new ChunkKey(candidate.getDocumentKey(), candidate.getChunkHash()))) {
+                unusedCandidates.add(candidate);
+            }
+        }
+        unusedCandidates.sort(BY_DESCENDING_SCORE);
+        if (response.getExhausted()) {
+            closeShard(shard);
+        } else {
+            openShardsById.put(shard.getShardId(), new OpenShard(shard, requestedCount, lowestScore));
+        }
+    }
+
+    /** Stops expecting further candidates from {@code shard}. */
+    void closeShard(ShardDescriptor shard) {
+        openShardsById.remove(shard.getShardId());
+    }
+
+    /** Returns the shard whose unread candidates can score highest, or null if no shard has any. */
+    @Nullable
+    OpenShard findBestOpenShard() {
+        OpenShard best = null;
+        for (OpenShard open : openShardsById.values()) {
+            if (best == null || open.lowestScore() > best.lowestScore()) {
+                best = open;
+            }
+        }
+        return best;
+    }
+
+    /** Removes and returns at most {@code maxCount} candidates that no unread candidate can outscore. */
+    List<Candidate> takeCandidates(int maxCount) {
+        OpenShard open = findBestOpenShard();
+        float minScore = open == null ? Float.NEGATIVE_INFINITY : open.lowestScore();
+        int count = 0;
+        while (count < Math.min(maxCount, unusedCandidates.size())
+                && unusedCandidates.get(count).getScore() >= minScore) {
+            count++;
+        }
+        List<Candidate> taken = List.copyOf(unusedCandidates.subList(0, count));
+        unusedCandidates.subList(0, count).clear();
+        return taken;
+    }
+
+    boolean isExhausted() {
+        return unusedCandidates.isEmpty() && openShardsById.isEmpty();
+    }
+}

@@ -1,0 +1,50 @@
+package com.worthwise.gateway.search;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import com.worthwise.protocol.message.CheckVersionsResponse;
+import com.worthwise.protocol.message.Freshness;
+import com.worthwise.protocol.message.Role;
+import com.worthwise.protocol.message.ShardDescriptor;
+import com.worthwise.runtime.Futures;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Reads the freshness of a workspace from every shard of the three stores, without searching. Thread-safe. */
+public final class FreshnessReader {
+    private static final int TIMEOUT_MILLIS = 1000;
+
+    private final SearchContext context;
+
+    FreshnessReader(SearchContext context) {
+        this.context = context;
+    }
+
+    /** {@code check} is a version check of the workspace that has just returned. */
+    public CompletableFuture<FreshnessReport> readFreshness(ByteString workspaceKey, CheckVersionsResponse check) {
+        long startMillis = context.getNowMillis();
+        long committedVersion = check.getWorkspace().getLatestVersion();
+        return ShardPlan.runWithPlan(context, workspaceKey, startMillis + 2 * TIMEOUT_MILLIS, plan -> {
+                    List<CompletableFuture<Freshness>> limits = new ArrayList<>();
+                    readStore(plan, Role.VECTOR, ShardRequest.forVectorFreshness(workspaceKey, TIMEOUT_MILLIS), limits);
+                    readStore(plan, Role.METADATA, ShardRequest.forMetadata(List.of()), limits);
+                    readStore(plan, Role.TEXT, ShardRequest.forTexts(List.of()), limits);
+                    return Futures.collectResults(limits);
+                })
+                .thenApply(limits -> FreshnessReport.combineLimits(
+                        committedVersion, check.getLogTimeMillis() + context.getNowMillis() - startMillis, limits));
+    }
+
+    private <Q extends MessageLite, R extends MessageLite> void readStore(
+            ShardPlan plan, Role store, ShardRequest<Q, R> request, List<CompletableFuture<Freshness>> limits) {
+        for (ShardDescriptor shard : plan.listShards(store)) {
+            limits.add(plan.readShard(shard, request, 0, context.getNowMillis() + TIMEOUT_MILLIS)
+                    // The last known freshness of a vector shard can be that of another workspace, and this response
+                    // has no partial flag to qualify it.
+                    .thenApply(answer -> answer.response() == null && store == Role.VECTOR
+                            ? Freshness.getDefaultInstance()
+                            : answer.freshness()));
+        }
+    }
+}

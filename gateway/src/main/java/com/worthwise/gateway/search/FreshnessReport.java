@@ -1,0 +1,34 @@
+package com.worthwise.gateway.search;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.worthwise.protocol.message.Freshness;
+import java.io.IOException;
+import java.util.List;
+
+/** The {@code freshness} object of the API. */
+public record FreshnessReport(long committedVersion, long searchableVersion, long lagMillis) {
+    /**
+     * Combines the {@code limits} of the replicas that a response depends on.
+     *
+     * @param logTimeMillis the partition's log time now
+     */
+    static FreshnessReport combineLimits(long committedVersion, long logTimeMillis, List<Freshness> limits) {
+        long searchableVersion = committedVersion;
+        long lagMillis = 0;
+        for (Freshness limit : limits) {
+            if (limit.getVersion() < committedVersion) {
+                searchableVersion = Math.min(searchableVersion, limit.getVersion());
+                lagMillis = Math.max(lagMillis, Math.max(1, logTimeMillis - limit.getLogTimeMillis()));
+            }
+        }
+        return new FreshnessReport(committedVersion, searchableVersion, lagMillis);
+    }
+
+    public void writeField(JsonGenerator json) throws IOException {
+        json.writeObjectFieldStart("freshness");
+        json.writeNumberField("committed_version", committedVersion);
+        json.writeNumberField("searchable_version", searchableVersion);
+        json.writeNumberField("lag_ms", lagMillis);
+        json.writeEndObject();
+    }
+}

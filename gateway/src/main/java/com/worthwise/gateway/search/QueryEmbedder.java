@@ -1,0 +1,131 @@
+package com.worthwise.gateway.search;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.embedder.Embedder;
+import com.worthwise.embedder.EmbeddingException;
+import com.worthwise.gateway.http.ApiException;
+import com.worthwise.gateway.http.ErrorCode;
+import com.worthwise.gateway.partition.FlushTrigger;
+import com.worthwise.runtime.EventLoop;
+import com.worthwise.runtime.Futures;
+import com.worthwise.runtime.NodeEnvironment;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Embeds concurrent queries in shared calls. Thread-safe. A query whose call failed is retried alone, so that one bad
+ * input cannot fail the others twice.
+ */
+final class QueryEmbedder {
+    private static final int MAX_CONCURRENT_CALL_COUNT = 64;
+    private static final long FIRST_RETRY_DELAY_MILLIS = 5;
+    private static final long MAX_RETRY_DELAY_MILLIS = 250;
+
+    private final Embedder embedder;
+    private final EventLoop timer;
+    private final FlushTrigger trigger;
+    private final Deque<Query> queue = new ArrayDeque<>();
+    private int runningCallCount;
+
+    private static final class Query {
+        final ByteString text;
+        final CompletableFuture<float[]> vector = new CompletableFuture<>();
+        long retryDelayMillis;
+        volatile String lastError = "no response";
+
+        Query(ByteString text) {
+            this.text = text;
+        }
+
+        boolean isRetry() {
+            return retryDelayMillis > 0;
+        }
+
+        ApiException createError() {
+            return new ApiException(ErrorCode.UNAVAILABLE, "the embedder did not embed the query: " + lastError);
+        }
+    }
+
+    QueryEmbedder(NodeEnvironment environment, Embedder embedder, Duration linger) {
+        this.embedder = embedder;
+        timer = environment.getTimer();
+        trigger = new FlushTrigger(environment, linger, this::flushQueue);
+    }
+
+    CompletableFuture<float[]> embedQuery(ByteString text, Duration timeout) {
+        Query query = new Query(text);
+        Futures.failAfterTimeout(query.vector, timer, timeout, query::createError);
+        enqueueQuery(query);
+        return query.vector;
+    }
+
+    private void enqueueQuery(Query query) {
+        synchronized (this) {
+            queue.add(query);
+        }
+        trigger.requestFlush();
+    }
+
+    private void flushQueue() {
+        for (List<Query> batch = takeBatch(); !batch.isEmpty(); batch = takeBatch()) {
+            sendBatch(batch);
+        }
+    }
+
+    private synchronized List<Query> takeBatch() {
+        queue.removeIf(query -> query.vector.isDone());
+        if (queue.isEmpty() || runningCallCount >= MAX_CONCURRENT_CALL_COUNT) {
+            return List.of();
+        }
+        runningCallCount++;
+        List<Query> batch = new ArrayList<>();
+        int sizeBytes = 0;
+        do {
+            batch.add(queue.removeFirst());
+            sizeBytes += batch.getLast().text.size();
+        } while (!queue.isEmpty()
+                && !batch.getFirst().isRetry()
+                && !queue.getFirst().isRetry()
+                && batch.size() < embedder.getMaxBatchInputs()
+                && sizeBytes + queue.getFirst().text.size() <= embedder.getMaxBatchBytes());
+        return batch;
+    }
+
+    private void sendBatch(List<Query> batch) {
+        embedder.embedTexts(batch.stream().map(query -> query.text).toList()).whenComplete((vectors, failure) -> {
+            boolean backlogged;
+            synchronized (this) {
+                backlogged = runningCallCount-- == MAX_CONCURRENT_CALL_COUNT;
+            }
+            for (int index = 0; index < batch.size(); index++) {
+                if (failure == null) {
+                    batch.get(index).vector.complete(vectors.get(index));
+                } else {
+                    handleFailure(batch.get(index), Futures.unwrapFailure(failure));
+                }
+            }
+            if (backlogged) {
+                trigger.requestFlush();
+            }
+        });
+    }
+
+    private void handleFailure(Query query, Throwable failure) {
+        query.lastError = String.valueOf(failure.getMessage());
+        if (!(failure instanceof EmbeddingException exception)
+                || exception.getKind() == EmbeddingException.Kind.CONFIGURATION) {
+            query.vector.completeExceptionally(query.createError());
+            return;
+        }
+        query.retryDelayMillis =
+                Math.clamp(2 * query.retryDelayMillis, FIRST_RETRY_DELAY_MILLIS, MAX_RETRY_DELAY_MILLIS);
+        Duration delay =
+                Objects.requireNonNullElse(exception.getRetryDelay(), Duration.ofMillis(query.retryDelayMillis));
+        timer.schedule(delay, () -> enqueueQuery(query));
+    }
+}

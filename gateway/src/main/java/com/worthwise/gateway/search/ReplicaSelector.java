@@ -1,0 +1,155 @@
+package com.worthwise.gateway.search;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.protocol.message.Freshness;
+import com.worthwise.protocol.message.Replica;
+import com.worthwise.protocol.message.ShardDescriptor;
+import com.worthwise.runtime.Clock;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+
+/**
+ * Orders the replicas of a shard for a read. Thread-safe.
+ *
+ * <p>A workspace keeps to one replica, so that each replica caches its share of the workspaces only. A replica is
+ * avoided for a while after it refused or lagged, and so is a node that went silent, until it answers again. Once per
+ * {@link #PROBE_INTERVAL_MILLIS}, one read tries a silent node, and hedging protects that read.
+ */
+final class ReplicaSelector {
+    private static final long PROBE_INTERVAL_MILLIS = 500;
+    private static final long AVOIDANCE_MILLIS = 3000;
+
+    /** Replicas and shards are replaced over time. The state is a hint, so a full map is simply cleared. */
+    private static final int MAX_ENTRY_COUNT = 65_536;
+
+    private static final int READS_PER_HEDGE = 20;
+    private static final int MAX_HEDGE_CREDIT = 20 * READS_PER_HEDGE;
+
+    private final Clock clock;
+    private final Map<String, NodeState> nodesByAddress = new ConcurrentHashMap<>();
+    private final Map<Long, Long> avoidanceEndMillisByReplicaId = new ConcurrentHashMap<>();
+    private final Map<Long, ShardState> shardsById = new ConcurrentHashMap<>();
+    private final AtomicInteger hedgeCredit = new AtomicInteger(MAX_HEDGE_CREDIT);
+
+    private static final class NodeState {
+        volatile long lastResponseMillis = Long.MIN_VALUE;
+        volatile boolean silent;
+        volatile long nextProbeMillis;
+    }
+
+    private static final class ShardState {
+        volatile Freshness lastFreshness = Freshness.getDefaultInstance();
+        volatile long nextLagProbeMillis = Long.MIN_VALUE;
+    }
+
+    ReplicaSelector(Clock clock) {
+        this.clock = clock;
+    }
+
+    List<Replica> orderReplicas(ShardDescriptor shard, ByteString workspaceKey) {
+        if (hedgeCredit.get() < MAX_HEDGE_CREDIT) {
+            hedgeCredit.incrementAndGet();
+        }
+        // Shard ranges depend on the high bytes of the workspace's hash, so use its low bytes.
+        int hash = (workspaceKey.byteAt(6) & 0xFF) << 8 | (workspaceKey.byteAt(7) & 0xFF);
+        int replicaCount = shard.getReplicasCount();
+        long nowMillis = clock.getMonotonicMillis();
+        List<Replica> ordered = new ArrayList<>(replicaCount);
+        int healthyCount = 0;
+        for (int offset = 0; offset < replicaCount; offset++) {
+            Replica replica = shard.getReplicas(Math.floorMod(hash + shard.getShardId() + offset, replicaCount));
+            if (isAvoided(replica, nowMillis, healthyCount == 0)) {
+                ordered.add(replica);
+            } else {
+                ordered.add(healthyCount++, replica);
+            }
+        }
+        return ordered;
+    }
+
+    void recordResponse(Replica replica) {
+        NodeState node = getNode(replica.getAddress());
+        node.lastResponseMillis = clock.getMonotonicMillis();
+        node.silent = false;
+    }
+
+    boolean hasRespondedSince(Replica replica, long sinceMillis) {
+        return getNode(replica.getAddress()).lastResponseMillis > sinceMillis;
+    }
+
+    void recordSilence(String address) {
+        NodeState node = getNode(address);
+        node.nextProbeMillis = clock.getMonotonicMillis() + PROBE_INTERVAL_MILLIS;
+        node.silent = true;
+    }
+
+    void avoidReplica(Replica replica) {
+        clearIfFull(avoidanceEndMillisByReplicaId);
+        avoidanceEndMillisByReplicaId.put(replica.getReplicaId(), clock.getMonotonicMillis() + AVOIDANCE_MILLIS);
+    }
+
+    /** Limits the hedges against slow but responsive nodes to a small share of reads, which an overload survives. */
+    boolean tryAcquireHedge() {
+        return hedgeCredit.getAndUpdate(credit -> credit >= READS_PER_HEDGE ? credit - READS_PER_HEDGE : credit)
+                >= READS_PER_HEDGE;
+    }
+
+    boolean tryAcquireLagProbe(ShardDescriptor shard) {
+        ShardState state = getShard(shard);
+        long nowMillis = clock.getMonotonicMillis();
+        if (nowMillis < state.nextLagProbeMillis) {
+            return false;
+        }
+        state.nextLagProbeMillis = nowMillis + PROBE_INTERVAL_MILLIS;
+        return true;
+    }
+
+    void recordFreshness(ShardDescriptor shard, Freshness freshness) {
+        getShard(shard).lastFreshness = freshness;
+    }
+
+    /** Returns the freshness that {@code shard} last reported, or version 0. */
+    Freshness getLastFreshness(ShardDescriptor shard) {
+        return getShard(shard).lastFreshness;
+    }
+
+    private boolean isAvoided(Replica replica, long nowMillis, boolean mayProbe) {
+        Long avoidanceEndMillis = avoidanceEndMillisByReplicaId.get(replica.getReplicaId());
+        if (avoidanceEndMillis != null && nowMillis < avoidanceEndMillis) {
+            return true;
+        }
+        NodeState node = getNode(replica.getAddress());
+        if (node.silent && mayProbe && nowMillis >= node.nextProbeMillis) {
+            node.nextProbeMillis = nowMillis + PROBE_INTERVAL_MILLIS;
+            return false;
+        }
+        return node.silent;
+    }
+
+    private NodeState getNode(String address) {
+        return getOrCreateEntry(nodesByAddress, address, NodeState::new);
+    }
+
+    private ShardState getShard(ShardDescriptor shard) {
+        return getOrCreateEntry(shardsById, shard.getShardId(), ShardState::new);
+    }
+
+    private static <K, V> V getOrCreateEntry(Map<K, V> map, K key, Supplier<V> createValue) {
+        V value = map.get(key);
+        if (value != null) {
+            return value;
+        }
+        clearIfFull(map);
+        return map.computeIfAbsent(key, _ -> createValue.get());
+    }
+
+    private static void clearIfFull(Map<?, ?> map) {
+        if (map.size() >= MAX_ENTRY_COUNT) {
+            map.clear();
+        }
+    }
+}

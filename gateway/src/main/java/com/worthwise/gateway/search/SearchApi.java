@@ -1,0 +1,126 @@
+package com.worthwise.gateway.search;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import com.worthwise.embedder.Embedder;
+import com.worthwise.gateway.http.ApiException;
+import com.worthwise.gateway.http.ApiRequest;
+import com.worthwise.gateway.http.ErrorCode;
+import com.worthwise.gateway.metrics.GatewayMetrics;
+import com.worthwise.gateway.partition.PartitionReader;
+import com.worthwise.protocol.message.SearchVectorsRequest;
+import com.worthwise.routing.NodeContext;
+import com.worthwise.runtime.Futures;
+import com.worthwise.runtime.NodeEnvironment;
+import com.worthwise.runtime.http.HttpResponse;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** {@code POST W/search}. Thread-safe. */
+public final class SearchApi {
+    /** The pause between executions while {@code min_version} is not reached for a reason other than the vector store. */
+    private static final Duration MIN_VERSION_POLL_INTERVAL = Duration.ofMillis(50);
+
+    private static final int MAX_INLINE_HIT_COUNT = 100;
+
+    private final SearchContext context;
+    private final QueryEmbedder queryEmbedder;
+    private final int dimensions;
+    private final String model;
+
+    public SearchApi(
+            NodeContext node, Embedder embedder, GatewayMetrics metrics, Duration queryLinger, Duration hedgeDelay) {
+        NodeEnvironment environment = node.environment();
+        ReplicaSelector selector = new ReplicaSelector(environment.getClock());
+        context =
+                new SearchContext(environment, node.router(), new PartitionReader(node), selector, metrics, hedgeDelay);
+        queryEmbedder = new QueryEmbedder(environment, embedder, queryLinger);
+        dimensions = embedder.getDimensions();
+        model = embedder.getModel();
+    }
+
+    /** Returns a reader that shares this instance's knowledge of replicas. */
+    public FreshnessReader createFreshnessReader() {
+        return new FreshnessReader(context);
+    }
+
+    public CompletableFuture<HttpResponse> searchWorkspace(ApiRequest request) {
+        SearchQuery query = SearchQuery.parseRequest(request, dimensions);
+        long deadlineMillis = context.getNowMillis() + query.getTimeoutMillis();
+        SearchVectorsRequest.Builder template = SearchVectorsRequest.newBuilder()
+                .setWorkspaceKey(request.createWorkspaceKey())
+                .setFilter(query.buildFilter())
+                .setModel(model)
+                .setExact(query.isExact());
+        return resolveVector(query)
+                .thenCompose(vector -> executeSearch(
+                        query, template.setQueryVector(encodeVector(vector)).build(), deadlineMillis, null))
+                .thenCompose(this::createResponse);
+    }
+
+    private CompletableFuture<float[]> resolveVector(SearchQuery query) {
+        ByteString text = query.getText();
+        return text == null
+                ? CompletableFuture.completedFuture(Objects.requireNonNull(query.getVector()))
+                : queryEmbedder.embedQuery(text, Duration.ofMillis(query.getTimeoutMillis()));
+    }
+
+    /** {@code earlierResult} is that of the previous execution, which did not reach {@code min_version}. */
+    private CompletableFuture<SearchResult> executeSearch(
+            SearchQuery query,
+            SearchVectorsRequest template,
+            long deadlineMillis,
+            @Nullable SearchResult earlierResult) {
+        return ShardPlan.runWithPlan(
+                        context,
+                        template.getWorkspaceKey(),
+                        deadlineMillis,
+                        plan -> new SearchExecution(plan, query, template, deadlineMillis).start())
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                        earlierResult == null ? failure : createNotSearchableError(query, earlierResult)))
+                .thenCompose(result -> {
+                    if (result.freshness().searchableVersion() >= query.getMinVersion()) {
+                        return CompletableFuture.completedFuture(result);
+                    }
+                    long remainingMillis = deadlineMillis - context.getNowMillis();
+                    if (remainingMillis <= 0) {
+                        throw createNotSearchableError(query, result);
+                    }
+                    Duration delay = Duration.ofMillis(Math.min(remainingMillis, MIN_VERSION_POLL_INTERVAL.toMillis()));
+                    return Futures.createDelay(context.environment().getTimer(), delay)
+                            .thenCompose(_ -> executeSearch(query, template, deadlineMillis, result));
+                });
+    }
+
+    private CompletableFuture<HttpResponse> createResponse(SearchResult result) {
+        context.metrics().recordSearchLag(result.freshness().lagMillis());
+        if (result.partial()) {
+            context.metrics().countEvent(GatewayMetrics.Event.PARTIAL_SEARCH);
+        }
+        return result.hits().size() <= MAX_INLINE_HIT_COUNT
+                ? CompletableFuture.completedFuture(result.toResponse())
+                : CompletableFuture.supplyAsync(
+                        result::toResponse, context.environment().getWorkerExecutor());
+    }
+
+    private static ApiException createNotSearchableError(SearchQuery query, SearchResult result) {
+        return new ApiException(
+                ErrorCode.VERSION_NOT_SEARCHABLE,
+                "min_version %d was not searchable within timeout_ms %d: searchable_version=%d committed_version=%d"
+                        .formatted(
+                                query.getMinVersion(),
+                                query.getTimeoutMillis(),
+                                result.freshness().searchableVersion(),
+                                result.freshness().committedVersion()));
+    }
+
+    private static ByteString encodeVector(float[] vector) {
+        ByteBuffer bytes = ByteBuffer.allocate(vector.length * Float.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+        bytes.asFloatBuffer().put(vector);
+        return UnsafeByteOperations.unsafeWrap(bytes.array());
+    }
+}

@@ -1,0 +1,177 @@
+package com.worthwise.gateway.search;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import com.worthwise.gateway.http.ApiException;
+import com.worthwise.gateway.http.ApiRequest;
+import com.worthwise.gateway.http.AttributeJson;
+import com.worthwise.gateway.http.JsonInput;
+import com.worthwise.protocol.message.AttributeCondition;
+import com.worthwise.protocol.message.AttributeValue;
+import com.worthwise.protocol.message.DocumentFilter;
+import java.io.IOException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The validated body of a search request. It has either a text or a vector. */
+final class SearchQuery {
+    private static final int MAX_QUERY_BYTES = 8 << 10;
+    private static final int MAX_TOP_K = 1000;
+    private static final int MAX_PRINCIPAL_COUNT = 10_000;
+    private static final int MAX_TIMEOUT_MILLIS = 60_000;
+
+    /** The most values in one filter. No 16 KiB of attributes comes near it, and it bounds the memory of a request. */
+    private static final int MAX_FILTER_VALUE_COUNT = 100_000;
+
+    private final int dimensions;
+    private final DocumentFilter.Builder filter = DocumentFilter.newBuilder().addPrincipals("*");
+    private @Nullable ByteString text;
+    private float @Nullable [] vector;
+    private int topK = 10;
+    private long minVersion;
+    private boolean exact;
+    private long timeoutMillis = 2000;
+    private int filterValueCount;
+
+    private SearchQuery(int dimensions) {
+        this.dimensions = dimensions;
+    }
+
+    static SearchQuery parseRequest(ApiRequest request, int dimensions) {
+        SearchQuery query = new SearchQuery(dimensions);
+        request.parseBody(query::readField);
+        if ((query.text == null) == (query.vector == null)) {
+            throw ApiException.ofInvalidRequest("exactly one of query and vector is required");
+        }
+        return query;
+    }
+
+    @Nullable
+    ByteString getText() {
+        return text;
+    }
+
+    /** Returns the vector, scaled to unit length. */
+    float @Nullable [] getVector() {
+        return vector;
+    }
+
+    DocumentFilter buildFilter() {
+        return filter.build();
+    }
+
+    int getTopK() {
+        return topK;
+    }
+
+    long getMinVersion() {
+        return minVersion;
+    }
+
+    boolean isExact() {
+        return exact;
+    }
+
+    long getTimeoutMillis() {
+        return timeoutMillis;
+    }
+
+    private void readField(JsonInput input, String name) throws IOException {
+        switch (name) {
+            case "query" -> {
+                text = UnsafeByteOperations.unsafeWrap(input.readUtf8(name, MAX_QUERY_BYTES));
+                if (text.isEmpty()) {
+                    throw ApiException.ofInvalidRequest("query must not be empty");
+                }
+            }
+            case "vector" -> vector = readVector(input);
+            case "top_k" -> topK = (int) input.readInteger(name, 1, MAX_TOP_K);
+            case "principals" ->
+                filter.clearPrincipals().addAllPrincipals(input.readStrings(name, MAX_PRINCIPAL_COUNT));
+            case "filter" -> input.readObject(name, this::readCondition);
+            case "min_version" -> minVersion = input.readInteger(name, 0, JsonInput.MAX_VERSION);
+            case "exact" -> exact = input.readBoolean(name);
+            case "timeout_ms" -> timeoutMillis = input.readInteger(name, 1, MAX_TIMEOUT_MILLIS);
+            default -> throw JsonInput.createUnknownFieldError(name);
+        }
+    }
+
+    private float[] readVector(JsonInput input) throws IOException {
+        input.enterList("vector");
+        double[] values = new double[dimensions];
+        double maxMagnitude = 0;
+        int count = 0;
+        for (; input.advanceToElement(); count++) {
+            double value = input.readDouble("an element of vector");
+            values[count % dimensions] = value;
+            maxMagnitude = Math.max(maxMagnitude, Math.abs(value));
+        }
+        if (count != dimensions) {
+            throw ApiException.ofInvalidRequest("vector must have " + dimensions + " dimensions, but has " + count);
+        }
+        if (maxMagnitude == 0) {
+            throw ApiException.ofInvalidRequest("vector must not be all zeros");
+        }
+        // Dividing by the largest magnitude first keeps the squares from overflowing or vanishing.
+        double squareSum = 0;
+        for (int index = 0; index < dimensions; index++) {
+            values[index] /= maxMagnitude;
+            squareSum += values[index] * values[index];
+        }
+        double length = Math.sqrt(squareSum);
+        float[] unitVector = new float[dimensions];
+        for (int index = 0; index < dimensions; index++) {
+            unitVector[index] = (float) (values[index] / length);
+        }
+        return unitVector;
+    }
+
+    private void readCondition(JsonInput input, String attributeName) throws IOException {
+        String name = "the filter on " + ApiException.quoteInput(attributeName);
+        AttributeCondition.Builder condition = AttributeCondition.newBuilder().setName(attributeName);
+        countFilterValue();
+        switch (input.getToken()) {
+            case START_OBJECT -> {
+                input.readObject(name, (_, operator) -> readBound(input, operator, name, condition));
+                if (!condition.hasGt() && !condition.hasGte() && !condition.hasLt() && !condition.hasLte()) {
+                    throw ApiException.ofInvalidRequest(name + " needs at least one of gt, gte, lt and lte");
+                }
+            }
+            case START_ARRAY -> {
+                while (input.advanceToElement()) {
+                    countFilterValue();
+                    condition.addAnyOf(AttributeJson.readScalar(
+                            input, "an element of " + name, "a string, a number or a boolean"));
+                }
+            }
+            default ->
+                condition.addAnyOf(AttributeJson.readScalar(input, name, "a value, a list or an object of bounds"));
+        }
+        filter.addConditions(condition);
+    }
+
+    private void countFilterValue() {
+        if (++filterValueCount > MAX_FILTER_VALUE_COUNT) {
+            throw ApiException.ofExceededLimit("filter", MAX_FILTER_VALUE_COUNT, "values");
+        }
+    }
+
+    private static void readBound(
+            JsonInput input, String operator, String filterName, AttributeCondition.Builder condition)
+            throws IOException {
+        Consumer<AttributeValue> setBound = switch (operator) {
+            case "gt" -> condition::setGt;
+            case "gte" -> condition::setGte;
+            case "lt" -> condition::setLt;
+            case "lte" -> condition::setLte;
+            default ->
+                throw ApiException.ofInvalidRequest("unknown field " + ApiException.quoteInput(operator) + " in "
+                        + filterName + ": expected gt, gte, lt or lte");
+        };
+        String name = operator + " in " + filterName;
+        if (input.getToken().isBoolean()) {
+            throw input.createTypeError(name, "a number or a string");
+        }
+        setBound.accept(AttributeJson.readScalar(input, name, "a number or a string"));
+    }
+}

@@ -1,0 +1,16 @@
+package com.worthwise.gateway.search;
+
+import com.worthwise.gateway.http.JsonOutput;
+import com.worthwise.runtime.http.HttpResponse;
+import java.util.List;
+
+/** The body of a search response. */
+record SearchResult(List<Hit> hits, FreshnessReport freshness, boolean partial) {
+    HttpResponse toResponse() {
+        return JsonOutput.createResponse(200, json -> {
+            JsonOutput.writeObjectsField(json, "hits", hits, Hit::writeFields);
+            freshness.writeField(json);
+            json.writeBooleanField("partial", partial);
+        });
+    }
+}

@@ -1,0 +1,120 @@
+package com.worthwise.gateway.search;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import com.worthwise.gateway.metrics.GatewayMetrics;
+import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.ShardTables;
+import com.worthwise.protocol.message.PartitionDescriptor;
+import com.worthwise.protocol.message.Role;
+import com.worthwise.protocol.message.ShardDescriptor;
+import com.worthwise.routing.PartitionRoute;
+import com.worthwise.routing.PartitionRouter;
+import com.worthwise.runtime.Futures;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The shards that cover one workspace exactly once, taken from one descriptor of its partition. */
+record ShardPlan(SearchContext context, ByteString workspaceKey, PartitionRoute route, PartitionDescriptor descriptor) {
+    private static final Duration REPLAN_DELAY = Duration.ofMillis(10);
+
+    /** Runs {@code action} on the current plan, and on a new one after each MOVED failure before the deadline. */
+    static <T> CompletableFuture<T> runWithPlan(
+            SearchContext context,
+            ByteString workspaceKey,
+            long deadlineMillis,
+            Function<ShardPlan, CompletableFuture<T>> action) {
+        return createPlan(context, workspaceKey, deadlineMillis)
+                .thenCompose(plan -> plan.runAction(action).exceptionallyCompose(failure -> {
+                    if (!context.router().learnFromFailure(failure) || context.getNowMillis() >= deadlineMillis) {
+                        return CompletableFuture.failedFuture(failure);
+                    }
+                    context.metrics().countEvent(GatewayMetrics.Event.REPLAN);
+                    return plan.waitForNewerDescriptor()
+                            .thenCompose(_ -> runWithPlan(context, workspaceKey, deadlineMillis, action));
+                }));
+    }
+
+    List<ShardDescriptor> listShards(Role store) {
+        return ShardTables.findShards(descriptor, store, Keys.getPrefixRange(workspaceKey));
+    }
+
+    /** Groups {@code items} by the shard of {@code store} that holds their document key. */
+    <T> List<Map.Entry<ShardDescriptor, List<T>>> groupByShard(
+            Role store, List<T> items, Function<T, ByteString> getDocumentKey) {
+        if (items.isEmpty()) {
+            return List.of();
+        }
+        List<ShardDescriptor> shards = listShards(store);
+        if (shards.size() == 1) {
+            return List.of(Map.entry(shards.getFirst(), items));
+        }
+        List<Map.Entry<ShardDescriptor, List<T>>> groups = new ArrayList<>();
+        for (ShardDescriptor shard : shards) {
+            List<T> group = new ArrayList<>();
+            for (T item : items) {
+                if (KeyRanges.containsKey(shard.getRange(), getDocumentKey.apply(item))) {
+                    group.add(item);
+                }
+            }
+            if (!group.isEmpty()) {
+                groups.add(Map.entry(shard, group));
+            }
+        }
+        return groups;
+    }
+
+    /** Returns true if this node has learned that {@code shard} was changed or replaced. */
+    boolean isOutdated(ShardDescriptor shard) {
+        PartitionDescriptor newest = route.getDescriptor();
+        return newest != null
+                && newest.getEpoch() > descriptor.getEpoch()
+                && !newest.getShardsList().contains(shard);
+    }
+
+    /** Reads from {@code shard}, as {@link ShardRead} describes. */
+    <Q extends MessageLite, R extends MessageLite> CompletableFuture<ShardAnswer<R>> readShard(
+            ShardDescriptor shard, ShardRequest<Q, R> request, long minVersion, long deadlineMillis) {
+        return new ShardRead<>(this, shard, request, minVersion, deadlineMillis).start();
+    }
+
+    static RpcException createMovedFailure() {
+        return new RpcException(RpcStatus.MOVED, "the workspace's shards changed during the request");
+    }
+
+    private static CompletableFuture<ShardPlan> createPlan(
+            SearchContext context, ByteString workspaceKey, long deadlineMillis) {
+        PartitionRouter router = context.router();
+        CompletableFuture<ShardPlan> plan = router.resolveRoute(workspaceKey)
+                .thenCompose(route -> router.resolveDescriptor(route)
+                        .thenApply(descriptor -> new ShardPlan(context, workspaceKey, route, descriptor)));
+        return Futures.failAfterTimeout(
+                plan,
+                context.environment().getTimer(),
+                Duration.ofMillis(Math.max(1, deadlineMillis - context.getNowMillis())),
+                () -> new RpcException(RpcStatus.TIMEOUT, "the workspace's log partition did not return its shards"));
+    }
+
+    private <T> CompletableFuture<T> runAction(Function<ShardPlan, CompletableFuture<T>> action) {
+        return KeyRanges.containsKey(descriptor.getRange(), workspaceKey)
+                ? action.apply(this)
+                : CompletableFuture.failedFuture(createMovedFailure());
+    }
+
+    private CompletableFuture<@Nullable Void> waitForNewerDescriptor() {
+        PartitionDescriptor newest = route.getDescriptor();
+        if (newest != null && newest.getEpoch() > descriptor.getEpoch()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        context.router().refreshDescriptor(route);
+        return Futures.createDelay(context.environment().getTimer(), REPLAN_DELAY);
+    }
+}

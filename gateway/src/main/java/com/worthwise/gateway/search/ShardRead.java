@@ -1,0 +1,281 @@
+package com.worthwise.gateway.search;
+
+import com.google.protobuf.MessageLite;
+import com.worthwise.gateway.metrics.GatewayMetrics;
+import com.worthwise.protocol.message.ReadTarget;
+import com.worthwise.protocol.message.Replica;
+import com.worthwise.protocol.message.ShardDescriptor;
+import com.worthwise.runtime.EventLoop;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One read from a shard, with failover and hedging between its replicas.
+ *
+ * <p>It ends with the first response whose freshness reaches {@code minVersion}. At the deadline it ends with the
+ * freshest response so far, or with none. It fails only with MOVED. A replica has at most one attempt running. The state
+ * is guarded by this object's lock, which is never held while calling out.
+ */
+final class ShardRead<Q extends MessageLite, R extends MessageLite> {
+    /** How long a replica waits for {@code minVersion} in one attempt. */
+    private static final int MAX_WAIT_MILLIS = 200;
+
+    /** A responsive node gets this many hedge delays before a budgeted hedge. */
+    private static final int SLOW_READ_DELAY_COUNT = 4;
+
+    private static final long DESCRIPTOR_REFRESH_MILLIS = 250;
+
+    private final ShardPlan plan;
+    private final SearchContext context;
+    private final ReplicaSelector selector;
+    private final ShardDescriptor shard;
+    private final ShardRequest<Q, R> request;
+    private final long minVersion;
+    private final long deadlineMillis;
+    private final long startMillis;
+    private final List<Attempts> replicas = new ArrayList<>();
+    private final CompletableFuture<ShardAnswer<R>> result = new CompletableFuture<>();
+
+    private volatile EventLoop.@Nullable ScheduledTask nextCheck;
+    private long nextRefreshMillis;
+    private @Nullable R freshestResponse;
+    private @Nullable RpcException lastFailure;
+
+    /** The attempts at one replica. */
+    private static final class Attempts {
+        final Replica replica;
+        boolean started;
+        boolean running;
+        boolean overloaded;
+        boolean lagging;
+        long sentMillis;
+
+        Attempts(Replica replica) {
+            this.replica = replica;
+        }
+    }
+
+    ShardRead(ShardPlan plan, ShardDescriptor shard, ShardRequest<Q, R> request, long minVersion, long deadlineMillis) {
+        this.plan = plan;
+        this.shard = shard;
+        this.request = request;
+        this.minVersion = minVersion;
+        this.deadlineMillis = deadlineMillis;
+        context = plan.context();
+        selector = context.selector();
+        startMillis = context.getNowMillis();
+        nextRefreshMillis = startMillis + DESCRIPTOR_REFRESH_MILLIS;
+        for (Replica replica : selector.orderReplicas(shard, plan.workspaceKey())) {
+            replicas.add(new Attempts(replica));
+        }
+    }
+
+    CompletableFuture<ShardAnswer<R>> start() {
+        scheduleCheck();
+        sendAttempt(claimReplica(false));
+        return result;
+    }
+
+    /** Returns the first replica that was not tried, or with {@code mayRepeat} the one that has been idle longest. */
+    private synchronized @Nullable Attempts claimReplica(boolean mayRepeat) {
+        Attempts chosen = null;
+        for (Attempts attempts : replicas) {
+            if (!attempts.started) {
+                chosen = attempts;
+                break;
+            }
+            if (mayRepeat && !attempts.running && (chosen == null || attempts.sentMillis < chosen.sentMillis)) {
+                chosen = attempts;
+            }
+        }
+        if (chosen != null) {
+            chosen.started = true;
+            chosen.running = true;
+            chosen.sentMillis = context.getNowMillis();
+        }
+        return chosen;
+    }
+
+    private void sendAttempt(@Nullable Attempts attempts) {
+        if (attempts == null || result.isDone()) {
+            return;
+        }
+        long remainingMillis = Math.max(1, deadlineMillis - context.getNowMillis());
+        ReadTarget target = ReadTarget.newBuilder()
+                .setReplicaId(attempts.replica.getReplicaId())
+                .setShardEpoch(shard.getEpoch())
+                .setMinVersion(minVersion)
+                .setMaxWaitMillis((int) Math.min(MAX_WAIT_MILLIS, remainingMillis / 2))
+                .build();
+        context.environment()
+                .getTransport()
+                .call(
+                        attempts.replica.getAddress(),
+                        request.method(),
+                        request.createRequest().apply(target),
+                        Duration.ofMillis(remainingMillis))
+                .whenComplete((response, failure) -> {
+                    if (failure == null) {
+                        handleResponse(attempts, response);
+                    } else {
+                        handleFailure(attempts, RpcException.fromFailure(failure));
+                    }
+                });
+    }
+
+    private void handleResponse(Attempts attempts, R response) {
+        selector.recordResponse(attempts.replica);
+        boolean sufficient = getVersion(response) >= minVersion;
+        synchronized (this) {
+            attempts.running = false;
+            attempts.lagging = !sufficient;
+            if (freshestResponse == null || getVersion(response) > getVersion(freshestResponse)) {
+                freshestResponse = response;
+            }
+            avoidOvertakenReplicas(getVersion(freshestResponse));
+        }
+        if (sufficient) {
+            finishRead();
+        } else {
+            sendAttempt(claimReplica(false));
+        }
+    }
+
+    /** A replica lags if it waited in vain for a version that another replica has. */
+    private void avoidOvertakenReplicas(long freshestVersion) {
+        if (minVersion > 0 && freshestVersion >= minVersion) {
+            for (Attempts attempts : replicas) {
+                if (attempts.lagging && !attempts.running) {
+                    selector.avoidReplica(attempts.replica);
+                }
+            }
+        }
+    }
+
+    private void handleFailure(Attempts attempts, RpcException failure) {
+        switch (failure.getStatus()) {
+            case MOVED -> {
+                failRead(failure);
+                return;
+            }
+            case UNREACHABLE, CONNECTION_LOST -> selector.recordSilence(attempts.replica.getAddress());
+            case UNAVAILABLE, INTERNAL -> selector.avoidReplica(attempts.replica);
+            default -> {}
+        }
+        boolean allOverloaded;
+        synchronized (this) {
+            attempts.running = false;
+            attempts.overloaded = failure.getStatus() == RpcStatus.OVERLOADED;
+            lastFailure = failure;
+            allOverloaded = replicas.stream().allMatch(other -> other.overloaded);
+        }
+        if (allOverloaded) {
+            finishRead();
+        } else {
+            sendAttempt(claimReplica(false));
+        }
+    }
+
+    private void scheduleCheck() {
+        long delayMillis = Math.clamp(
+                deadlineMillis - context.getNowMillis(),
+                1,
+                Math.max(1, context.hedgeDelay().toMillis()));
+        nextCheck = context.environment().getTimer().schedule(Duration.ofMillis(delayMillis), this::checkProgress);
+    }
+
+    private void checkProgress() {
+        long nowMillis = context.getNowMillis();
+        if (result.isDone()) {
+            return;
+        }
+        if (plan.isOutdated(shard)) {
+            failRead(ShardPlan.createMovedFailure());
+        } else if (nowMillis >= deadlineMillis) {
+            if (!hasResponse()) {
+                context.router().refreshDescriptor(plan.route());
+            }
+            finishRead();
+        } else {
+            scheduleCheck();
+            if (nowMillis >= nextRefreshMillis && !hasResponse()) {
+                // Every replica may have been replaced, and then nobody is left to answer MOVED.
+                nextRefreshMillis = nowMillis + DESCRIPTOR_REFRESH_MILLIS;
+                context.router().refreshDescriptor(plan.route());
+            }
+            if (needsAnotherAttempt(nowMillis)) {
+                sendAttempt(claimReplica(true));
+            }
+        }
+    }
+
+    private synchronized boolean needsAnotherAttempt(long nowMillis) {
+        long delayMillis = context.hedgeDelay().toMillis();
+        int runningCount = 0;
+        boolean responsive = false;
+        for (Attempts attempts : replicas) {
+            if (!attempts.running) {
+                continue;
+            }
+            runningCount++;
+            long allowedMillis = minVersion == 0 ? delayMillis : delayMillis + MAX_WAIT_MILLIS;
+            if (nowMillis - attempts.sentMillis < allowedMillis
+                    || selector.hasRespondedSince(attempts.replica, nowMillis - delayMillis)) {
+                responsive = true;
+            } else {
+                selector.recordSilence(attempts.replica.getAddress());
+            }
+        }
+        if (runningCount == 0 || runningCount == replicas.size()) {
+            return runningCount == 0;
+        }
+        // A read that waits for a version asks every replica, because any of them can get there first.
+        boolean hedged = !responsive
+                || minVersion > 0
+                || (nowMillis - startMillis >= SLOW_READ_DELAY_COUNT * delayMillis && selector.tryAcquireHedge());
+        if (hedged) {
+            context.metrics().countEvent(GatewayMetrics.Event.HEDGED_READ);
+        }
+        return hedged;
+    }
+
+    private synchronized boolean hasResponse() {
+        return freshestResponse != null;
+    }
+
+    private void finishRead() {
+        ShardAnswer<R> answer;
+        synchronized (this) {
+            if (freshestResponse == null) {
+                answer = new ShardAnswer<>(shard, null, selector.getLastFreshness(shard), lastFailure);
+            } else {
+                answer = new ShardAnswer<>(
+                        shard, freshestResponse, request.getFreshness().apply(freshestResponse), null);
+                selector.recordFreshness(shard, answer.freshness());
+            }
+        }
+        cancelCheck();
+        result.complete(answer);
+    }
+
+    private void failRead(RpcException failure) {
+        cancelCheck();
+        result.completeExceptionally(failure);
+    }
+
+    private void cancelCheck() {
+        EventLoop.ScheduledTask check = nextCheck;
+        if (check != null) {
+            check.cancel();
+        }
+    }
+
+    private long getVersion(R response) {
+        return request.getFreshness().apply(response).getVersion();
+    }
+}

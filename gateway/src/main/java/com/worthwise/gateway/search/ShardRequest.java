@@ -1,0 +1,57 @@
+package com.worthwise.gateway.search;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import com.worthwise.protocol.StoreMethods;
+import com.worthwise.protocol.message.ChunkReference;
+import com.worthwise.protocol.message.Freshness;
+import com.worthwise.protocol.message.GetChunkTextsRequest;
+import com.worthwise.protocol.message.GetChunkTextsResponse;
+import com.worthwise.protocol.message.GetMetadataRequest;
+import com.worthwise.protocol.message.GetMetadataResponse;
+import com.worthwise.protocol.message.ReadTarget;
+import com.worthwise.protocol.message.SearchVectorsRequest;
+import com.worthwise.protocol.message.SearchVectorsResponse;
+import com.worthwise.runtime.rpc.RpcMethod;
+import java.util.List;
+import java.util.function.Function;
+
+/** One kind of read from a store shard, to be sent to any of its replicas. */
+record ShardRequest<Q extends MessageLite, R extends MessageLite>(
+        RpcMethod<Q, R> method, Function<ReadTarget, Q> createRequest, Function<R, Freshness> getFreshness) {
+
+    static ShardRequest<SearchVectorsRequest, SearchVectorsResponse> forVectors(SearchVectorsRequest template) {
+        return new ShardRequest<>(
+                StoreMethods.SEARCH_VECTORS,
+                target -> template.toBuilder().setTarget(target).build(),
+                SearchVectorsResponse::getFreshness);
+    }
+
+    static ShardRequest<SearchVectorsRequest, SearchVectorsResponse> forVectorFreshness(
+            ByteString workspaceKey, int timeoutMillis) {
+        return forVectors(SearchVectorsRequest.newBuilder()
+                .setWorkspaceKey(workspaceKey)
+                .setTimeoutMillis(timeoutMillis)
+                .build());
+    }
+
+    static ShardRequest<GetMetadataRequest, GetMetadataResponse> forMetadata(List<ByteString> documentKeys) {
+        return new ShardRequest<>(
+                StoreMethods.GET_METADATA,
+                target -> GetMetadataRequest.newBuilder()
+                        .setTarget(target)
+                        .addAllDocumentKeys(documentKeys)
+                        .build(),
+                GetMetadataResponse::getFreshness);
+    }
+
+    static ShardRequest<GetChunkTextsRequest, GetChunkTextsResponse> forTexts(List<ChunkReference> chunks) {
+        return new ShardRequest<>(
+                StoreMethods.GET_CHUNK_TEXTS,
+                target -> GetChunkTextsRequest.newBuilder()
+                        .setTarget(target)
+                        .addAllChunks(chunks)
+                        .build(),
+                GetChunkTextsResponse::getFreshness);
+    }
+}
