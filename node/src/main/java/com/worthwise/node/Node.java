@@ -1,5 +1,16 @@
 package com.worthwise.node;
 
+import com.worthwise.consensus.RaftHost;
+import com.worthwise.control.ControllerService;
+import com.worthwise.log.LogService;
+import com.worthwise.store.StoreFactory;
+import com.worthwise.store.StoreService;
+import com.worthwise.store.text.TextStoreFactory;
+import com.worthwise.store.metadata.MetadataStoreFactory;
+import com.worthwise.vector.VectorStoreFactory;
+import com.worthwise.embedder.OpenAiEmbedder;
+import com.worthwise.gateway.GatewayService;
+import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.NodeDescriptor;
 import com.worthwise.routing.NodeContext;
 import com.worthwise.routing.RoleService;
@@ -14,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class Node {
     private final NodeContext context;
     private final List<RoleService> services = new ArrayList<>();
-    private final @Nullable HttpHandler gateway;
+    private final @Nullable GatewayService gateway;
     private volatile boolean started;
     private volatile boolean stopping;
 
@@ -32,7 +43,31 @@ public final class Node {
                         .build(),
                 seedAddresses);
 
-        gateway = null;
+        List<Role> roles = descriptor.getRolesList();
+        if (roles.contains(Role.LOG)) {
+            RaftHost raftHost = new RaftHost(environment);
+            services.add(new ControllerService(context, raftHost));
+            services.add(new LogService(context, raftHost));
+        }
+        List<StoreFactory> stores = new ArrayList<>();
+        if (roles.contains(Role.TEXT)) {
+            stores.add(new TextStoreFactory());
+        }
+        if (roles.contains(Role.METADATA)) {
+            stores.add(new MetadataStoreFactory());
+        }
+        if (roles.contains(Role.VECTOR)) {
+            stores.add(new VectorStoreFactory(context, OpenAiEmbedder.forDocuments(environment)));
+        }
+        if (!stores.isEmpty()) {
+            services.add(new StoreService(context, stores));
+        }
+        gateway = roles.contains(Role.GATEWAY)
+                ? new GatewayService(context, OpenAiEmbedder.forQueries(environment), administratorKey)
+                : null;
+        if (gateway != null) {
+            services.add(gateway);
+        }
     }
 
     /** Opens the local replicas, which blocks on the disk, and starts the heartbeats. */
