@@ -1,15 +1,15 @@
 package com.worthwise.node;
 
 import com.worthwise.consensus.ConsensusSettings;
-import com.worthwise.embedder.EmbedderSettings;
-import com.worthwise.log.LogSettings;
 import com.worthwise.control.ControlSettings;
-import com.worthwise.store.StoreSettings;
-import com.worthwise.vector.VectorSettings;
+import com.worthwise.embedder.EmbedderSettings;
 import com.worthwise.gateway.GatewaySettings;
+import com.worthwise.log.LogSettings;
 import com.worthwise.protocol.ClusterSettings;
 import com.worthwise.runtime.RuntimeSettings;
 import com.worthwise.runtime.settings.Setting;
+import com.worthwise.store.StoreSettings;
+import com.worthwise.vector.VectorSettings;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -18,7 +18,15 @@ import java.util.stream.Stream;
 public final class NodeSettings {
     /** In key order. */
     public static final List<Setting<?>> ALL = Stream.of(
-                    RuntimeSettings.ALL, ClusterSettings.ALL, ConsensusSettings.ALL, EmbedderSettings.ALL, LogSettings.ALL, ControlSettings.ALL, StoreSettings.ALL, VectorSettings.ALL, GatewaySettings.ALL)
+                    RuntimeSettings.ALL,
+                    ClusterSettings.ALL,
+                    ConsensusSettings.ALL,
+                    EmbedderSettings.ALL,
+                    LogSettings.ALL,
+                    ControlSettings.ALL,
+                    StoreSettings.ALL,
+                    VectorSettings.ALL,
+                    GatewaySettings.ALL)
             .flatMap(List::stream)
             .sorted(Comparator.comparing(Setting::key))
             .toList();
