@@ -30,7 +30,9 @@ import com.worthwise.protocol.message.VerificationCounts;
 import com.worthwise.protocol.message.VerifyReplicaRequest;
 import com.worthwise.protocol.message.VerifyReplicaResponse;
 import com.worthwise.routing.NodeContext;
+import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.disk.DatabaseReader;
+import com.worthwise.runtime.disk.Disk;
 import com.worthwise.runtime.disk.Table;
 import com.worthwise.runtime.disk.WriteBatch;
 import com.worthwise.runtime.rpc.RpcException;
@@ -42,6 +44,7 @@ import com.worthwise.simulator.Simulation;
 import com.worthwise.store.metadata.MetadataStoreFactory;
 import com.worthwise.store.text.TextStoreFactory;
 import io.micrometer.core.instrument.Counter;
+import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -50,6 +53,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -62,6 +66,7 @@ final class StoreCluster {
     final FakeLog log;
 
     private final Settings settings;
+    private final Function<SimulatedNode, Disk> diskProvider;
     private final Transport client;
     private final Map<Long, SimulatedNode> nodes = new TreeMap<>();
     private final Map<Long, StoreService> services = new TreeMap<>();
@@ -69,6 +74,11 @@ final class StoreCluster {
     private boolean storeVeto;
 
     StoreCluster(long seed, Settings settings, ShardDescriptor... shards) {
+        this(seed, settings, SimulatedNode::getDisk, shards);
+    }
+
+    StoreCluster(long seed, Settings settings, Function<SimulatedNode, Disk> diskProvider, ShardDescriptor... shards) {
+        this.diskProvider = diskProvider;
         this.settings = settings;
         simulation = new Simulation(seed);
         log = new FakeLog(simulation, List.of(shards));
@@ -121,7 +131,7 @@ final class StoreCluster {
     void startNode(long replicaId) {
         SimulatedNode node = simulation.startNode(getAddress(replicaId), settings);
         NodeContext context = NodeContext.createContext(
-                node,
+                replaceDisk(node, diskProvider.apply(node)),
                 NodeDescriptor.newBuilder().setAddress(node.getAddress()).build(),
                 List.of(FakeLog.CONTROLLER_ADDRESS));
         StoreService service = new StoreService(
@@ -314,6 +324,13 @@ final class StoreCluster {
     /** Makes every store refuse to serve and to be cut over to, until it is called with false. */
     void setStoreVeto(boolean storeVeto) {
         this.storeVeto = storeVeto;
+    }
+
+    private static NodeEnvironment replaceDisk(SimulatedNode node, Disk disk) {
+        return (NodeEnvironment) Proxy.newProxyInstance(
+                NodeEnvironment.class.getClassLoader(),
+                new Class<?>[] {NodeEnvironment.class},
+                (_, method, arguments) -> method.getName().equals("getDisk") ? disk : method.invoke(node, arguments));
     }
 
     /** Records the handle of each store that it opens, and adds the veto. */
