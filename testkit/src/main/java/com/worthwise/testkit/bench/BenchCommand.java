@@ -1,0 +1,193 @@
+package com.worthwise.testkit.bench;
+
+import static com.worthwise.testkit.workload.CorpusShape.requireRange;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.worthwise.client.Json;
+import com.worthwise.embedder.EmbedderSettings;
+import com.worthwise.launcher.ClusterSpec;
+import com.worthwise.launcher.TemporaryCluster;
+import com.worthwise.runtime.Futures;
+import com.worthwise.testkit.workload.CorpusShape;
+import com.worthwise.testkit.workload.Worker;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The {@code bench} command. Progress goes to standard error, and the report to standard output. */
+@Command(
+        name = "bench",
+        sortOptions = false,
+        showDefaultValues = true,
+        abbreviateSynopsis = true,
+        description = {
+            "Run the reference workload and check every response.",
+            "Without --data-dir or --url, it starts a temporary cluster. Exit code: 0 if every run passes, 3 if the"
+                    + " only failed rule is a duration below 5 minutes, otherwise 1."
+        })
+public final class BenchCommand implements Callable<Integer> {
+    @Spec
+    private @Nullable CommandSpec command;
+
+    @Mixin
+    private ClusterOptions cluster = new ClusterOptions();
+
+    @Mixin
+    private RunOptions runs = new RunOptions();
+
+    @Mixin
+    private CorpusOptions corpus = new CorpusOptions();
+
+    @Mixin
+    private TrafficOptions traffic = new TrafficOptions();
+
+    @Option(names = "--json", description = "Print the report as one line of JSON.")
+    private boolean printsJson;
+
+    @Option(names = "--output", paramLabel = "FILE", description = "Write the raw results, for --merge, after each run.")
+    private @Nullable Path outputFile;
+
+    @Option(names = "--merge", arity = "1..*", paramLabel = "FILE", description = "Print the combined report of each worker's --output file.")
+    private List<Path> mergedFiles = new ArrayList<>();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        BenchmarkReport report;
+        try {
+            report = BenchmarkReport.fromResults(mergedFiles.isEmpty() ? runBenchmark() : mergeFiles());
+        } catch (BenchmarkException | CompletionException e) {
+            if (!(Futures.unwrapFailure(e) instanceof BenchmarkException cause)) {
+                throw e;
+            }
+            getCommandLine().getErr().println("error: " + cause.getMessage());
+            return 1;
+        }
+        if (printsJson) {
+            getCommandLine().getOut().println(Json.MAPPER.writeValueAsString(report));
+        } else {
+            new ReportTable(getCommandLine().getOut()).printReport(report);
+        }
+        return report.computeExitCode();
+    }
+
+    private BenchmarkResults mergeFiles() throws IOException {
+        List<BenchmarkResults> results = new ArrayList<>();
+        for (Path file : mergedFiles) {
+            try {
+                BenchmarkResults result = Json.MAPPER.readValue(Files.readAllBytes(file), BenchmarkResults.class);
+                if (result == null || result.runs() == null || result.worker() == null) {
+                    throw new BenchmarkException(file + " was not written by bench --output");
+                }
+                results.add(result);
+            } catch (JsonProcessingException e) {
+                throw new BenchmarkException(file + " was not written by bench --output: " + e.getOriginalMessage(), e);
+            }
+        }
+        return BenchmarkResults.mergeResults(results);
+    }
+
+    private BenchmarkResults runBenchmark() throws IOException, InterruptedException {
+        requireRange("--dimensions", cluster.dimensions, 1, EmbedderSettings.MAX_DIMENSIONS);
+        requireRange("--network-threads", cluster.networkThreadCount, 1, 256);
+        requireRange("--load-concurrency", runs.loadConcurrency, 1, 1024);
+        requireParentDirectory("--output", outputFile);
+        requireParentDirectory("--state-file", runs.stateFile);
+        List<RunPlan> plans = runs.createPlans();
+        Worker worker = runs.createWorker();
+        LoadedCorpus saved = readSavedState(worker);
+        CorpusShape shape = saved == null ? corpus.createShape() : saved.pages().getCorpus().getShape();
+        BenchmarkSetup setup = new BenchmarkSetup(shape, traffic.createShape(), cluster.dimensions);
+        requireRange("--principals", setup.traffic().principalCount(), 1, shape.userCount());
+        ClusterAccess access = cluster.findRunningCluster();
+        if (access != null) {
+            return runOnCluster(access, setup, saved, plans);
+        }
+        if (runs.stateFile != null || worker.count() > 1) {
+            throw new IllegalArgumentException("--state-file and --worker-count need --data-dir or --url");
+        }
+        ClusterSpec spec = cluster.createSpec();
+        printProgress("Starting a temporary cluster of " + spec.nodeRoles().size() + " nodes");
+        try (TemporaryCluster temporary = TemporaryCluster.startCluster(spec)) {
+            return runOnCluster(ClusterAccess.fromClusterFile(temporary.getCluster().readClusterFile()), setup, null, plans);
+        }
+    }
+
+    private @Nullable LoadedCorpus readSavedState(Worker worker) throws IOException {
+        Path file = runs.stateFile;
+        if (file == null || !Files.exists(file)) {
+            return null;
+        }
+        LoadedCorpus saved = LoadedCorpus.readFrom(file);
+        CorpusShape savedShape = saved.pages().getCorpus().getShape();
+        boolean hasCorpusOptions = Objects.requireNonNull(getCommandLine().getCommandSpec().mixins().get("corpus")).options().stream()
+                        .anyMatch(getCommandLine().getParseResult()::hasMatchedOption);
+        if (!saved.worker().equals(worker) || (hasCorpusOptions && !savedShape.equals(corpus.createShape()))) {
+            throw new BenchmarkException(
+                    file + " was saved with other options: " + saved.worker() + " and " + savedShape);
+        }
+        return saved;
+    }
+
+    private BenchmarkResults runOnCluster(
+            ClusterAccess access, BenchmarkSetup setup, @Nullable LoadedCorpus saved, List<RunPlan> plans)
+            throws IOException, InterruptedException {
+        try (ClusterDriver driver = new ClusterDriver(access, cluster.networkThreadCount, Benchmark.REQUEST_TIMEOUT)) {
+            driver.checkDimensions(setup.dimensions());
+            Benchmark benchmark = new Benchmark(driver, setup, this::printProgress);
+            LoadedCorpus loaded = saved != null ? saved : benchmark.loadCorpus(runs.createWorker(), runs.loadConcurrency);
+            List<RunMeasurements> measurements = new ArrayList<>();
+            BenchmarkResults results = saveProgress(setup, loaded, measurements);
+            for (RunPlan plan : plans) {
+                Instant startTime = runs.computeStartTime(measurements.size());
+                if (runs.stateFile != null) {
+                    LoadedCorpus.invalidateFile(runs.stateFile);
+                }
+                measurements.add(benchmark.measureRun(loaded, plan, startTime));
+                loaded = loaded.countRun();
+                results = saveProgress(setup, loaded, measurements);
+            }
+            return results;
+        }
+    }
+
+    private BenchmarkResults saveProgress(BenchmarkSetup setup, LoadedCorpus loaded, List<RunMeasurements> measurements)
+            throws IOException {
+        BenchmarkResults results = new BenchmarkResults(setup, loaded.worker(), loaded.load(), List.copyOf(measurements));
+        if (runs.stateFile != null) {
+            loaded.writeTo(runs.stateFile);
+        }
+        if (outputFile != null) {
+            Files.write(outputFile, Json.encodeValue(results));
+        }
+        return results;
+    }
+
+    /** The files are first written after the load, which can take an hour. */
+    private static void requireParentDirectory(String option, @Nullable Path file) {
+        Path parent = file == null ? null : file.toAbsolutePath().getParent();
+        if (parent != null && !(Files.isDirectory(parent) && Files.isWritable(parent))) {
+            throw new IllegalArgumentException(option + "=" + file + " is not in a writable directory");
+        }
+    }
+
+    private void printProgress(String message) {
+        getCommandLine().getErr().println(message);
+    }
+
+    private CommandLine getCommandLine() {
+        return Objects.requireNonNull(command).commandLine();
+    }
+}

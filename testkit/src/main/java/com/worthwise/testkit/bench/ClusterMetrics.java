@@ -1,0 +1,151 @@
+package com.worthwise.testkit.bench;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.worthwise.runtime.http.HttpClient;
+import com.worthwise.runtime.http.HttpRequest;
+import com.worthwise.runtime.http.HttpResponse;
+import com.worthwise.runtime.http.NettyHttpClient;
+import com.worthwise.runtime.network.NetworkThreads;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalDouble;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Reads resource usage from {@code /metrics} of every node and fake embedder. A process that restarts between two
+ * reads loses only what it used after the first, so call it every few seconds. Thread-safe.
+ */
+final class ClusterMetrics implements AutoCloseable {
+    private static final Duration TIMEOUT = Duration.ofSeconds(3);
+    private static final String CPU_SECONDS = "process_cpu_seconds_total";
+    private static final String RESIDENT_BYTES = "process_resident_memory_bytes";
+    private static final String DISK_BYTES = "worthwise_disk_used_bytes";
+    private static final String EMBEDDED_CHUNKS = "worthwise_embedder_inputs_total{pool=\"documents\"}";
+
+    private final ClusterAccess access;
+    private final GatewayBalancer gateways;
+    private final NetworkThreads threads;
+    private final Map<String, ProcessMetrics> nodesByAddress = new TreeMap<>();
+    private final List<ProcessMetrics> embedders = new ArrayList<>();
+
+    ClusterMetrics(ClusterAccess access, GatewayBalancer gateways, NetworkThreads threads) {
+        this.access = access;
+        this.gateways = gateways;
+        this.threads = threads;
+        access.embedderUrls().forEach(url -> embedders.add(new ProcessMetrics(URI.create(url), "embedder")));
+    }
+
+    synchronized ResourceUsage readUsage() {
+        discoverNodes();
+        List<ProcessMetrics> nodes = List.copyOf(nodesByAddress.values());
+        Stream.concat(nodes.stream(), embedders.stream())
+                .map(ProcessMetrics::refreshValues)
+                .toList()
+                .forEach(CompletableFuture::join);
+        if (nodes.stream().allMatch(node -> node.cpuSeconds.total == 0)) {
+            throw new BenchmarkException("no node of " + access + " serves " + CPU_SECONDS + " at /metrics; addresses="
+                    + nodesByAddress.keySet());
+        }
+        return new ResourceUsage(
+                nodes.stream()
+                        .collect(Collectors.toMap(node -> node.roles, node -> node.cpuSeconds.total, Double::sum)),
+                embedders.stream().allMatch(embedder -> embedder.cpuSeconds.total == 0)
+                        ? null
+                        : embedders.stream()
+                                .mapToDouble(embedder -> embedder.cpuSeconds.total)
+                                .sum(),
+                nodes.stream().mapToLong(node -> (long) node.embeddedChunks.total).sum(),
+                nodes.stream().mapToLong(node -> node.residentBytes).sum(),
+                nodes.stream().mapToLong(node -> node.diskBytes).sum(),
+                (int) nodes.stream().filter(node -> !node.isReachable).count());
+    }
+
+    @Override
+    public synchronized void close() {
+        Stream.concat(nodesByAddress.values().stream(), embedders.stream()).forEach(process -> process.client.close());
+    }
+
+    /** If the cluster's status is unavailable, the nodes that are already known are still read. */
+    private void discoverNodes() {
+        HttpResponse response = gateways.sendRequest("GET", "/v1/admin/cluster", new byte[0], TIMEOUT)
+                .exceptionally(failure -> HttpResponse.ofText(503, failure.toString()))
+                .join();
+        if (response.status() != 200 && nodesByAddress.isEmpty()) {
+            throw new BenchmarkException("GET /v1/admin/cluster failed with status " + response.status() + ": "
+                    + new String(response.body(), StandardCharsets.UTF_8));
+        }
+        String scheme = URI.create(access.gatewayUrls().getFirst()).getScheme();
+        for (JsonNode node : ClusterDriver.readJson(response).path("nodes")) {
+            String roles = node.path("roles").valueStream().map(JsonNode::asText).collect(Collectors.joining("+"));
+            nodesByAddress.computeIfAbsent(
+                    node.path("address").asText(),
+                    address -> new ProcessMetrics(URI.create(scheme + "://" + address), roles));
+        }
+    }
+
+    /** The total of a counter across restarts of its process. */
+    private static final class RestartingCounter {
+        private double lastValue;
+        private double total;
+
+        void updateValue(double value) {
+            total += value >= lastValue ? value - lastValue : value;
+            lastValue = value;
+        }
+    }
+
+    private final class ProcessMetrics {
+        private final URI origin;
+        private final String roles;
+        private final HttpClient client;
+        private final RestartingCounter cpuSeconds = new RestartingCounter();
+        private final RestartingCounter embeddedChunks = new RestartingCounter();
+        private long residentBytes;
+        private long diskBytes;
+        private boolean isReachable;
+
+        ProcessMetrics(URI origin, String roles) {
+            this.origin = origin;
+            this.roles = roles;
+            this.client = new NettyHttpClient(origin, threads, 4, access.caFile());
+        }
+
+        CompletableFuture<?> refreshValues() {
+            return client.sendRequest(new HttpRequest("GET", "/metrics", new DefaultHttpHeaders(), new byte[0]), TIMEOUT)
+                    .exceptionally(_ -> HttpResponse.ofText(503, ""))
+                    .thenAccept(response -> {
+                        isReachable = response.status() == 200;
+                        if (isReachable) {
+                            parseValues(new String(response.body(), StandardCharsets.UTF_8));
+                        }
+                    });
+        }
+
+        private void parseValues(String text) {
+            cpuSeconds.updateValue(requireValue(text, CPU_SECONDS));
+            if (!embedders.contains(this)) {
+                residentBytes = (long) requireValue(text, RESIDENT_BYTES);
+                diskBytes = (long) requireValue(text, DISK_BYTES);
+                if (roles.contains("vector")) {
+                    embeddedChunks.updateValue(requireValue(text, EMBEDDED_CHUNKS));
+                }
+            }
+        }
+
+        private double requireValue(String text, String name) {
+            OptionalDouble value = text.lines()
+                    .filter(line -> line.startsWith(name + " "))
+                    .mapToDouble(line -> Double.parseDouble(line.substring(name.length())))
+                    .findFirst();
+            return value.orElseThrow(() -> new BenchmarkException(origin + "/metrics lacks " + name));
+        }
+    }
+}

@@ -1,0 +1,68 @@
+package com.worthwise.testkit.bench;
+
+import com.worthwise.runtime.Futures;
+import com.worthwise.runtime.http.HttpClient;
+import com.worthwise.runtime.http.HttpRequest;
+import com.worthwise.runtime.http.HttpResponse;
+import com.worthwise.runtime.http.NettyHttpClient;
+import com.worthwise.runtime.network.NetworkThreads;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.HttpHeaders;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * Spreads requests over the gateways as a load balancer would: each goes to the less busy of two random gateways, and
+ * to the next one if it could not be sent. A request that was sent is never resent. Thread-safe.
+ */
+final class GatewayBalancer implements AutoCloseable {
+    private static final int MAX_CONNECTIONS_PER_GATEWAY = 8192;
+
+    private final List<Gateway> gateways;
+    private final String authorization;
+
+    private record Gateway(HttpClient client, AtomicInteger activeCount) {}
+
+    GatewayBalancer(ClusterAccess access, NetworkThreads threads) {
+        gateways = access.gatewayUrls().stream()
+                .map(url -> new Gateway(
+                        new NettyHttpClient(URI.create(url), threads, MAX_CONNECTIONS_PER_GATEWAY, access.caFile()),
+                        new AtomicInteger()))
+                .toList();
+        authorization = "Bearer " + access.apiKey();
+    }
+
+    CompletableFuture<HttpResponse> sendRequest(String method, String uri, byte[] body, Duration timeout) {
+        HttpHeaders headers =
+                new DefaultHttpHeaders().add("authorization", authorization).add("content-type", "application/json");
+        int first = ThreadLocalRandom.current().nextInt(gateways.size());
+        int second = (first + 1 + ThreadLocalRandom.current().nextInt(Math.max(1, gateways.size() - 1))) % gateways.size();
+        int index = gateways.get(first).activeCount.get() <= gateways.get(second).activeCount.get() ? first : second;
+        return sendAttempt(new HttpRequest(method, uri, headers, body), System.nanoTime() + timeout.toNanos(), index, 1);
+    }
+
+    @Override
+    public void close() {
+        gateways.forEach(gateway -> gateway.client.close());
+    }
+
+    private CompletableFuture<HttpResponse> sendAttempt(
+            HttpRequest request, long deadlineNanos, int index, int attemptCount) {
+        Gateway gateway = gateways.get(index);
+        gateway.activeCount.incrementAndGet();
+        return gateway.client
+                .sendRequest(request, Duration.ofNanos(Math.max(1, deadlineNanos - System.nanoTime())))
+                .whenComplete((_, _) -> gateway.activeCount.decrementAndGet())
+                .exceptionallyCompose(failure -> attemptCount < gateways.size()
+                                && Futures.unwrapFailure(failure) instanceof RpcException cause
+                                && cause.getStatus() == RpcStatus.UNREACHABLE
+                        ? sendAttempt(request, deadlineNanos, (index + 1) % gateways.size(), attemptCount + 1)
+                        : CompletableFuture.failedFuture(failure));
+    }
+}

@@ -1,0 +1,244 @@
+package com.worthwise.testkit.bench;
+
+import com.worthwise.runtime.Futures;
+import com.worthwise.testkit.workload.Corpus;
+import com.worthwise.testkit.workload.Edit;
+import com.worthwise.testkit.workload.EditKind;
+import com.worthwise.testkit.workload.Search;
+import com.worthwise.testkit.workload.SearchResult;
+import com.worthwise.testkit.workload.SizeClass;
+import com.worthwise.testkit.workload.Workload;
+import com.worthwise.testkit.workload.WriteOutcome;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.locks.LockSupport;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends edits and searches at Poisson arrival times, whatever the system's speed, and records each latency from the
+ * scheduled time. Requests are created on scheduler threads, and responses are checked on the driver's threads.
+ */
+final class OpenLoopTraffic implements AutoCloseable {
+    private static final double REQUESTS_PER_SECOND_PER_THREAD = 12_000;
+    private static final long WINDOW_NANOS = Series.WINDOW_MILLIS * 1_000_000L;
+    private static final long DEGRADED_SEARCH_NANOS = 200_000_000;
+    private static final long DEGRADED_WRITE_NANOS = 1_000_000_000;
+    private static final int COLD_AFTER_SECONDS = 30;
+    private static final int EDITS_PER_PROBE = 500;
+    private static final double MIN_PROBES_PER_SECOND = 4;
+    private static final List<String> SEARCH_HISTOGRAMS = Arrays.stream(SizeClass.values())
+            .map(sizeClass -> RunRecorder.SEARCH_PREFIX + RunRecorder.formatName(sizeClass))
+            .toList();
+    private static final CompletableFuture<Boolean> DONE = CompletableFuture.completedFuture(true);
+
+    private final RunContext context;
+    private final Workload workload;
+    private final RunRecorder recorder;
+    private final RunPlan plan;
+    private final Corpus corpus;
+    private final PendingWork pending = new PendingWork();
+    private final AtomicIntegerArray warmUntilSeconds;
+    private final double probeProbability;
+    private final long startNanos;
+    private final long measurementStartNanos;
+    private final long endNanos;
+    private volatile boolean closed;
+
+    /** The warm-up begins at {@code startNanos}. */
+    OpenLoopTraffic(RunContext context, long startNanos) {
+        this.context = context;
+        this.workload = context.workload();
+        this.recorder = context.recorder();
+        this.plan = context.plan();
+        this.corpus = context.pages().getCorpus();
+        this.warmUntilSeconds = new AtomicIntegerArray(corpus.getWorkspaceCount());
+        this.probeProbability = Math.max(1.0 / EDITS_PER_PROBE, MIN_PROBES_PER_SECOND / plan.editsPerSecond());
+        this.startNanos = startNanos;
+        this.measurementStartNanos = startNanos + plan.warmupMillis() * 1_000_000;
+        this.endNanos = measurementStartNanos + plan.durationMillis() * 1_000_000;
+    }
+
+    long getMeasurementStartNanos() {
+        return measurementStartNanos;
+    }
+
+    long getEndNanos() {
+        return endNanos;
+    }
+
+    PendingWork getPendingWork() {
+        return pending;
+    }
+
+    /** A request that the generator cannot send within {@code maxSendDelay} of its scheduled time counts as failed. */
+    void startSchedulers(SplittableRandom random, Duration maxSendDelay) {
+        double rate = (plan.editsPerSecond() + plan.searchesPerSecond()) * workload.getTrafficShare();
+        int threadCount = (int) Math.ceil(rate / REQUESTS_PER_SECOND_PER_THREAD);
+        for (int i = 0; i < threadCount; i++) {
+            RandomGenerator threadRandom = random.split();
+            pending.trackFuture(CompletableFuture.runAsync(
+                    () -> scheduleRequests(rate / threadCount, threadRandom, maxSendDelay.toNanos()),
+                    Thread.ofPlatform().name("scheduler-" + i).daemon()::start));
+        }
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+    }
+
+    private void scheduleRequests(double rate, RandomGenerator random, long maxSendDelayNanos) {
+        double editShare = plan.editsPerSecond() / (plan.editsPerSecond() + plan.searchesPerSecond());
+        long scheduledNanos = startNanos;
+        while ((scheduledNanos += (long) Math.min(1e17, random.nextExponential() * 1e9 / rate)) < endNanos && !closed) {
+            long delayNanos;
+            while ((delayNanos = System.nanoTime() - scheduledNanos) < 0) {
+                LockSupport.parkNanos(-delayNanos);
+            }
+            int window = (int) Math.floorDiv(scheduledNanos - measurementStartNanos, WINDOW_NANOS);
+            if (window >= 0) {
+                recorder.recordLatency(RunRecorder.SEND_DELAY, delayNanos);
+            }
+            boolean isEdit = random.nextDouble() < editShare;
+            if (delayNanos <= maxSendDelayNanos) {
+                pending.trackFuture(
+                        isEdit ? sendEdit(scheduledNanos, window, random) : sendSearch(scheduledNanos, window, random));
+            } else if (isEdit) {
+                recordWrite(window, delayNanos, "generator_overloaded");
+            } else {
+                recordFailedSearch(window, "generator_overloaded");
+            }
+        }
+    }
+
+    private CompletableFuture<Boolean> sendEdit(long scheduledNanos, int window, RandomGenerator random) {
+        Edit edit = workload.createEdit(random);
+        markWarm(edit.page().getId().workspace(), scheduledNanos);
+        String probeText = random.nextDouble() < probeProbability ? workload.findNewChunk(edit) : null;
+        return context.system().sendEdit(edit).thenCompose(outcome -> {
+            long nowNanos = System.nanoTime();
+            workload.completeEdit(edit, outcome);
+            countEdit(edit, outcome);
+            recordWrite(window, nowNanos - scheduledNanos, describeError(outcome));
+            if (probeText == null || !(outcome instanceof WriteOutcome.Acked(long version))) {
+                workload.releasePage(edit);
+                return DONE;
+            }
+            return new FreshnessProbe(context, edit, version, probeText, nowNanos)
+                    .measureDelay()
+                    .thenApply(delayNanos -> {
+                        workload.releasePage(edit);
+                        recordProbe(window, delayNanos);
+                        return true;
+                    });
+        });
+    }
+
+    private CompletableFuture<Boolean> sendSearch(long scheduledNanos, int window, RandomGenerator random) {
+        Search search = workload.createSearch(random);
+        boolean isCold = markWarm(search.getWorkspace(), scheduledNanos);
+        return context.system().sendSearch(search).handle((result, failure) -> {
+            long latencyNanos = System.nanoTime() - scheduledNanos;
+            recordSearchLatency(window, search, isCold, latencyNanos);
+            if (failure == null) {
+                workload.checkSearch(search, result);
+                recordSearchResult(window, latencyNanos, result);
+            } else if (Futures.unwrapFailure(failure) instanceof SearchFailedException cause) {
+                recordFailedSearch(window, String.valueOf(cause.getMessage()));
+            } else {
+                throw new IllegalStateException(failure);
+            }
+            return true;
+        });
+    }
+
+    /** Returns whether the workspace was cold. */
+    private boolean markWarm(int workspace, long nanos) {
+        int seconds = (int) ((nanos - startNanos) / 1_000_000_000);
+        return warmUntilSeconds.getAndSet(workspace, seconds + COLD_AFTER_SECONDS) <= seconds;
+    }
+
+    private void countEdit(Edit edit, WriteOutcome outcome) {
+        recorder.addToCounter(RunRecorder.ALL_EDITS, 1);
+        if (outcome instanceof WriteOutcome.Acked && edit.kind().changesOneParagraph()) {
+            recorder.addToCounter(RunRecorder.PARAGRAPH_EDITS, 1);
+        } else if (outcome instanceof WriteOutcome.Acked && edit.kind() == EditKind.CREATE) {
+            recorder.addToCounter(RunRecorder.CREATED_CHUNKS, edit.getChunkCount());
+        }
+    }
+
+    private void recordWrite(int window, long latencyNanos, @Nullable String error) {
+        if (window < 0) {
+            return;
+        }
+        recorder.recordLatency(RunRecorder.WRITE_ACK, latencyNanos);
+        recorder.addToWindow(Series.WRITES, window, 1);
+        if (error != null) {
+            recorder.addToCounter(RunRecorder.ERROR_PREFIX + "write_" + error, 1);
+            recorder.addToWindow(Series.FAILED_WRITES, window, 1);
+        }
+        if (error != null || latencyNanos > DEGRADED_WRITE_NANOS) {
+            recorder.addToWindow(Series.DEGRADED_WRITES, window, 1);
+        }
+    }
+
+    private void recordProbe(int window, long delayNanos) {
+        if (window >= 0) {
+            recorder.recordLatency(RunRecorder.ACK_TO_SEARCHABLE, delayNanos);
+            recorder.addToWindow(Series.PROBES, window, 1);
+            recorder.addToWindow(Series.PROBE_MILLIS, window, delayNanos / 1_000_000);
+        }
+    }
+
+    private void recordSearchLatency(int window, Search search, boolean isCold, long latencyNanos) {
+        if (window < 0) {
+            return;
+        }
+        recorder.recordLatency(RunRecorder.ALL_SEARCHES, latencyNanos);
+        recorder.recordLatency(SEARCH_HISTOGRAMS.get(corpus.getSizeClass(search.getWorkspace()).ordinal()), latencyNanos);
+        if (isCold) {
+            recorder.recordLatency(RunRecorder.COLD_SEARCHES, latencyNanos);
+        }
+    }
+
+    private void recordSearchResult(int window, long latencyNanos, SearchResult result) {
+        if (window < 0) {
+            return;
+        }
+        recorder.addToWindow(Series.SEARCHES, window, 1);
+        recorder.addToCounter(RunRecorder.HITS, result.hits().size());
+        if (result.freshness() != null) {
+            recorder.addToWindow(Series.REPORTED_LAG_MILLIS, window, result.freshness().lagMillis());
+        }
+        if (result.partial()) {
+            recorder.addToCounter(RunRecorder.ERROR_PREFIX + "search_partial", 1);
+            recorder.addToWindow(Series.PARTIAL_SEARCHES, window, 1);
+        }
+        if (result.partial() || latencyNanos > DEGRADED_SEARCH_NANOS) {
+            recorder.addToWindow(Series.DEGRADED_SEARCHES, window, 1);
+        }
+    }
+
+    private void recordFailedSearch(int window, String error) {
+        if (window >= 0) {
+            recorder.addToCounter(RunRecorder.ERROR_PREFIX + "search_" + error, 1);
+            recorder.addToWindow(Series.SEARCHES, window, 1);
+            recorder.addToWindow(Series.FAILED_SEARCHES, window, 1);
+            recorder.addToWindow(Series.DEGRADED_SEARCHES, window, 1);
+        }
+    }
+
+    private static @Nullable String describeError(WriteOutcome outcome) {
+        return switch (outcome) {
+            case WriteOutcome.Acked _ -> null;
+            case WriteOutcome.NotFound _ -> "not_found";
+            case WriteOutcome.Refused(String reason) -> reason;
+            case WriteOutcome.Unknown(String reason) -> reason;
+        };
+    }
+}

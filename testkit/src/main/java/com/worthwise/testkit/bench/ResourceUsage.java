@@ -1,0 +1,39 @@
+package com.worthwise.testkit.bench;
+
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The resources of all server processes. CPU times and the embedded chunk count are cumulative.
+ *
+ * @param cpuSecondsByRole by the roles of a process, joined by {@code +}
+ * @param embedderCpuSeconds null if the embedder's address is unknown
+ * @param unreachableNodeCount the nodes that did not answer, whose last known values are included
+ */
+public record ResourceUsage(
+        Map<String, Double> cpuSecondsByRole,
+        @Nullable Double embedderCpuSeconds,
+        long embeddedChunkCount,
+        long residentBytes,
+        long diskBytes,
+        int unreachableNodeCount) {
+    double sumCpuSeconds() {
+        return cpuSecondsByRole.values().stream().mapToDouble(Double::doubleValue).sum();
+    }
+
+    /** Returns this usage with its cumulative values counted from {@code earlier}. */
+    ResourceUsage subtractUsage(ResourceUsage earlier) {
+        Map<String, Double> cpuSeconds = new TreeMap<>(cpuSecondsByRole);
+        earlier.cpuSecondsByRole.forEach((role, seconds) -> cpuSeconds.merge(role, -seconds, Double::sum));
+        return new ResourceUsage(
+                cpuSeconds,
+                embedderCpuSeconds == null || earlier.embedderCpuSeconds == null
+                        ? null
+                        : embedderCpuSeconds - earlier.embedderCpuSeconds,
+                embeddedChunkCount - earlier.embeddedChunkCount,
+                residentBytes,
+                diskBytes,
+                Math.max(unreachableNodeCount, earlier.unreachableNodeCount));
+    }
+}

@@ -1,0 +1,19 @@
+package com.worthwise.testkit.bench;
+
+import static com.worthwise.testkit.workload.CorpusShape.requireRange;
+
+/**
+ * The parameters of one measured run. The rates are for all workers together.
+ *
+ * @param recallSampleCount the number of searches in each size class whose recall a worker measures
+ */
+public record RunPlan(
+        double editsPerSecond, double searchesPerSecond, long warmupMillis, long durationMillis, int recallSampleCount) {
+    public RunPlan {
+        requireRange("editsPerSecond", editsPerSecond, 0, 1e7);
+        requireRange("searchesPerSecond", searchesPerSecond, 0, 1e7);
+        requireRange("warmupMillis", (double) warmupMillis, 0, 864e5);
+        requireRange("durationMillis", (double) durationMillis, 1000, 864e5);
+        requireRange("recallSampleCount", recallSampleCount, 1, 100_000);
+    }
+}

@@ -1,0 +1,34 @@
+package com.worthwise.testkit.bench;
+
+import com.worthwise.testkit.workload.Edit;
+import com.worthwise.testkit.workload.Page;
+import com.worthwise.testkit.workload.Search;
+import com.worthwise.testkit.workload.SearchResult;
+import com.worthwise.testkit.workload.WriteOutcome;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The driver of a system that the benchmark measures. Thread-safe. Only the methods that return a future never block. */
+public interface SystemUnderTest extends AutoCloseable {
+    /**
+     * Writes new pages in bulk and returns their outcomes in order. The caller resends those that are not acked, so a
+     * failure that no retry can fix is a {@link BenchmarkException}.
+     */
+    List<WriteOutcome> loadPages(List<Edit> pages);
+
+    boolean containsPage(Page page);
+
+    /** Returns whether every acked write to the workspace is searchable. */
+    boolean isSearchable(String workspaceId);
+
+    /** Sends one request for {@code edit}. The future completes normally, within the request timeout. */
+    CompletableFuture<WriteOutcome> sendEdit(Edit edit);
+
+    /** The future completes within the request timeout. A failure is a {@link SearchFailedException}. */
+    CompletableFuture<SearchResult> sendSearch(Search search);
+
+    ResourceUsage readUsage();
+
+    @Override
+    void close();
+}
