@@ -57,10 +57,17 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(names = "--json", description = "Print the report as one line of JSON.")
     private boolean printsJson;
 
-    @Option(names = "--output", paramLabel = "FILE", description = "Write the raw results, for --merge, after each run.")
+    @Option(
+            names = "--output",
+            paramLabel = "FILE",
+            description = "Write the raw results, for --merge, after each run.")
     private @Nullable Path outputFile;
 
-    @Option(names = "--merge", arity = "1..*", paramLabel = "FILE", description = "Print the combined report of each worker's --output file.")
+    @Option(
+            names = "--merge",
+            arity = "1..*",
+            paramLabel = "FILE",
+            description = "Print the combined report of each worker's --output file.")
     private List<Path> mergedFiles = new ArrayList<>();
 
     @Override
@@ -108,7 +115,8 @@ public final class BenchCommand implements Callable<Integer> {
         List<RunPlan> plans = runs.createPlans();
         Worker worker = runs.createWorker();
         LoadedCorpus saved = readSavedState(worker);
-        CorpusShape shape = saved == null ? corpus.createShape() : saved.pages().getCorpus().getShape();
+        CorpusShape shape =
+                saved == null ? corpus.createShape() : saved.pages().getCorpus().getShape();
         BenchmarkSetup setup = new BenchmarkSetup(shape, traffic.createShape(), cluster.dimensions);
         requireRange("--principals", setup.traffic().principalCount(), 1, shape.userCount());
         ClusterAccess access = cluster.findRunningCluster();
@@ -121,7 +129,8 @@ public final class BenchCommand implements Callable<Integer> {
         ClusterSpec spec = cluster.createSpec();
         printProgress("Starting a temporary cluster of " + spec.nodeRoles().size() + " nodes");
         try (TemporaryCluster temporary = TemporaryCluster.startCluster(spec)) {
-            return runOnCluster(ClusterAccess.fromClusterFile(temporary.getCluster().readClusterFile()), setup, null, plans);
+            return runOnCluster(
+                    ClusterAccess.fromClusterFile(temporary.getCluster().readClusterFile()), setup, null, plans);
         }
     }
 
@@ -132,7 +141,11 @@ public final class BenchCommand implements Callable<Integer> {
         }
         LoadedCorpus saved = LoadedCorpus.readFrom(file);
         CorpusShape savedShape = saved.pages().getCorpus().getShape();
-        boolean hasCorpusOptions = Objects.requireNonNull(getCommandLine().getCommandSpec().mixins().get("corpus")).options().stream()
+        boolean hasCorpusOptions =
+                Objects.requireNonNull(
+                                getCommandLine().getCommandSpec().mixins().get("corpus"))
+                        .options()
+                        .stream()
                         .anyMatch(getCommandLine().getParseResult()::hasMatchedOption);
         if (!saved.worker().equals(worker) || (hasCorpusOptions && !savedShape.equals(corpus.createShape()))) {
             throw new BenchmarkException(
@@ -147,7 +160,8 @@ public final class BenchCommand implements Callable<Integer> {
         try (ClusterDriver driver = new ClusterDriver(access, cluster.networkThreadCount, Benchmark.REQUEST_TIMEOUT)) {
             driver.checkDimensions(setup.dimensions());
             Benchmark benchmark = new Benchmark(driver, setup, this::printProgress);
-            LoadedCorpus loaded = saved != null ? saved : benchmark.loadCorpus(runs.createWorker(), runs.loadConcurrency);
+            LoadedCorpus loaded =
+                    saved != null ? saved : benchmark.loadCorpus(runs.createWorker(), runs.loadConcurrency);
             List<RunMeasurements> measurements = new ArrayList<>();
             BenchmarkResults results = saveProgress(setup, loaded, measurements);
             for (RunPlan plan : plans) {
@@ -165,7 +179,8 @@ public final class BenchCommand implements Callable<Integer> {
 
     private BenchmarkResults saveProgress(BenchmarkSetup setup, LoadedCorpus loaded, List<RunMeasurements> measurements)
             throws IOException {
-        BenchmarkResults results = new BenchmarkResults(setup, loaded.worker(), loaded.load(), List.copyOf(measurements));
+        BenchmarkResults results =
+                new BenchmarkResults(setup, loaded.worker(), loaded.load(), List.copyOf(measurements));
         if (runs.stateFile != null) {
             loaded.writeTo(runs.stateFile);
         }

@@ -49,17 +49,23 @@ public final class Benchmark {
         PageStates pages = loaded.pages();
         RunRecorder recorder = new RunRecorder(plan);
         Workload workload = new Workload(
-                pages, setup.traffic(), loaded.worker(), setup.dimensions(), REQUEST_TIMEOUT, recorder::recordViolation);
+                pages,
+                setup.traffic(),
+                loaded.worker(),
+                setup.dimensions(),
+                REQUEST_TIMEOUT,
+                recorder::recordViolation);
         RunContext context = new RunContext(system, pages, workload, plan, recorder);
-        SplittableRandom random = new SplittableRandom(
-                setup.corpus().seed() ^ ((loaded.runCount() + 1L) << 48 | (long) loaded.worker().index() << 32));
+        SplittableRandom random = new SplittableRandom(setup.corpus().seed()
+                ^ ((loaded.runCount() + 1L) << 48 | (long) loaded.worker().index() << 32));
         if (startTime != null) {
             // Other workers may be loading until shortly before the start.
             Thread.sleep(Math.max(0, Duration.between(Instant.now(), startTime).toMillis() - 5000));
         }
         ResourceUsage initialUsage = system.readUsage();
         Instant start = startTime == null ? Instant.now() : startTime;
-        long startNanos = System.nanoTime() + Duration.between(Instant.now(), start).toNanos();
+        long startNanos =
+                System.nanoTime() + Duration.between(Instant.now(), start).toNanos();
         progress.accept("Running %,.0f edits/s and %,.0f searches/s; the warm-up ends at %s"
                 .formatted(plan.editsPerSecond(), plan.searchesPerSecond(), start.plusMillis(plan.warmupMillis())));
 
@@ -72,7 +78,8 @@ public final class Benchmark {
             measuredUsage = last.server.subtractUsage(first.server);
             measuredSeconds = (last.nanos - first.nanos) / 1e9;
             recorder.addToCounter(
-                    RunRecorder.GENERATOR_CPU_MILLIS, last.generatorCpu.minus(first.generatorCpu).toMillis());
+                    RunRecorder.GENERATOR_CPU_MILLIS,
+                    last.generatorCpu.minus(first.generatorCpu).toMillis());
             traffic.getPendingWork().waitUntilDone(DRAIN_TIMEOUT);
         }
 
@@ -83,7 +90,8 @@ public final class Benchmark {
         recorder.addToCounter(RunRecorder.REDRAWN_EDITS, workload.getRedrawnEditCount());
         recorder.addToCounter(RunRecorder.LIVE_CHUNKS, loaded.load().chunkCount() + pages.getChunkCountChange());
         return recorder.createMeasurements(
-                start.toEpochMilli() + plan.warmupMillis(), new ServerUsage(measuredUsage, measuredSeconds, settledUsage));
+                start.toEpochMilli() + plan.warmupMillis(),
+                new ServerUsage(measuredUsage, measuredSeconds, settledUsage));
     }
 
     private record UsageSample(long nanos, Duration generatorCpu, ResourceUsage server) {}

@@ -112,7 +112,8 @@ final class BulkLoader {
                 }
             }
         } catch (ExecutionException e) {
-            throw new CompletionException(e.getCause() instanceof CompletionException cause ? cause.getCause() : e.getCause());
+            throw new CompletionException(
+                    e.getCause() instanceof CompletionException cause ? cause.getCause() : e.getCause());
         } finally {
             executor.shutdownNow();
         }

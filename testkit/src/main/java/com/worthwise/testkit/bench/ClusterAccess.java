@@ -6,7 +6,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** How to reach a cluster. {@code embedderUrls} are the origins of its fake embedders, and may be empty. */
-public record ClusterAccess(List<String> gatewayUrls, String apiKey, @Nullable Path caFile, List<String> embedderUrls) {
+public record ClusterAccess(
+        List<String> gatewayUrls, String apiKey, @Nullable Path caFile, List<String> embedderUrls) {
     public static ClusterAccess fromClusterFile(ClusterFile file) {
         Path caFile = file.caFile() == null ? null : Path.of(file.caFile());
         return new ClusterAccess(file.gateways(), file.readApiKey(), caFile, List.of(file.embedder()));

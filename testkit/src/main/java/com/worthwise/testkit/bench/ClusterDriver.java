@@ -53,7 +53,8 @@ public final class ClusterDriver implements SystemUnderTest {
             client.searchWorkspace("bench", SearchRequest.ofVector(FakeEmbedding.embedText("bench", dimensions)));
         } catch (WorthwiseException e) {
             throw e.getStatus() == 400
-                    ? new BenchmarkException("the cluster refused --dimensions=" + dimensions + ": " + e.getMessage(), e)
+                    ? new BenchmarkException(
+                            "the cluster refused --dimensions=" + dimensions + ": " + e.getMessage(), e)
                     : e;
         }
     }
@@ -71,7 +72,8 @@ public final class ClusterDriver implements SystemUnderTest {
                     }
                     return body.path("results")
                             .valueStream()
-                            .map(result -> convertLoadResult(result.path("status").asInt(), result))
+                            .map(result ->
+                                    convertLoadResult(result.path("status").asInt(), result))
                             .toList();
                 })
                 .join();
@@ -105,7 +107,10 @@ public final class ClusterDriver implements SystemUnderTest {
         CompletableFuture<HttpResponse> sent = edit.kind() == EditKind.DELETE
                 ? gateways.sendRequest("DELETE", uri, EMPTY_BODY, requestTimeout)
                 : gateways.sendRequest(
-                        edit.kind() == EditKind.PATCH ? "PATCH" : "PUT", uri, ApiCodec.encodeEdit(edit), requestTimeout);
+                        edit.kind() == EditKind.PATCH ? "PATCH" : "PUT",
+                        uri,
+                        ApiCodec.encodeEdit(edit),
+                        requestTimeout);
         return sent.handle((response, failure) ->
                 failure == null ? convertResult(response.status(), readJson(response)) : convertFailure(failure));
     }

@@ -62,7 +62,9 @@ final class ClusterMetrics implements AutoCloseable {
                         : embedders.stream()
                                 .mapToDouble(embedder -> embedder.cpuSeconds.total)
                                 .sum(),
-                nodes.stream().mapToLong(node -> (long) node.embeddedChunks.total).sum(),
+                nodes.stream()
+                        .mapToLong(node -> (long) node.embeddedChunks.total)
+                        .sum(),
                 nodes.stream().mapToLong(node -> node.residentBytes).sum(),
                 nodes.stream().mapToLong(node -> node.diskBytes).sum(),
                 (int) nodes.stream().filter(node -> !node.isReachable).count());
@@ -84,7 +86,8 @@ final class ClusterMetrics implements AutoCloseable {
         }
         String scheme = URI.create(access.gatewayUrls().getFirst()).getScheme();
         for (JsonNode node : ClusterDriver.readJson(response).path("nodes")) {
-            String roles = node.path("roles").valueStream().map(JsonNode::asText).collect(Collectors.joining("+"));
+            String roles =
+                    node.path("roles").valueStream().map(JsonNode::asText).collect(Collectors.joining("+"));
             nodesByAddress.computeIfAbsent(
                     node.path("address").asText(),
                     address -> new ProcessMetrics(URI.create(scheme + "://" + address), roles));
@@ -119,7 +122,8 @@ final class ClusterMetrics implements AutoCloseable {
         }
 
         CompletableFuture<?> refreshValues() {
-            return client.sendRequest(new HttpRequest("GET", "/metrics", new DefaultHttpHeaders(), new byte[0]), TIMEOUT)
+            return client.sendRequest(
+                            new HttpRequest("GET", "/metrics", new DefaultHttpHeaders(), new byte[0]), TIMEOUT)
                     .exceptionally(_ -> HttpResponse.ofText(503, ""))
                     .thenAccept(response -> {
                         isReachable = response.status() == 200;

@@ -17,16 +17,27 @@ final class ClusterOptions {
     @Option(names = "--data-dir", paramLabel = "DIR", description = "Directory of a running local cluster.")
     private @Nullable Path dataDirectory;
 
-    @Option(names = "--url", split = ",", paramLabel = "URL", description = "Gateways of a running cluster, with the administrator key in WORTHWISE_API_KEY.")
+    @Option(
+            names = "--url",
+            split = ",",
+            paramLabel = "URL",
+            description = "Gateways of a running cluster, with the administrator key in WORTHWISE_API_KEY.")
     private List<String> gatewayUrls = new ArrayList<>();
 
     @Option(names = "--ca-file", paramLabel = "FILE", description = "With --url: PEM certificates to trust.")
     private @Nullable Path caFile;
 
-    @Option(names = "--embedder-url", split = ",", paramLabel = "URL", description = "With --url: origins of the fake embedders, to report their CPU.")
+    @Option(
+            names = "--embedder-url",
+            split = ",",
+            paramLabel = "URL",
+            description = "With --url: origins of the fake embedders, to report their CPU.")
     private List<String> embedderUrls = new ArrayList<>();
 
-    @Option(names = "--nodes", paramLabel = "ROLE=N,...", description = "Nodes of the temporary cluster; by default, those of cluster start.")
+    @Option(
+            names = "--nodes",
+            paramLabel = "ROLE=N,...",
+            description = "Nodes of the temporary cluster; by default, those of cluster start.")
     private @Nullable String nodes;
 
     @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting of the temporary cluster.")
@@ -35,7 +46,10 @@ final class ClusterOptions {
     @Option(names = "--dimensions", paramLabel = "N", description = "Dimensions of the cluster's vectors.")
     int dimensions = BenchmarkSetup.REFERENCE_DIMENSIONS;
 
-    @Option(names = "--network-threads", paramLabel = "N", description = "Threads that send requests and check responses.")
+    @Option(
+            names = "--network-threads",
+            paramLabel = "N",
+            description = "Threads that send requests and check responses.")
     int networkThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 6);
 
     /** Returns null if no running cluster is named. */
@@ -50,7 +64,8 @@ final class ClusterOptions {
         if (dataDirectory != null) {
             return ClusterAccess.fromClusterFile(ClusterFile.readFrom(dataDirectory));
         }
-        String apiKey = Objects.requireNonNullElse(System.getenv("WORTHWISE_API_KEY"), "").strip();
+        String apiKey = Objects.requireNonNullElse(System.getenv("WORTHWISE_API_KEY"), "")
+                .strip();
         if (apiKey.isEmpty()) {
             throw new IllegalArgumentException("--url needs the environment variable WORTHWISE_API_KEY");
         }
@@ -59,7 +74,8 @@ final class ClusterOptions {
 
     ClusterSpec createSpec() {
         if (settings.containsKey(EmbedderSettings.DIMENSIONS.key())) {
-            throw new IllegalArgumentException("give --dimensions instead of --set " + EmbedderSettings.DIMENSIONS.key());
+            throw new IllegalArgumentException(
+                    "give --dimensions instead of --set " + EmbedderSettings.DIMENSIONS.key());
         }
         return ClusterSpec.parseNodes(Objects.requireNonNullElse(nodes, ClusterSpec.DEFAULT_NODES))
                 .withSettings(settings)

@@ -10,7 +10,10 @@ final class CorpusOptions {
             Map.of("small", 2_000_000L, "medium", 8_000_000L, "large", 250_000_000L);
     private static final CorpusShape REFERENCE = CorpusShape.createReference(1, "bench", 1);
 
-    @Option(names = "--size", paramLabel = "SIZE", description = "small (2 million chunks), medium (8 million), large (250 million), or a chunk count.")
+    @Option(
+            names = "--size",
+            paramLabel = "SIZE",
+            description = "small (2 million chunks), medium (8 million), large (250 million), or a chunk count.")
     private String size = "small";
 
     @Option(names = "--seed", paramLabel = "N", description = "Seed of the pages and the traffic.")
@@ -25,7 +28,10 @@ final class CorpusOptions {
     @Option(names = "--workspace-sigma", paramLabel = "X", description = "Sigma of the lognormal workspace size.")
     private double workspaceSigma = REFERENCE.workspaceSigma();
 
-    @Option(names = "--large-chunk-share", paramLabel = "X", description = "Share of the chunks in the large workspace.")
+    @Option(
+            names = "--large-chunk-share",
+            paramLabel = "X",
+            description = "Share of the chunks in the large workspace.")
     private double largeWorkspaceShare = REFERENCE.largeWorkspaceShare();
 
     @Option(names = "--page-bytes", paramLabel = "N", description = "Median size of a page.")

@@ -18,7 +18,8 @@ public record DegradedInterval(long startMillis, long durationMillis, long reque
             long startMillis = (long) window * Series.WINDOW_MILLIS;
             boolean isAdjacent = !intervals.isEmpty()
                     && intervals.getLast().startMillis + intervals.getLast().durationMillis == startMillis;
-            DegradedInterval previous = isAdjacent ? intervals.removeLast() : new DegradedInterval(startMillis, 0, 0, 0);
+            DegradedInterval previous =
+                    isAdjacent ? intervals.removeLast() : new DegradedInterval(startMillis, 0, 0, 0);
             intervals.add(new DegradedInterval(
                     previous.startMillis,
                     previous.durationMillis + Series.WINDOW_MILLIS,

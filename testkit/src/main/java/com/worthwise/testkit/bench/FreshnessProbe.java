@@ -82,7 +82,9 @@ final class FreshnessProbe {
     }
 
     private boolean claimsVersion(SearchResult result) {
-        return !result.partial() && result.freshness() != null && result.freshness().searchableVersion() >= version;
+        return !result.partial()
+                && result.freshness() != null
+                && result.freshness().searchableVersion() >= version;
     }
 
     private boolean containsChunk(SearchResult result) {

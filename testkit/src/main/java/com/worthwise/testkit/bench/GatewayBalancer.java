@@ -42,9 +42,14 @@ final class GatewayBalancer implements AutoCloseable {
         HttpHeaders headers =
                 new DefaultHttpHeaders().add("authorization", authorization).add("content-type", "application/json");
         int first = ThreadLocalRandom.current().nextInt(gateways.size());
-        int second = (first + 1 + ThreadLocalRandom.current().nextInt(Math.max(1, gateways.size() - 1))) % gateways.size();
-        int index = gateways.get(first).activeCount.get() <= gateways.get(second).activeCount.get() ? first : second;
-        return sendAttempt(new HttpRequest(method, uri, headers, body), System.nanoTime() + timeout.toNanos(), index, 1);
+        int second =
+                (first + 1 + ThreadLocalRandom.current().nextInt(Math.max(1, gateways.size() - 1))) % gateways.size();
+        int index = gateways.get(first).activeCount.get()
+                        <= gateways.get(second).activeCount.get()
+                ? first
+                : second;
+        return sendAttempt(
+                new HttpRequest(method, uri, headers, body), System.nanoTime() + timeout.toNanos(), index, 1);
     }
 
     @Override

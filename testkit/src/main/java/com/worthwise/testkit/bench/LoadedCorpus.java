@@ -55,9 +55,11 @@ public record LoadedCorpus(PageStates pages, Worker worker, LoadResult load, int
 
     void writeTo(Path file) throws IOException {
         Path temporary = file.resolveSibling(file.getFileName() + ".tmp");
-        try (DataOutputStream output = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(temporary)))) {
+        try (DataOutputStream output =
+                new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(temporary)))) {
             output.writeUTF(FORMAT);
-            output.writeUTF(Json.MAPPER.writeValueAsString(new Header(pages.getCorpus().getShape(), worker, load, runCount)));
+            output.writeUTF(
+                    Json.MAPPER.writeValueAsString(new Header(pages.getCorpus().getShape(), worker, load, runCount)));
             pages.writeTo(output);
         }
         Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);

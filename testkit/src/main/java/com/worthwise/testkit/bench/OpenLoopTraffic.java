@@ -200,7 +200,8 @@ final class OpenLoopTraffic implements AutoCloseable {
             return;
         }
         recorder.recordLatency(RunRecorder.ALL_SEARCHES, latencyNanos);
-        recorder.recordLatency(SEARCH_HISTOGRAMS.get(corpus.getSizeClass(search.getWorkspace()).ordinal()), latencyNanos);
+        recorder.recordLatency(
+                SEARCH_HISTOGRAMS.get(corpus.getSizeClass(search.getWorkspace()).ordinal()), latencyNanos);
         if (isCold) {
             recorder.recordLatency(RunRecorder.COLD_SEARCHES, latencyNanos);
         }
@@ -213,7 +214,8 @@ final class OpenLoopTraffic implements AutoCloseable {
         recorder.addToWindow(Series.SEARCHES, window, 1);
         recorder.addToCounter(RunRecorder.HITS, result.hits().size());
         if (result.freshness() != null) {
-            recorder.addToWindow(Series.REPORTED_LAG_MILLIS, window, result.freshness().lagMillis());
+            recorder.addToWindow(
+                    Series.REPORTED_LAG_MILLIS, window, result.freshness().lagMillis());
         }
         if (result.partial()) {
             recorder.addToCounter(RunRecorder.ERROR_PREFIX + "search_partial", 1);

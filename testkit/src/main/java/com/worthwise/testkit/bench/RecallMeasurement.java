@@ -22,9 +22,11 @@ final class RecallMeasurement {
     static void recordRecall(RunContext context, int dimensions, RandomGenerator random) {
         BruteForceSearch bruteForce = new BruteForceSearch(context.pages(), dimensions);
         for (SizeClass sizeClass : SizeClass.values()) {
-            List<Search> searches = context.workload().createSearches(sizeClass, context.plan().recallSampleCount(), random);
+            List<Search> searches =
+                    context.workload().createSearches(sizeClass, context.plan().recallSampleCount(), random);
             List<Sample> samples = new ArrayList<>();
-            for (List<Search> group : searches.stream().gather(Gatherers.windowFixed(CONCURRENCY)).toList()) {
+            for (List<Search> group :
+                    searches.stream().gather(Gatherers.windowFixed(CONCURRENCY)).toList()) {
                 group.stream()
                         .map(search -> sendSearch(context, search))
                         .toList()

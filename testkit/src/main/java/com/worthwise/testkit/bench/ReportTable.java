@@ -37,7 +37,9 @@ final class ReportTable {
     private void printRun(RunReport run) {
         printFigures(
                 "Run at %s edits/s and %s searches/s"
-                        .formatted(formatNumber(run.plan().editsPerSecond()), formatNumber(run.plan().searchesPerSecond())),
+                        .formatted(
+                                formatNumber(run.plan().editsPerSecond()),
+                                formatNumber(run.plan().searchesPerSecond())),
                 run.figures());
         printHeading("Latency in ms", "count", "p50", "p99", "p99.9", "max");
         run.latencies()
@@ -110,6 +112,9 @@ final class ReportTable {
         double value = number.doubleValue();
         return Math.abs(value) >= 100
                 ? String.format(Locale.ROOT, "%,.0f", value)
-                : BigDecimal.valueOf(value).round(new MathContext(3)).stripTrailingZeros().toPlainString();
+                : BigDecimal.valueOf(value)
+                        .round(new MathContext(3))
+                        .stripTrailingZeros()
+                        .toPlainString();
     }
 }

@@ -19,7 +19,9 @@ public record ResourceUsage(
         long diskBytes,
         int unreachableNodeCount) {
     double sumCpuSeconds() {
-        return cpuSecondsByRole.values().stream().mapToDouble(Double::doubleValue).sum();
+        return cpuSecondsByRole.values().stream()
+                .mapToDouble(Double::doubleValue)
+                .sum();
     }
 
     /** Returns this usage with its cumulative values counted from {@code earlier}. */

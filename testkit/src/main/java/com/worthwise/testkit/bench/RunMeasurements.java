@@ -2,6 +2,7 @@ package com.worthwise.testkit.bench;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -9,7 +10,6 @@ import java.util.function.BinaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.DataFormatException;
-import java.util.List;
 import org.HdrHistogram.Histogram;
 
 /**
@@ -87,9 +87,12 @@ public record RunMeasurements(
                     sum.add(decodeHistogram(right));
                     return encodeHistogram(sum);
                 }),
-                mergeMaps(series, other.series, (left, right) -> IntStream.range(0, left.length)
-                        .mapToLong(i -> left[i] + right[i])
-                        .toArray()),
+                mergeMaps(
+                        series,
+                        other.series,
+                        (left, right) -> IntStream.range(0, left.length)
+                                .mapToLong(i -> left[i] + right[i])
+                                .toArray()),
                 Stream.concat(violationExamples.stream(), other.violationExamples.stream())
                         .limit(RunRecorder.MAX_VIOLATION_EXAMPLES)
                         .toList(),

@@ -11,19 +11,37 @@ import picocli.CommandLine.Option;
 
 /** The options that determine what one invocation loads and runs. */
 final class RunOptions {
-    @Option(names = "--rate", split = ",", paramLabel = "N", description = "Edits per second, of all workers together. Several rates give one run each.")
+    @Option(
+            names = "--rate",
+            split = ",",
+            paramLabel = "N",
+            description = "Edits per second, of all workers together. Several rates give one run each.")
     private List<Double> editRates = new ArrayList<>(List.of(2500.0));
 
-    @Option(names = "--searches-per-edit", paramLabel = "X", description = "Search rate as a multiple of the edit rate.")
+    @Option(
+            names = "--searches-per-edit",
+            paramLabel = "X",
+            description = "Search rate as a multiple of the edit rate.")
     private double searchesPerEdit = 6.0 / 25;
 
-    @Option(names = "--warmup", paramLabel = "DURATION", defaultValue = "1m", description = "Traffic before each run's measurement.")
+    @Option(
+            names = "--warmup",
+            paramLabel = "DURATION",
+            defaultValue = "1m",
+            description = "Traffic before each run's measurement.")
     private Duration warmup = Duration.ZERO;
 
-    @Option(names = "--duration", paramLabel = "DURATION", defaultValue = "5m", description = "Measured time of each run.")
+    @Option(
+            names = "--duration",
+            paramLabel = "DURATION",
+            defaultValue = "5m",
+            description = "Measured time of each run.")
     private Duration duration = Duration.ZERO;
 
-    @Option(names = "--recall-samples", paramLabel = "N", description = "Searches in each size class that are compared with brute force.")
+    @Option(
+            names = "--recall-samples",
+            paramLabel = "N",
+            description = "Searches in each size class that are compared with brute force.")
     private int recallSampleCount = 300;
 
     @Option(names = "--load-only", description = "Load the pages and stop.")
@@ -32,7 +50,11 @@ final class RunOptions {
     @Option(names = "--load-concurrency", paramLabel = "N", description = "Bulk requests in flight.")
     int loadConcurrency = 16;
 
-    @Option(names = "--state-file", paramLabel = "FILE", description = "Save what is known about the cluster's pages. If FILE exists, continue from it instead of loading.")
+    @Option(
+            names = "--state-file",
+            paramLabel = "FILE",
+            description =
+                    "Save what is known about the cluster's pages. If FILE exists, continue from it instead of loading.")
     @Nullable
     Path stateFile;
 
@@ -42,10 +64,17 @@ final class RunOptions {
     @Option(names = "--worker-count", paramLabel = "N", description = "Number of load generators.")
     private int workerCount = 1;
 
-    @Option(names = "--start-time", paramLabel = "SECONDS", description = "Unix time at which the first warm-up begins. Several workers need it.")
+    @Option(
+            names = "--start-time",
+            paramLabel = "SECONDS",
+            description = "Unix time at which the first warm-up begins. Several workers need it.")
     private @Nullable Long startEpochSeconds;
 
-    @Option(names = "--run-gap", paramLabel = "DURATION", defaultValue = "2m", description = "With --start-time: time from the end of a run to the next warm-up.")
+    @Option(
+            names = "--run-gap",
+            paramLabel = "DURATION",
+            defaultValue = "2m",
+            description = "With --start-time: time from the end of a run to the next warm-up.")
     private Duration runGap = Duration.ZERO;
 
     Worker createWorker() {
@@ -60,8 +89,8 @@ final class RunOptions {
             throw new IllegalArgumentException("--worker-count=" + workerCount + " needs --start-time or --load-only");
         }
         return editRates.stream()
-                .map(rate ->
-                        new RunPlan(rate, rate * searchesPerEdit, warmup.toMillis(), duration.toMillis(), recallSampleCount))
+                .map(rate -> new RunPlan(
+                        rate, rate * searchesPerEdit, warmup.toMillis(), duration.toMillis(), recallSampleCount))
                 .toList();
     }
 

@@ -8,7 +8,11 @@ import static com.worthwise.testkit.workload.CorpusShape.requireRange;
  * @param recallSampleCount the number of searches in each size class whose recall a worker measures
  */
 public record RunPlan(
-        double editsPerSecond, double searchesPerSecond, long warmupMillis, long durationMillis, int recallSampleCount) {
+        double editsPerSecond,
+        double searchesPerSecond,
+        long warmupMillis,
+        long durationMillis,
+        int recallSampleCount) {
     public RunPlan {
         requireRange("editsPerSecond", editsPerSecond, 0, 1e7);
         requireRange("searchesPerSecond", searchesPerSecond, 0, 1e7);

@@ -93,10 +93,12 @@ final class RunRecorder {
         Map<String, Long> counterValues = new TreeMap<>();
         counters.forEach((name, counter) -> counterValues.put(name, counter.sum()));
         Map<String, byte[]> encodedHistograms = new TreeMap<>();
-        histograms.forEach((name, histogram) -> encodedHistograms.put(name, RunMeasurements.encodeHistogram(histogram)));
+        histograms.forEach(
+                (name, histogram) -> encodedHistograms.put(name, RunMeasurements.encodeHistogram(histogram)));
         Map<String, long[]> seriesValues = new TreeMap<>();
         series.forEach((name, windows) -> seriesValues.put(
-                name.name(), IntStream.range(0, windows.length()).mapToLong(windows::get).toArray()));
+                name.name(),
+                IntStream.range(0, windows.length()).mapToLong(windows::get).toArray()));
         return new RunMeasurements(
                 plan,
                 startEpochMillis,

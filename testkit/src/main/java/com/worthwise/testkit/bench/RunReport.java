@@ -46,9 +46,10 @@ public record RunReport(
     static RunReport fromMeasurements(RunMeasurements run, boolean trafficIsComplete) {
         Map<String, Latency> latencies = new TreeMap<>();
         run.histograms()
-                .forEach((name, bytes) -> latencies.put(name, Latency.fromHistogram(RunMeasurements.decodeHistogram(bytes))));
-        List<DegradedInterval> degradedSearches =
-                DegradedInterval.findIntervals(run.getWindows(Series.SEARCHES), run.getWindows(Series.DEGRADED_SEARCHES));
+                .forEach((name, bytes) ->
+                        latencies.put(name, Latency.fromHistogram(RunMeasurements.decodeHistogram(bytes))));
+        List<DegradedInterval> degradedSearches = DegradedInterval.findIntervals(
+                run.getWindows(Series.SEARCHES), run.getWindows(Series.DEGRADED_SEARCHES));
         List<DegradedInterval> degradedWrites =
                 DegradedInterval.findIntervals(run.getWindows(Series.WRITES), run.getWindows(Series.DEGRADED_WRITES));
         Figures figures = computeFigures(run, trafficIsComplete)
@@ -80,13 +81,16 @@ public record RunReport(
         ServerUsage server = run.server();
         double cores = server.measured().sumCpuSeconds() / server.measuredSeconds();
         long chunkCount = run.getCounter(RunRecorder.LIVE_CHUNKS);
-        Figures figures =
-                new Figures().addValue("edits_per_second", editRate).addValue("searches_per_second", searchCount / seconds);
+        Figures figures = new Figures()
+                .addValue("edits_per_second", editRate)
+                .addValue("searches_per_second", searchCount / seconds);
         if (trafficIsComplete) {
             figures.addValue("edits_per_core", editRate / cores)
                     .addValue("server_cpu_micros_per_edit", 1e6 * cores / editRate)
                     .addValue("disk_bytes_per_chunk", (double) server.settled().diskBytes() / chunkCount)
-                    .addValue("resident_bytes_per_chunk", (double) server.measured().residentBytes() / chunkCount)
+                    .addValue(
+                            "resident_bytes_per_chunk",
+                            (double) server.measured().residentBytes() / chunkCount)
                     .addCount("live_chunk_count", chunkCount);
         }
         figures.addValue("server_cores", cores);
@@ -95,20 +99,24 @@ public record RunReport(
                 .forEach((role, cpu) -> figures.addValue("server_cores." + role, cpu / server.measuredSeconds()));
         double embedderCpuSeconds = Objects.requireNonNullElse(server.measured().embedderCpuSeconds(), Double.NaN);
         return figures.addValue("embedder_cores", embedderCpuSeconds / server.measuredSeconds())
-                .addValue("generator_cores", run.getCounter(RunRecorder.GENERATOR_CPU_MILLIS) / 1e3 / server.measuredSeconds())
+                .addValue(
+                        "generator_cores",
+                        run.getCounter(RunRecorder.GENERATOR_CPU_MILLIS) / 1e3 / server.measuredSeconds())
                 .addCount("disk_bytes", server.settled().diskBytes())
                 .addCount("resident_bytes", server.measured().residentBytes())
                 .addCount("unreachable_node_count", server.measured().unreachableNodeCount())
                 .addValue("hits_per_search", (double) run.getCounter(RunRecorder.HITS) / searchCount)
                 .addValue(
                         "probe_searches_per_second",
-                        run.getCounter(RunRecorder.PROBE_SEARCHES) / (seconds + run.plan().warmupMillis() / 1e3))
+                        run.getCounter(RunRecorder.PROBE_SEARCHES)
+                                / (seconds + run.plan().warmupMillis() / 1e3))
                 .addValue(
                         "redrawn_edit_percent",
                         100.0 * run.getCounter(RunRecorder.REDRAWN_EDITS) / run.getCounter(RunRecorder.ALL_EDITS));
     }
 
-    private static List<Rule> evaluateRules(RunMeasurements run, Map<String, Latency> latencies, boolean trafficIsComplete) {
+    private static List<Rule> evaluateRules(
+            RunMeasurements run, Map<String, Latency> latencies, boolean trafficIsComplete) {
         List<Rule> rules = new ArrayList<>();
         rules.add(requireLatency(latencies, RunRecorder.ALL_SEARCHES, 200, 50));
         latencies.keySet().stream()
@@ -121,10 +129,12 @@ public record RunReport(
             rules.add(Rule.requireAtLeast("recall_" + sizeClass, recall, 0.95, 0.98));
         });
         long requestCount = run.sumWindows(Series.WRITES) + run.sumWindows(Series.SEARCHES);
-        rules.add(Rule.requireAtMost("error_percent", 100 * sumCounters(run, RunRecorder.ERROR_PREFIX) / requestCount, 0.01, 0));
+        rules.add(Rule.requireAtMost(
+                "error_percent", 100 * sumCounters(run, RunRecorder.ERROR_PREFIX) / requestCount, 0.01, 0));
         rules.add(Rule.requireAtMost("violation_count", sumCounters(run, RunRecorder.VIOLATION_PREFIX), 0, 0));
         if (trafficIsComplete) {
-            double embeddedCount = run.server().settled().embeddedChunkCount() - run.getCounter(RunRecorder.CREATED_CHUNKS);
+            double embeddedCount =
+                    run.server().settled().embeddedChunkCount() - run.getCounter(RunRecorder.CREATED_CHUNKS);
             rules.add(Rule.requireAtMost(
                     "chunks_embedded_per_edit", embeddedCount / run.getCounter(RunRecorder.PARAGRAPH_EDITS), 2, 1.3));
         }
@@ -142,7 +152,9 @@ public record RunReport(
     }
 
     private static double sumCounters(RunMeasurements run, String prefix) {
-        return run.findCounters(prefix).values().stream().mapToDouble(Long::doubleValue).sum();
+        return run.findCounters(prefix).values().stream()
+                .mapToDouble(Long::doubleValue)
+                .sum();
     }
 
     /** Returns the mean of the last third of the run less that of the first third. */
@@ -152,6 +164,7 @@ public record RunReport(
     }
 
     private static double computeMean(long[] sums, long[] counts, int start, int end) {
-        return (double) Arrays.stream(sums, start, end).sum() / Arrays.stream(counts, start, end).sum();
+        return (double) Arrays.stream(sums, start, end).sum()
+                / Arrays.stream(counts, start, end).sum();
     }
 }

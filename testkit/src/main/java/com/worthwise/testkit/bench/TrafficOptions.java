@@ -9,7 +9,10 @@ import picocli.CommandLine.Option;
 
 /** The options that determine the mix of requests. */
 final class TrafficOptions {
-    @Option(names = "--large-traffic-share", paramLabel = "X", description = "Share of the requests that go to the large workspace.")
+    @Option(
+            names = "--large-traffic-share",
+            paramLabel = "X",
+            description = "Share of the requests that go to the large workspace.")
     private double largeWorkspaceShare = REFERENCE.largeWorkspaceShare();
 
     @Option(names = "--workspace-skew", paramLabel = "X", description = "Exponent of a workspace's random rank.")
@@ -18,13 +21,21 @@ final class TrafficOptions {
     @Option(names = "--page-skew", paramLabel = "X", description = "Zipf exponent of the pages in a workspace.")
     private double pageSkew = REFERENCE.pageSkew();
 
-    @Option(names = "--edit-weights", split = ",", paramLabel = "X", description = "Weights of: change words, insert a paragraph, patch, save unchanged, create, delete.")
+    @Option(
+            names = "--edit-weights",
+            split = ",",
+            paramLabel = "X",
+            description = "Weights of: change words, insert a paragraph, patch, save unchanged, create, delete.")
     private List<Double> editWeights = new ArrayList<>(REFERENCE.editWeights());
 
     @Option(names = "--top-k", split = ",", paramLabel = "N", description = "Values of top_k.")
     private List<Integer> topKs = new ArrayList<>(REFERENCE.topKs());
 
-    @Option(names = "--top-k-weights", split = ",", paramLabel = "X", description = "Their weights, if there are several values.")
+    @Option(
+            names = "--top-k-weights",
+            split = ",",
+            paramLabel = "X",
+            description = "Their weights, if there are several values.")
     private List<Double> topKWeights = new ArrayList<>(REFERENCE.topKWeights());
 
     @Option(names = "--principal-share", paramLabel = "X", description = "Share of the searches that have principals.")

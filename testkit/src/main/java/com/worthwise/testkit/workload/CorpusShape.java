@@ -44,7 +44,8 @@ public record CorpusShape(
 
     /** Returns the reference shape at a size of {@code chunkCount}. */
     public static CorpusShape createReference(long seed, String workspacePrefix, long chunkCount) {
-        return new CorpusShape(seed, workspacePrefix, chunkCount, 83, 2, 0.15, 4000, 1, REFERENCE_PARAGRAPH_BYTES, 0.3, 3, 50);
+        return new CorpusShape(
+                seed, workspacePrefix, chunkCount, 83, 2, 0.15, 4000, 1, REFERENCE_PARAGRAPH_BYTES, 0.3, 3, 50);
     }
 
     /** Throws {@link IllegalArgumentException} unless {@code value} is from {@code min} to {@code max}. */
