@@ -7,9 +7,23 @@ import java.util.List;
 /** The settings of the Raft groups. */
 public final class ConsensusSettings {
     public static final Setting<Duration> LEADER_TIMEOUT = Setting.ofDuration(
-            "raft.leader_timeout", "400ms", "Time without a message from the leader after which a follower campaigns.");
+            "raft.leader_timeout",
+            "400ms",
+            "Time without a message from the leader after which a follower campaigns. Use one value on all log nodes.");
 
-    public static final List<Setting<?>> ALL = List.of(LEADER_TIMEOUT);
+    public static final Setting<Long> MAX_RETAINED_BYTES = Setting.ofSize(
+            "raft.max_retained_bytes",
+            "128MiB",
+            "Heap that a node spends on applied entries for lagging replicas. A replica that is further behind copies"
+                    + " state instead.");
+
+    public static final Setting<Long> WAL_CHECKPOINT_BYTES = Setting.ofSize(
+            "raft.wal_checkpoint_bytes",
+            "256MiB",
+            "Amount of write-ahead log after which the groups flush their state so that it can be reclaimed. A restart"
+                    + " reads about this much into the heap.");
+
+    public static final List<Setting<?>> ALL = List.of(LEADER_TIMEOUT, MAX_RETAINED_BYTES, WAL_CHECKPOINT_BYTES);
 
     private ConsensusSettings() {}
 }

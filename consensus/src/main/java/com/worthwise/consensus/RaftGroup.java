@@ -45,8 +45,8 @@ public interface RaftGroup {
     /**
      * Appends {@code command} and returns the result of {@link StateMachine#applyCommand}, directly after that call.
      * Commands that one thread proposes are appended in order. NOT_LEADER, OVERLOADED (too many uncommitted entries or
-     * bytes, a full disk, a leadership transfer) and REJECTED (too large) mean that it was not appended and never
-     * applies. After OUTCOME_UNKNOWN it may still apply.
+     * bytes, a full disk), UNAVAILABLE (closed) and REJECTED (too large) mean that it never applies.
+     * After OUTCOME_UNKNOWN it may still apply.
      */
     <R> CompletableFuture<R> proposeCommand(ByteString command, Class<R> resultType);
 

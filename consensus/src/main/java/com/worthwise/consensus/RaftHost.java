@@ -1,24 +1,146 @@
 package com.worthwise.consensus;
 
+import com.google.protobuf.Empty;
+import com.worthwise.consensus.message.ConfirmTermRequest;
+import com.worthwise.consensus.message.RaftEnvelope;
+import com.worthwise.consensus.message.ReplicaRecord;
+import com.worthwise.consensus.message.ReplicaReport;
+import com.worthwise.consensus.message.ReportRequest;
+import com.worthwise.consensus.wal.WriteAheadLog;
 import com.worthwise.runtime.NodeEnvironment;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
+import com.worthwise.runtime.rpc.Transport;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
 
 /** Hosts the Raft groups of a node on one write-ahead log. Thread-safe. */
 public final class RaftHost {
     public static final long CONTROLLER_GROUP_ID = 0;
 
-    private final NodeEnvironment environment;
+    private final ReplicaFiles files;
+    private final HostContext host;
+    private final Map<Long, ReplicaLog> unopenedLogsByGroupId = new TreeMap<>();
 
+    /** Replays the write-ahead log, so it blocks on the disk. */
     public RaftHost(NodeEnvironment environment) {
-        this.environment = environment;
+        ConsensusMetrics metrics = new ConsensusMetrics(environment.getMeterRegistry());
+        AtomicLong retainedBytes = new AtomicLong();
+        files = new ReplicaFiles(environment.getDisk(), metrics);
+        Map<Long, LogContent> contentsByLogId = new HashMap<>();
+        for (long groupId : files.listLiveGroupIds()) {
+            contentsByLogId.put(getRecord(groupId).getLogId(), new LogContent(retainedBytes));
+        }
+        long checkpointBytes = environment.getSettings().get(ConsensusSettings.WAL_CHECKPOINT_BYTES);
+        WriteAheadLog wal = new WriteAheadLog(environment, checkpointBytes, metrics.walSyncs, record -> {
+            LogContent content = contentsByLogId.get(record.getLogId());
+            if (content != null) {
+                content.applyRecord(record);
+            }
+        });
+        if (!wal.wasIntactAtStart()) {
+            metrics.corruptions.increment();
+        }
+        for (long groupId : files.listLiveGroupIds()) {
+            long logId = getRecord(groupId).getLogId();
+            LogContent content = Objects.requireNonNull(contentsByLogId.get(logId));
+            content.finishReplay();
+            unopenedLogsByGroupId.put(groupId, new ReplicaLog(wal, logId, content, wal.getFirstSegment()));
+        }
+        wal.startReclaiming();
+        host = new HostContext(environment, wal, metrics, retainedBytes);
+        metrics.registerGauges(retainedBytes::get, wal::getSegmentCount, this::countWaitingReplicas);
+        registerHandlers(environment.getTransport());
+        new FailureDetector(host).start();
     }
 
-    /** Starts the stored replica of the controller group, if any. Call it once. It blocks on the disk. */
+    /** Starts the stored replica of the controller group, if any. Call it once. */
     public <S extends StateMachine> LocalReplicas<S> openControllerReplicas(StateMachineFactory<S> factory) {
-        throw new UnsupportedOperationException(environment.getAddress());
+        return openReplicas(groupId -> groupId == CONTROLLER_GROUP_ID, factory);
     }
 
-    /** Starts the stored replicas of all other groups. Call it once. It blocks on the disk. */
+    /** Starts the stored replicas of all other groups. Call it once. */
     public <S extends StateMachine> LocalReplicas<S> openPartitionReplicas(StateMachineFactory<S> factory) {
-        throw new UnsupportedOperationException(environment.getAddress());
+        return openReplicas(groupId -> groupId != CONTROLLER_GROUP_ID, factory);
+    }
+
+    private <S extends StateMachine> LocalReplicas<S> openReplicas(
+            LongPredicate groupIds, StateMachineFactory<S> factory) {
+        ReplicaSet<S> replicas = new ReplicaSet<>(host, files, factory);
+        synchronized (files) {
+            unopenedLogsByGroupId.forEach((groupId, log) -> {
+                if (groupIds.test(groupId)) {
+                    replicas.openReplica(groupId, getRecord(groupId), log, false);
+                }
+            });
+            unopenedLogsByGroupId.keySet().removeIf(groupIds::test);
+        }
+        return replicas;
+    }
+
+    private void registerHandlers(Transport transport) {
+        transport.registerHandler(ConsensusMethods.RAFT_MESSAGE, this::receiveEnvelope);
+        transport.registerHandler(ConsensusMethods.CONFIRM_TERM, this::confirmTerm);
+        transport.registerHandler(ConsensusMethods.GET_REPORT, this::getReport);
+        transport.registerHandler(
+                ConsensusMethods.FETCH_LOG,
+                request -> getReplica(request.getGroupId()).fetchLog(request));
+        transport.registerHandler(
+                ConsensusMethods.FETCH_STATE,
+                request -> getReplica(request.getGroupId()).fetchState(request));
+    }
+
+    private CompletableFuture<Empty> receiveEnvelope(RaftEnvelope envelope) {
+        LocalReplica<?> replica = host.replicasByGroupId.get(envelope.getGroupId());
+        if (replica != null) {
+            replica.handleEnvelope(envelope);
+        }
+        return CompletableFuture.completedFuture(Empty.getDefaultInstance());
+    }
+
+    private CompletableFuture<Empty> confirmTerm(ConfirmTermRequest request) {
+        if (!getReplica(request.getGroupId()).confirmsTerm(request)) {
+            throw new RpcException(
+                    RpcStatus.REJECTED,
+                    "cannot confirm term " + request.getTerm() + " of group " + request.getGroupId());
+        }
+        return CompletableFuture.completedFuture(Empty.getDefaultInstance());
+    }
+
+    private CompletableFuture<ReplicaReport> getReport(ReportRequest request) {
+        ReplicaRecord record = files.findRecord(request.getGroupId());
+        if (record != null && record.getState() == ReplicaRecord.State.LIVE) {
+            return getReplica(request.getGroupId()).getReport(request);
+        }
+        ReplicaReport.Builder report = ReplicaReport.newBuilder().setIncarnation(request.getIncarnation());
+        if (record != null) {
+            report.setCommittedMembership(record.getMembershipAtDeletion());
+        }
+        return CompletableFuture.completedFuture(report.build());
+    }
+
+    private LocalReplica<?> getReplica(long groupId) {
+        LocalReplica<?> replica = host.replicasByGroupId.get(groupId);
+        if (replica == null) {
+            throw new RpcException(
+                    RpcStatus.UNAVAILABLE,
+                    "node " + host.environment.getAddress() + " has no open replica of group " + groupId);
+        }
+        return replica;
+    }
+
+    private ReplicaRecord getRecord(long groupId) {
+        return Objects.requireNonNull(files.findRecord(groupId));
+    }
+
+    private long countWaitingReplicas() {
+        return host.replicasByGroupId.values().stream()
+                .filter(replica -> !replica.isServing())
+                .count();
     }
 }

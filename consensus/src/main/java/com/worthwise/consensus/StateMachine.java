@@ -12,7 +12,8 @@ import com.google.protobuf.ByteString;
 public interface StateMachine {
     /**
      * Returns the index of the last applied command, or 0. Store it in the same write batch as the command's rows. It
-     * may stay behind after a command that changed nothing. The host reads it only while the state is consistent.
+     * may stay behind after a command that changed nothing, but must always equal the stored value, and be the same on
+     * every replica. The host reads it only while the state is consistent.
      */
     long getAppliedIndex();
 

@@ -1,0 +1,215 @@
+package com.worthwise.consensus;
+
+import com.worthwise.consensus.message.Entry;
+import com.worthwise.consensus.message.FetchLogRequest;
+import com.worthwise.consensus.message.FetchLogResponse;
+import com.worthwise.consensus.message.FetchStateRequest;
+import com.worthwise.consensus.message.FetchStateResponse;
+import com.worthwise.consensus.message.LogPosition;
+import com.worthwise.consensus.message.SnapshotManifest;
+import com.worthwise.runtime.Futures;
+import com.worthwise.runtime.disk.DiskException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Copies a peer's log through a target position, and copies state wherever a snapshot is ahead of the state machine. The
+ * replica takes no part in Raft meanwhile. Confined to the replica's event loop.
+ */
+final class CatchUp {
+    private static final Logger LOGGER = LoggerFactory.getLogger(CatchUp.class);
+    private static final Duration LOG_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration STATE_TIMEOUT = Duration.ofSeconds(15);
+    private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+
+    private final ReplicaContext context;
+    private final LogContent content;
+    private final ReplicaState state;
+    private final String logAddress;
+    private final LogPosition target;
+    private final Consumer<Boolean> resultListener;
+    private final Set<String> stateAddresses = new LinkedHashSet<>();
+    private LogPosition knownCommitted = LogPosition.getDefaultInstance();
+    private long copiedStateBytes;
+    private boolean cancelled;
+
+    /**
+     * @param resultListener is given true once the log covers {@code target} and the state covers the log's snapshot, or
+     *     false if {@code logAddress} failed or no longer has {@code target}. A state copy never gives up.
+     */
+    CatchUp(
+            ReplicaContext context,
+            ReplicaState state,
+            String logAddress,
+            LogPosition target,
+            Consumer<Boolean> resultListener) {
+        this.context = context;
+        this.content = context.getContent();
+        this.state = state;
+        this.logAddress = logAddress;
+        this.target = target;
+        this.resultListener = resultListener;
+        addStateSources(List.of(logAddress));
+    }
+
+    void start() {
+        copyLog(Math.min(content.getLastIndex(), target.getIndex()));
+    }
+
+    void cancelCatchUp() {
+        cancelled = true;
+    }
+
+    void addStateSources(List<String> addresses) {
+        stateAddresses.addAll(addresses);
+        stateAddresses.remove(context.self().getAddress());
+    }
+
+    String describeWait() {
+        return "copying the log and state of other replicas: " + copiedStateBytes + " bytes of state so far";
+    }
+
+    private void copyLog(long previousIndex) {
+        if (content.coversPosition(target)) {
+            copyState(content.getSnapshot(), () -> resultListener.accept(true));
+            return;
+        }
+        FetchLogRequest request = FetchLogRequest.newBuilder()
+                .setGroupId(context.groupId())
+                .setPrevious(content.getPositionAt(previousIndex))
+                .setTarget(target)
+                .build();
+        awaitResult(
+                context.getTransport().call(logAddress, ConsensusMethods.FETCH_LOG, request, LOG_TIMEOUT),
+                response -> handleLogResponse(previousIndex, response),
+                _ -> resultListener.accept(false));
+    }
+
+    private void handleLogResponse(long previousIndex, FetchLogResponse response) {
+        if (response.hasSnapshot()) {
+            handleSnapshot(response.getSnapshot());
+        } else if (response.getEntriesCount() > 0) {
+            for (Entry entry : response.getEntriesList()) {
+                if (content.getTermAt(entry.getIndex()) != entry.getTerm()) {
+                    context.log().appendEntry(entry);
+                }
+            }
+            copyLog(previousIndex + response.getEntriesCount());
+        } else if (previousIndex > content.getCommitIndex()) {
+            copyLog(content.getCommitIndex());
+        } else {
+            LOGGER.error(
+                    "the log of {} conflicts with a committed entry: {} index={}",
+                    logAddress,
+                    context.describeReplica(),
+                    previousIndex);
+            resultListener.accept(false);
+        }
+    }
+
+    private void handleSnapshot(SnapshotManifest snapshot) {
+        long snapshotIndex = snapshot.getPosition().getIndex();
+        if (content.coversPosition(snapshot.getPosition())) {
+            copyLog(Math.max(snapshotIndex, content.getSnapshotIndex()));
+            return;
+        }
+        copyState(snapshot, () -> {
+            CompletableFuture<Boolean> flush = CompletableFuture.supplyAsync(
+                    () -> {
+                        state.database.flush();
+                        return true;
+                    },
+                    context.host().environment.getBackgroundExecutor());
+            awaitResult(
+                    flush,
+                    _ -> {
+                        context.log().installSnapshot(snapshot);
+                        copyLog(snapshotIndex);
+                    },
+                    failure -> {
+                        throw failure instanceof DiskException disk ? disk : new IllegalStateException(failure);
+                    });
+        });
+    }
+
+    private void copyState(SnapshotManifest snapshot, Runnable continuation) {
+        if (state.coversSnapshot(snapshot)) {
+            continuation.run();
+            return;
+        }
+        LOGGER.info("copying state: {} stateIndex={}", context.describeReplica(), snapshot.getStateIndex());
+        addStateSources(Memberships.listAddresses(Memberships.listMembers(snapshot.getMembership())));
+        addStateSources(Memberships.listAddresses(Memberships.listMembers(content.getLatestMembership())));
+        raiseKnownCommitted(snapshot.getPosition());
+        fetchPage(snapshot, 0, continuation);
+    }
+
+    private void fetchPage(SnapshotManifest snapshot, int failureCount, Runnable continuation) {
+        if (cancelled) {
+            return;
+        }
+        if (state.coversSnapshot(snapshot)) {
+            continuation.run();
+            return;
+        }
+        Runnable retry = () -> context.loop()
+                .schedule(RETRY_DELAY, () -> fetchPage(snapshot, Math.max(0, failureCount + 1), continuation));
+        if (stateAddresses.isEmpty()) {
+            retry.run();
+            return;
+        }
+        String address = new ArrayList<>(stateAddresses).get(failureCount % stateAddresses.size());
+        FetchStateRequest request = FetchStateRequest.newBuilder()
+                .setGroupId(context.groupId())
+                .setMinStateIndex(snapshot.getStateIndex())
+                .setCommitted(knownCommitted)
+                .setCopyRequest(state.machine.createCopyRequest())
+                .build();
+        awaitResult(
+                context.getTransport().call(address, ConsensusMethods.FETCH_STATE, request, STATE_TIMEOUT),
+                response -> {
+                    Duration delay = applyPage(response);
+                    context.loop().schedule(delay, () -> fetchPage(snapshot, failureCount, continuation));
+                },
+                _ -> retry.run());
+    }
+
+    /** Returns the delay before the next page. */
+    private Duration applyPage(FetchStateResponse response) {
+        int pageBytes = response.getPage().size();
+        raiseKnownCommitted(response.getCommitted());
+        state.applyCopyPage(response.getPage());
+        copiedStateBytes += pageBytes;
+        context.host().metrics.copiedStateBytes.increment(pageBytes);
+        return context.host().chargeCopiedBytes(pageBytes);
+    }
+
+    private void raiseKnownCommitted(LogPosition position) {
+        if (position.getIndex() > knownCommitted.getIndex()) {
+            knownCommitted = position;
+        }
+    }
+
+    private <T> void awaitResult(CompletableFuture<T> future, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
+        Futures.handleOnLoop(
+                future,
+                context.loop(),
+                result -> {
+                    if (!cancelled) {
+                        onSuccess.accept(result);
+                    }
+                },
+                failure -> {
+                    if (!cancelled) {
+                        onFailure.accept(failure);
+                    }
+                });
+    }
+}

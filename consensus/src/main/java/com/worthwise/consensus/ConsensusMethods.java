@@ -1,0 +1,36 @@
+package com.worthwise.consensus;
+
+import com.google.protobuf.Empty;
+import com.worthwise.consensus.message.ConfirmTermRequest;
+import com.worthwise.consensus.message.FetchLogRequest;
+import com.worthwise.consensus.message.FetchLogResponse;
+import com.worthwise.consensus.message.FetchStateRequest;
+import com.worthwise.consensus.message.FetchStateResponse;
+import com.worthwise.consensus.message.Keepalive;
+import com.worthwise.consensus.message.RaftEnvelope;
+import com.worthwise.consensus.message.ReplicaReport;
+import com.worthwise.consensus.message.ReportRequest;
+import com.worthwise.runtime.rpc.RpcMethod;
+
+/** The remote procedures between Raft hosts. The first two are one-way. */
+final class ConsensusMethods {
+    static final RpcMethod<RaftEnvelope, Empty> RAFT_MESSAGE =
+            new RpcMethod<>(100, "raft_message", RaftEnvelope.parser(), Empty.parser());
+
+    static final RpcMethod<Keepalive, Empty> KEEPALIVE =
+            new RpcMethod<>(101, "raft_keepalive", Keepalive.parser(), Empty.parser());
+
+    static final RpcMethod<ConfirmTermRequest, Empty> CONFIRM_TERM =
+            new RpcMethod<>(102, "raft_confirm_term", ConfirmTermRequest.parser(), Empty.parser());
+
+    static final RpcMethod<ReportRequest, ReplicaReport> GET_REPORT =
+            new RpcMethod<>(103, "raft_get_report", ReportRequest.parser(), ReplicaReport.parser());
+
+    static final RpcMethod<FetchLogRequest, FetchLogResponse> FETCH_LOG =
+            new RpcMethod<>(104, "raft_fetch_log", FetchLogRequest.parser(), FetchLogResponse.parser());
+
+    static final RpcMethod<FetchStateRequest, FetchStateResponse> FETCH_STATE =
+            new RpcMethod<>(105, "raft_fetch_state", FetchStateRequest.parser(), FetchStateResponse.parser());
+
+    private ConsensusMethods() {}
+}

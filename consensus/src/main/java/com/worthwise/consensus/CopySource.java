@@ -1,0 +1,80 @@
+package com.worthwise.consensus;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.consensus.message.FetchLogRequest;
+import com.worthwise.consensus.message.FetchLogResponse;
+import com.worthwise.consensus.message.FetchStateRequest;
+import com.worthwise.consensus.message.FetchStateResponse;
+import com.worthwise.runtime.Futures;
+import com.worthwise.runtime.disk.DiskException;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
+import java.util.concurrent.CompletableFuture;
+
+/** Answers the requests of a peer's {@link CatchUp}. Called on the replica's event loop. */
+final class CopySource {
+    private CopySource() {}
+
+    static void readLog(ReplicaContext context, FetchLogRequest request, CompletableFuture<FetchLogResponse> response) {
+        LogContent content = context.getContent();
+        if (!content.coversPosition(request.getTarget())) {
+            response.completeExceptionally(new RpcException(
+                    RpcStatus.REJECTED,
+                    "the log lacks entry " + request.getTarget().getIndex() + " of term "
+                            + request.getTarget().getTerm() + ": " + context.describeReplica()));
+            return;
+        }
+        long previousIndex = request.getPrevious().getIndex();
+        int previousTerm = content.getTermAt(previousIndex);
+        FetchLogResponse.Builder page = FetchLogResponse.newBuilder();
+        int targetTerm = content.getTermAt(request.getTarget().getIndex());
+        // A snapshot covers the target also if another entry was committed at its index.
+        if (previousTerm == LogContent.UNKNOWN_TERM
+                || targetTerm != request.getTarget().getTerm()) {
+            page.setSnapshot(content.getSnapshot());
+        } else if (previousTerm == request.getPrevious().getTerm()) {
+            page.addAllEntries(content.listEntries(
+                    previousIndex + 1, request.getTarget().getIndex(), Replication.MAX_BATCH_BYTES));
+        }
+        response.complete(page.build());
+    }
+
+    static void readState(
+            ReplicaContext context,
+            ReplicaState state,
+            FetchStateRequest request,
+            CompletableFuture<FetchStateResponse> response) {
+        RpcException unavailable = new RpcException(
+                RpcStatus.UNAVAILABLE,
+                "the state is incomplete or below index " + request.getMinStateIndex() + ": "
+                        + context.describeReplica());
+        if (!state.hasApplied(request.getMinStateIndex())) {
+            response.completeExceptionally(unavailable);
+            return;
+        }
+        long copiedPageCount = state.getCopiedPageCount();
+        CompletableFuture<ByteString> page = CompletableFuture.supplyAsync(
+                () -> state.machine.readCopyPage(request.getCopyRequest()),
+                context.host().environment.getBackgroundExecutor());
+        Futures.handleOnLoop(
+                page,
+                context.loop(),
+                bytes -> {
+                    LogContent content = context.getContent();
+                    if (state.getCopiedPageCount() == copiedPageCount) {
+                        response.complete(FetchStateResponse.newBuilder()
+                                .setPage(bytes)
+                                .setCommitted(content.getPositionAt(content.getCommitIndex()))
+                                .build());
+                    } else {
+                        response.completeExceptionally(unavailable);
+                    }
+                },
+                failure -> {
+                    response.completeExceptionally(failure);
+                    if (!(failure instanceof RpcException)) {
+                        throw failure instanceof DiskException disk ? disk : new IllegalStateException(failure);
+                    }
+                });
+    }
+}

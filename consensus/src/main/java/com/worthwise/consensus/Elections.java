@@ -1,0 +1,129 @@
+package com.worthwise.consensus;
+
+import com.worthwise.consensus.message.Member;
+import com.worthwise.consensus.message.MembershipRecord;
+import com.worthwise.runtime.EventLoop;
+import io.microraft.RaftEndpoint;
+import io.microraft.RaftRole;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.RaftState;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when a replica campaigns. It replaces MicroRaft's timers, whose periods are whole seconds and whose delays never
+ * grow. Confined to the replica's event loop.
+ */
+final class Elections {
+    private static final long FIRST_CAMPAIGN_DELAY_MILLIS = 3;
+    /** Voters that lose their leader at the same moment campaign this far apart, so that they do not split the vote. */
+    private static final long STAGGER_MILLIS = 30;
+
+    private static final long RETRY_DELAY_MILLIS = 100;
+    private static final int MAX_BACKOFF_EXPONENT = 5;
+
+    private final ReplicaContext context;
+    private final RaftNodeImpl node;
+    private final RaftState state;
+    private final PeerContacts contacts;
+    private final StickinessClock clock;
+    private final Consumer<Runnable> taskRunner;
+    private EventLoop.@Nullable ScheduledTask timer;
+    private int lastTermWithLeader;
+    private boolean campaignsAllowed = true;
+
+    /** {@code taskRunner} runs a task that calls into {@code node}. */
+    Elections(
+            ReplicaContext context,
+            RaftNodeImpl node,
+            PeerContacts contacts,
+            StickinessClock clock,
+            Consumer<Runnable> taskRunner) {
+        this.context = context;
+        this.node = node;
+        this.state = node.state();
+        this.contacts = contacts;
+        this.clock = clock;
+        this.taskRunner = taskRunner;
+        this.lastTermWithLeader = state.term();
+    }
+
+    /** Returns false for a replica that is not a voter. MicroRaft would let a removed one count its own vote. */
+    boolean canCampaign() {
+        return campaignsAllowed
+                && context.getContent().getLatestMembership().getVotersList().contains(context.self());
+    }
+
+    void forbidCampaigns() {
+        campaignsAllowed = false;
+    }
+
+    void recordLeaderKnown() {
+        lastTermWithLeader = state.term();
+        cancelTimer();
+    }
+
+    /** Forgets the leader, or steps down as one, and campaigns shortly unless a campaign is running. */
+    void abandonLeader() {
+        RaftEndpoint formerLeader = state.leader();
+        if (state.role() == RaftRole.LEADER) {
+            node.toFollower(state.term());
+        } else if (formerLeader != null) {
+            node.leader(null);
+        }
+        clock.expireLeaderHeartbeat();
+        contacts.recordLeaderContact();
+        if (timer == null) {
+            List<Member> rivals = context.getContent().getLatestMembership().getVotersList().stream()
+                    .filter(voter -> !MicroRaftModels.toEndpoint(voter).equals(formerLeader))
+                    .toList();
+            long delayMillis = state.term() == lastTermWithLeader
+                    ? FIRST_CAMPAIGN_DELAY_MILLIS + STAGGER_MILLIS * Math.max(0, rivals.indexOf(context.self()))
+                    : drawRetryDelayMillis();
+            scheduleCampaign(delayMillis);
+        }
+    }
+
+    /** Restarts the timer after this replica asked for votes or granted one. */
+    void scheduleRetry() {
+        scheduleCampaign(drawRetryDelayMillis());
+    }
+
+    void cancelTimer() {
+        if (timer != null) {
+            timer.cancel();
+            timer = null;
+        }
+    }
+
+    /** The delay doubles with each term that elected nobody, so slow disks or busy cores cannot cause a livelock. */
+    private long drawRetryDelayMillis() {
+        long minimumMillis = RETRY_DELAY_MILLIS << Math.min(MAX_BACKOFF_EXPONENT, state.term() - lastTermWithLeader);
+        return minimumMillis + context.random().nextLong(minimumMillis);
+    }
+
+    private void scheduleCampaign(long delayMillis) {
+        cancelTimer();
+        timer = context.loop().schedule(Duration.ofMillis(delayMillis), () -> taskRunner.accept(this::startCampaign));
+    }
+
+    private void startCampaign() {
+        timer = null;
+        if (state.leader() != null || !canCampaign()) {
+            return;
+        }
+        clock.expireLeaderHeartbeat();
+        if (state.role() == RaftRole.CANDIDATE) {
+            // Back to the pre-vote: a candidate that is cut off must not raise its term again and again.
+            node.toFollower(state.term());
+        }
+        MembershipRecord membership = context.getContent().getLatestMembership();
+        if (Memberships.isSoleVoter(membership, context.self())) {
+            node.toSingletonLeader();
+        } else {
+            node.runPreVote();
+        }
+    }
+}

@@ -1,0 +1,103 @@
+package com.worthwise.consensus;
+
+import com.google.protobuf.Empty;
+import com.worthwise.consensus.message.Keepalive;
+import com.worthwise.consensus.message.Member;
+import com.worthwise.runtime.rpc.Transport;
+import java.time.Duration;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Exchanges one keepalive per pair of nodes for all their groups, and tells a replica when its leader or its majority is
+ * gone. It runs on the node's timer and network threads, so a long apply or flush causes no election.
+ */
+final class FailureDetector {
+    private static final int KEEPALIVES_PER_TIMEOUT = 4;
+    private static final long MIN_INTERVAL_MILLIS = 10;
+
+    private final HostContext host;
+    private final Transport transport;
+    private final long intervalMillis;
+    private long lastTickMillis;
+    private boolean lastCheckSkipped;
+
+    FailureDetector(HostContext host) {
+        this.host = host;
+        this.transport = host.environment.getTransport();
+        this.intervalMillis = Math.max(MIN_INTERVAL_MILLIS, host.leaderTimeoutMillis / KEEPALIVES_PER_TIMEOUT);
+        this.lastTickMillis = host.getNowMillis();
+    }
+
+    void start() {
+        transport.registerHandler(ConsensusMethods.KEEPALIVE, this::receiveKeepalive);
+        transport.addDisconnectListener(this::handleDisconnect);
+        host.environment.getTimer().scheduleRepeatedly(Duration.ofMillis(intervalMillis), this::runTick);
+    }
+
+    private void runTick() {
+        long nowMillis = host.getNowMillis();
+        // After a pause of this process, the keepalives that arrived meanwhile have not been read yet.
+        boolean skipCheck = nowMillis - lastTickMillis > 2 * intervalMillis && !lastCheckSkipped;
+        lastCheckSkipped = skipCheck;
+        lastTickMillis = nowMillis;
+        Map<String, Keepalive.Builder> keepalivesByAddress = new TreeMap<>();
+        for (LocalReplica<?> replica : host.replicasByGroupId.values()) {
+            PeerContacts contacts = replica.getContacts();
+            PeerContacts.Role role = contacts.getRole();
+            if (role == null || contacts.isLoopStalled()) {
+                continue;
+            }
+            addKeepalives(keepalivesByAddress, replica, role);
+            replica.resendReadConfirmation();
+            if (!skipCheck && contacts.isTimeoutElapsed()) {
+                replica.runOnEngine(RaftEngine::checkTimeout);
+            }
+        }
+        keepalivesByAddress.remove(host.environment.getAddress());
+        keepalivesByAddress.forEach((address, keepalive) -> transport.send(
+                address,
+                ConsensusMethods.KEEPALIVE,
+                keepalive.setSenderAddress(host.environment.getAddress()).build()));
+    }
+
+    private static void addKeepalives(
+            Map<String, Keepalive.Builder> keepalivesByAddress, LocalReplica<?> replica, PeerContacts.Role role) {
+        Keepalive.Group group = Keepalive.Group.newBuilder()
+                .setGroupId(replica.getGroupId())
+                .setTerm(role.term())
+                .setFromLeader(role.leader())
+                .setReplicatedIndex(replica.getContacts().getReplicatedIndex())
+                .build();
+        if (role.leader()) {
+            for (Member member : Memberships.listMembers(role.membership())) {
+                keepalivesByAddress
+                        .computeIfAbsent(member.getAddress(), _ -> Keepalive.newBuilder())
+                        .addGroups(group);
+            }
+        } else if (!role.leaderAddress().isEmpty()) {
+            keepalivesByAddress
+                    .computeIfAbsent(role.leaderAddress(), _ -> Keepalive.newBuilder())
+                    .addGroups(group);
+        }
+    }
+
+    private CompletableFuture<Empty> receiveKeepalive(Keepalive keepalive) {
+        for (Keepalive.Group group : keepalive.getGroupsList()) {
+            LocalReplica<?> replica = host.replicasByGroupId.get(group.getGroupId());
+            if (replica != null) {
+                replica.getContacts().recordKeepalive(keepalive.getSenderAddress(), group);
+            }
+        }
+        return CompletableFuture.completedFuture(Empty.getDefaultInstance());
+    }
+
+    private void handleDisconnect(String address) {
+        for (LocalReplica<?> replica : host.replicasByGroupId.values()) {
+            if (replica.getLeaderAddress().equals(address)) {
+                replica.runOnEngine(engine -> engine.handleDisconnect(address));
+            }
+        }
+    }
+}

@@ -1,0 +1,315 @@
+package com.worthwise.consensus;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.consensus.message.Entry;
+import com.worthwise.consensus.message.Member;
+import com.worthwise.consensus.message.MembershipRecord;
+import com.worthwise.consensus.message.RaftEnvelope;
+import com.worthwise.protocol.message.ChangeMembershipRequest.Action;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What a replica does as leader: commands, reads, membership changes and handing over. A replica counts as leader from
+ * the moment that it applies the first entry of its term. Confined to the replica's event loop, except where stated.
+ */
+final class Leadership {
+    private static final class Transfer {
+        final Member target;
+        final long deadlineMillis;
+        final CompletableFuture<Object> outcome;
+        boolean triggered;
+
+        Transfer(Member target, long deadlineMillis, CompletableFuture<Object> outcome) {
+            this.target = target;
+            this.deadlineMillis = deadlineMillis;
+            this.outcome = outcome;
+        }
+    }
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(Leadership.class);
+    private static final long TRANSFER_TIMEOUT_MILLIS = 1500;
+    private static final int MAX_LEARNER_COUNT = 2;
+
+    /** Thread-safe. */
+    final ReadBarrier readBarrier;
+
+    private final ReplicaContext context;
+    private final PeerLinks links;
+    private final PeerContacts contacts;
+    private final Proposals proposals;
+    private @Nullable StateMachine notifiedMachine;
+    private @Nullable Transfer transfer;
+    private volatile int activeTerm;
+
+    Leadership(ReplicaContext context, PeerLinks links, PeerContacts contacts) {
+        this.context = context;
+        this.links = links;
+        this.contacts = contacts;
+        this.proposals = new Proposals(context, this::createNotLeaderException);
+        this.readBarrier = new ReadBarrier(context, this::createNotLeaderException);
+    }
+
+    /** Thread-safe. */
+    boolean isActive() {
+        return activeTerm != 0;
+    }
+
+    /** Thread-safe. */
+    String getLeaderAddress() {
+        PeerContacts.Role role = contacts.getRole();
+        return role == null ? "" : role.leaderAddress();
+    }
+
+    /** Thread-safe. */
+    RpcException createNotLeaderException() {
+        return createNotLeaderException(getLeaderAddress());
+    }
+
+    /** Called after the state machine has applied {@code entry}. */
+    void handleApplied(RaftEngine engine, StateMachine machine, Entry entry, Object result) {
+        proposals.settleProposals(entry, result);
+        if (isActive() || !engine.isLeader() || entry.getTerm() != engine.getTerm()) {
+            return;
+        }
+        if (machine.getAppliedIndex() >= entry.getIndex()) {
+            throw new IllegalStateException("the state is ahead of the leader's log, so a majority has lost entries;"
+                    + " force recovery on the replica with the newest state: " + context.describeReplica()
+                    + " appliedIndex=" + machine.getAppliedIndex() + " lastIndex=" + entry.getIndex());
+        }
+        LOGGER.info("became leader: {} term={}", context.describeReplica(), entry.getTerm());
+        context.host().metrics.electionsWon.increment();
+        activeTerm = entry.getTerm();
+        openReadBarrier();
+        notifiedMachine = machine;
+        machine.onLeadershipAcquired(activeTerm);
+    }
+
+    /** Ends the leadership if {@code engine} no longer has it. */
+    void checkRole(RaftEngine engine) {
+        if (isActive() && !(engine.isLeader() && engine.getTerm() == activeTerm)) {
+            endLeadership();
+        }
+    }
+
+    /** Called when the engine stops. */
+    void abandonAll(String reason) {
+        if (isActive()) {
+            endLeadership();
+        }
+        proposals.abandonAllProposals(reason);
+        failTransfer(reason);
+    }
+
+    void runMaintenance(RaftEngine engine) {
+        proposals.expireProposals(isActive());
+        if (transfer != null && context.getNowMillis() >= transfer.deadlineMillis) {
+            failTransfer("it did not finish within " + TRANSFER_TIMEOUT_MILLIS + " ms");
+        } else if (transfer != null) {
+            transfer.triggered = false;
+        }
+        advanceTransfer(engine);
+    }
+
+    /** Runs inside a task of {@code engine}. */
+    void proposeCommand(RaftEngine engine, ByteString command, CompletableFuture<Object> outcome) {
+        if (refuseUnlessLeading(outcome)) {
+            return;
+        }
+        String overloadReason = context.host().wal.getOverloadReason();
+        if (overloadReason.isEmpty() && engine.appendCommand(command)) {
+            proposals.awaitLastEntry(outcome);
+            return;
+        }
+        outcome.completeExceptionally(createOverloadedException(
+                overloadReason.isEmpty()
+                        ? RaftEngine.MAX_UNCOMMITTED_ENTRY_COUNT + " entries are uncommitted"
+                        : overloadReason));
+    }
+
+    /** Thread-safe. Counts the refusal. */
+    RpcException createOverloadedException(String reason) {
+        context.host().metrics.refusedProposals.increment();
+        return new RpcException(RpcStatus.OVERLOADED, reason + ": " + context.describeReplica());
+    }
+
+    /** Runs inside a task of {@code engine}. */
+    void changeMembership(
+            RaftEngine engine, Action action, Member member, long expectedIndex, CompletableFuture<Object> outcome) {
+        if (refuseUnlessLeading(outcome)) {
+            return;
+        }
+        MembershipRecord current = context.getContent().getCommittedMembership();
+        String problem = findProblem(engine, action, member, expectedIndex);
+        if (!problem.isEmpty()) {
+            outcome.completeExceptionally(new RpcException(
+                    RpcStatus.REJECTED,
+                    action + " of replica " + member.getReplicaId() + " at " + member.getAddress() + " rejected, since "
+                            + problem + ": " + context.describeReplica()));
+        } else if (action == Action.TRANSFER_LEADERSHIP) {
+            startTransfer(member, outcome);
+        } else if (engine.appendMembership(applyAction(current, action, member))) {
+            openReadBarrier();
+            proposals.awaitLastEntry(outcome);
+        } else {
+            outcome.completeExceptionally(createOverloadedException("too many entries are uncommitted"));
+        }
+    }
+
+    /** Transfers the leadership to the most advanced voter. The future completes at once if there is nothing to do. */
+    CompletableFuture<Object> handOver(RaftEngine engine) {
+        if (transfer != null) {
+            return transfer.outcome;
+        }
+        CompletableFuture<Object> outcome = new CompletableFuture<>();
+        if (engine.isLeader()) {
+            context.getContent().getLatestMembership().getVotersList().stream()
+                    .filter(voter -> !voter.equals(context.self()) && contacts.isFollowerResponsive(voter.getAddress()))
+                    .max(Comparator.comparingLong(engine.replication::getMatchIndex))
+                    .ifPresent(target -> startTransfer(target, outcome));
+        }
+        advanceTransfer(engine);
+        if (transfer == null) {
+            outcome.complete(true);
+        }
+        return outcome;
+    }
+
+    /** Tells the target to campaign once it has the whole log, and ends the transfer once there is a new leader. */
+    void advanceTransfer(RaftEngine engine) {
+        if (transfer == null) {
+            return;
+        }
+        LogContent content = context.getContent();
+        if (getLeaderAddress().equals(transfer.target.getAddress())) {
+            CompletableFuture<Object> outcome = transfer.outcome;
+            transfer = null;
+            outcome.complete(true);
+        } else if (!engine.isLeader() && !getLeaderAddress().isEmpty()) {
+            failTransfer(getLeaderAddress() + " was elected");
+        } else if (!transfer.triggered
+                && content.getCommitIndex() == content.getLastIndex()
+                && engine.replication.getMatchIndex(transfer.target) == content.getLastIndex()) {
+            transfer.triggered = true;
+            links.sendEnvelope(
+                    MicroRaftModels.toEndpoint(transfer.target),
+                    RaftEnvelope.newBuilder().setTerm(engine.getTerm()).setTriggerElection(content.getLastPosition()));
+        }
+    }
+
+    private String findProblem(RaftEngine engine, Action action, Member member, long expectedIndex) {
+        MembershipRecord current = context.getContent().getCommittedMembership();
+        if (current.getPosition().getIndex() != expectedIndex) {
+            return "expectedMembershipIndex=" + expectedIndex + " differs from membershipIndex="
+                    + current.getPosition().getIndex();
+        }
+        if (!current.equals(context.getContent().getLatestMembership())) {
+            return "another change is uncommitted";
+        }
+        return switch (action) {
+            case ADD_LEARNER -> {
+                if (member.getReplicaId() == 0
+                        || Memberships.listMembers(current).stream()
+                                .anyMatch(other -> other.getReplicaId() == member.getReplicaId()
+                                        || other.getAddress().equals(member.getAddress()))) {
+                    yield "its ID is 0, or a member has its ID or address";
+                }
+                yield current.getLearnersCount() < MAX_LEARNER_COUNT
+                        ? ""
+                        : "the group has " + MAX_LEARNER_COUNT + " learners";
+            }
+            case PROMOTE_LEARNER ->
+                current.getLearnersList().contains(member) && engine.replication.isCaughtUp(member)
+                        ? ""
+                        : "it is not a caught-up learner";
+            case REMOVE_MEMBER -> findRemovalProblem(engine, current, member);
+            case TRANSFER_LEADERSHIP ->
+                current.getVotersList().contains(member) && engine.replication.isCaughtUp(member)
+                        ? ""
+                        : "it is not a caught-up voter";
+            case UNRECOGNIZED -> "the action is unknown";
+        };
+    }
+
+    private String findRemovalProblem(RaftEngine engine, MembershipRecord current, Member member) {
+        if (!Memberships.isMember(current, member)) {
+            return "it is not a member";
+        }
+        if (member.equals(context.self())) {
+            return "it is the leader";
+        }
+        List<Member> remainingVoters = removeMember(current.getVotersList(), member);
+        long caughtUpCount =
+                remainingVoters.stream().filter(engine.replication::isCaughtUp).count();
+        return caughtUpCount > remainingVoters.size() / 2 ? "" : "no majority of the remaining voters is caught up";
+    }
+
+    private static MembershipRecord applyAction(MembershipRecord current, Action action, Member member) {
+        MembershipRecord.Builder changed = MembershipRecord.newBuilder()
+                .addAllVoters(removeMember(current.getVotersList(), member))
+                .addAllLearners(removeMember(current.getLearnersList(), member));
+        if (action == Action.ADD_LEARNER) {
+            changed.addLearners(member);
+        } else if (action == Action.PROMOTE_LEARNER) {
+            changed.addVoters(member);
+        }
+        return changed.build();
+    }
+
+    private static List<Member> removeMember(List<Member> members, Member removed) {
+        return members.stream().filter(member -> !member.equals(removed)).toList();
+    }
+
+    private void startTransfer(Member target, CompletableFuture<Object> outcome) {
+        transfer = new Transfer(target, context.getNowMillis() + TRANSFER_TIMEOUT_MILLIS, outcome);
+    }
+
+    private void failTransfer(String reason) {
+        Transfer failed = transfer;
+        transfer = null;
+        if (failed != null) {
+            failed.outcome.completeExceptionally(new RpcException(
+                    RpcStatus.OUTCOME_UNKNOWN,
+                    "the leadership transfer to " + failed.target.getAddress() + " ended, since " + reason + ": "
+                            + context.describeReplica()));
+        }
+    }
+
+    private boolean refuseUnlessLeading(CompletableFuture<Object> outcome) {
+        if (transfer != null) {
+            outcome.completeExceptionally(createNotLeaderException(transfer.target.getAddress()));
+        } else if (!isActive()) {
+            outcome.completeExceptionally(createNotLeaderException());
+        }
+        return transfer != null || !isActive();
+    }
+
+    private RpcException createNotLeaderException(String leaderAddress) {
+        return new RpcException(
+                RpcStatus.NOT_LEADER,
+                "not the leader: " + context.describeReplica(),
+                ByteString.copyFromUtf8(leaderAddress));
+    }
+
+    private void openReadBarrier() {
+        readBarrier.openBarrier(
+                activeTerm, context.getContent().getLatestMembership().getVotersList());
+    }
+
+    private void endLeadership() {
+        LOGGER.info("lost leadership: {} term={}", context.describeReplica(), activeTerm);
+        activeTerm = 0;
+        readBarrier.closeBarrier();
+        StateMachine machine = notifiedMachine;
+        notifiedMachine = null;
+        if (machine != null) {
+            machine.onLeadershipLost();
+        }
+    }
+}

@@ -1,0 +1,382 @@
+package com.worthwise.consensus;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.consensus.message.ConfirmTermRequest;
+import com.worthwise.consensus.message.FetchLogRequest;
+import com.worthwise.consensus.message.FetchLogResponse;
+import com.worthwise.consensus.message.FetchStateRequest;
+import com.worthwise.consensus.message.FetchStateResponse;
+import com.worthwise.consensus.message.Member;
+import com.worthwise.consensus.message.MembershipRecord;
+import com.worthwise.consensus.message.RaftEnvelope;
+import com.worthwise.consensus.message.ReplicaRecord;
+import com.worthwise.consensus.message.ReplicaReport;
+import com.worthwise.consensus.message.ReportRequest;
+import com.worthwise.protocol.message.ChangeMembershipRequest;
+import com.worthwise.protocol.message.Replica;
+import com.worthwise.runtime.EventLoop;
+import com.worthwise.runtime.NodeEnvironment;
+import com.worthwise.runtime.disk.Database;
+import com.worthwise.runtime.disk.DiskException;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One open replica: the thread-safe entry to its event loop, on which {@link ReplicaLifecycle} does the work. It lives
+ * until the node stops, the replica is deleted, or its database is found corrupt.
+ */
+final class LocalReplica<S extends StateMachine> implements RaftGroup {
+    private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(500);
+    private static final long MAX_PROPOSED_BYTES = 128 << 20;
+    /** What a proposal is charged besides its command, so that small commands are bounded too. */
+    private static final int PROPOSAL_OVERHEAD_BYTES = 1024;
+
+    final ReplicaContext context;
+    final ReplicaRecord record;
+    /** Completes when the replica is deleted or stopped, or has been replaced after corruption. */
+    final CompletableFuture<@Nullable Void> closeFuture = new CompletableFuture<>();
+
+    private final ReplicaSet<S> owner;
+    private final PeerLinks links;
+    private final PeerContacts contacts;
+    private final Leadership leadership;
+    private final AtomicLong proposedBytes = new AtomicLong();
+    private final Map<Long, CompletableFuture<?>> pendingCalls = new LinkedHashMap<>();
+    private long nextCallId;
+    private @Nullable Database database;
+    private @Nullable ReplicaState state;
+    private @Nullable ReplicaLifecycle lifecycle;
+    private volatile @Nullable S stateMachine;
+    private volatile ReplicaStatus status;
+    private volatile boolean trusted;
+    private volatile boolean closed;
+
+    LocalReplica(HostContext host, ReplicaSet<S> owner, long groupId, ReplicaRecord record, ReplicaLog log) {
+        NodeEnvironment environment = host.environment;
+        Member self = Member.newBuilder()
+                .setReplicaId(record.getReplicaId())
+                .setAddress(environment.getAddress())
+                .build();
+        EventLoop loop = new GuardedEventLoop(environment.createEventLoop("raft-" + groupId), this::handleDiskFailure);
+        this.context = new ReplicaContext(host, groupId, self, loop, log, environment.createRandom());
+        this.record = record;
+        this.owner = owner;
+        this.links = new PeerLinks(context);
+        this.contacts = new PeerContacts(context);
+        this.leadership = new Leadership(context, links, contacts);
+        LogContent content = log.getContent();
+        this.status = new ReplicaStatus(
+                groupId,
+                self.getReplicaId(),
+                false,
+                false,
+                content.getTerm(),
+                content.getCommitIndex(),
+                Memberships.toMembership(content.getCommittedMembership()),
+                List.of(),
+                "opening the database");
+    }
+
+    /** Call it before any other method. {@code trustedStart} skips the restart rule. */
+    void start(boolean trustedStart) {
+        trusted = trustedStart;
+        context.loop().execute(() -> {
+            Database opened = owner.openDatabase(context.groupId());
+            database = opened;
+            S machine = owner.factory.createStateMachine(this, opened);
+            stateMachine = machine;
+            state = new ReplicaState(opened, machine);
+            lifecycle = new ReplicaLifecycle(context, record, state, links, contacts, leadership, new Observer());
+            context.loop().scheduleRepeatedly(MAINTENANCE_INTERVAL, lifecycle::runMaintenance);
+            lifecycle.start(trustedStart);
+        });
+    }
+
+    @Nullable
+    S findStateMachine() {
+        return closed ? null : stateMachine;
+    }
+
+    PeerContacts getContacts() {
+        return contacts;
+    }
+
+    boolean isTrusted() {
+        return trusted;
+    }
+
+    void resendReadConfirmation() {
+        leadership.readBarrier.resendIfOverdue();
+    }
+
+    /** Runs {@code task} on the event loop, unless the replica takes no part in Raft by then. */
+    void runOnEngine(Consumer<RaftEngine> task) {
+        context.loop().execute(() -> {
+            RaftEngine engine = getLifecycle().getEngine();
+            if (engine != null) {
+                task.accept(engine);
+            }
+        });
+    }
+
+    void handleEnvelope(RaftEnvelope envelope) {
+        context.loop().execute(() -> getLifecycle().handleEnvelope(envelope));
+    }
+
+    boolean confirmsTerm(ConfirmTermRequest request) {
+        return trusted
+                && !closed
+                && request.getRecipientId() == context.self().getReplicaId()
+                && context.getContent().getTerm() <= request.getTerm();
+    }
+
+    CompletableFuture<ReplicaReport> getReport(ReportRequest request) {
+        return callOnLoop(response -> getLifecycle().answerReportRequest(request, response));
+    }
+
+    CompletableFuture<FetchLogResponse> fetchLog(FetchLogRequest request) {
+        return callOnLoop(response -> CopySource.readLog(context, request, response));
+    }
+
+    CompletableFuture<FetchStateResponse> fetchState(FetchStateRequest request) {
+        return callOnLoop(response -> {
+            RaftEngine engine = getLifecycle().getEngine();
+            if (engine != null) {
+                engine.learnCommit(request.getCommitted());
+            }
+            CopySource.readState(context, Objects.requireNonNull(state), request, response);
+        });
+    }
+
+    /** Deletes the replica if it is not a member. Completes once it is known to stay, or is closed. */
+    CompletableFuture<?> checkStanding(List<String> extraAddresses) {
+        return this.<Boolean>callOnLoop(kept -> getLifecycle().checkStanding(extraAddresses, () -> kept.complete(true)))
+                .exceptionallyCompose(_ -> closeFuture.thenApply(_ -> false));
+    }
+
+    CompletableFuture<@Nullable Void> forceRecovery() {
+        return this.<Boolean>callOnLoop(done -> {
+                    try {
+                        getLifecycle().forceRecovery();
+                        done.complete(true);
+                    } catch (RpcException e) {
+                        done.completeExceptionally(e);
+                    }
+                })
+                .<@Nullable Void>thenApply(_ -> null);
+    }
+
+    void stopGracefully() {
+        context.loop()
+                .execute(() -> getLifecycle().stopGracefully(() -> closeReplica("the node is stopping", () -> {})));
+    }
+
+    @Override
+    public long getGroupId() {
+        return context.groupId();
+    }
+
+    @Override
+    public EventLoop getEventLoop() {
+        return context.loop();
+    }
+
+    @Override
+    public boolean isServing() {
+        return status.serving();
+    }
+
+    @Override
+    public boolean isLeader() {
+        return leadership.isActive();
+    }
+
+    @Override
+    public String getLeaderAddress() {
+        return leadership.getLeaderAddress();
+    }
+
+    @Override
+    public RpcException createNotLeaderException() {
+        return leadership.createNotLeaderException();
+    }
+
+    @Override
+    public Membership getMembership() {
+        return status.membership();
+    }
+
+    @Override
+    public ReplicaStatus getStatus() {
+        return status;
+    }
+
+    @Override
+    public <R> CompletableFuture<R> proposeCommand(ByteString command, Class<R> resultType) {
+        if (command.size() > MAX_COMMAND_BYTES) {
+            return CompletableFuture.failedFuture(new RpcException(
+                    RpcStatus.REJECTED, "a command has " + command.size() + " bytes, above " + MAX_COMMAND_BYTES));
+        }
+        long chargedBytes = (long) command.size() + PROPOSAL_OVERHEAD_BYTES;
+        if (proposedBytes.addAndGet(chargedBytes) > MAX_PROPOSED_BYTES) {
+            proposedBytes.addAndGet(-chargedBytes);
+            return CompletableFuture.failedFuture(
+                    leadership.createOverloadedException(MAX_PROPOSED_BYTES + " bytes of commands are uncommitted"));
+        }
+        CompletableFuture<R> result = new CompletableFuture<>();
+        callAsLeader((engine, outcome) -> leadership.proposeCommand(engine, command, outcome))
+                .whenComplete((value, failure) -> {
+                    proposedBytes.addAndGet(-chargedBytes);
+                    if (failure != null) {
+                        result.completeExceptionally(failure);
+                    } else if (value == null || resultType.isInstance(value)) {
+                        result.complete(resultType.cast(value));
+                    } else {
+                        result.completeExceptionally(new RpcException(
+                                RpcStatus.INTERNAL, "the result is a " + value.getClass() + ", not a " + resultType));
+                    }
+                });
+        return result;
+    }
+
+    @Override
+    public CompletableFuture<@Nullable Void> awaitReadBarrier() {
+        return leadership.readBarrier.awaitConfirmation();
+    }
+
+    @Override
+    public CompletableFuture<@Nullable Void> changeMembership(
+            ChangeMembershipRequest.Action action, Replica replica, long expectedMembershipIndex) {
+        Member member = Memberships.toMember(replica);
+        return callAsLeader((engine, outcome) ->
+                        leadership.changeMembership(engine, action, member, expectedMembershipIndex, outcome))
+                .<@Nullable Void>thenApply(_ -> null);
+    }
+
+    @Override
+    public Membership getAppliedMembership() {
+        return Memberships.toMembership(getLifecycle().getAppliedMembership());
+    }
+
+    @Override
+    public void createChildReplica(long childGroupId, List<Replica> members, Consumer<Database> initializer) {
+        owner.createChildReplica(
+                childGroupId,
+                Memberships.toMembers(members),
+                Objects.requireNonNull(database),
+                initializer,
+                getLifecycle().isApplyingNewEntry());
+    }
+
+    @Override
+    public void reportDiskFailure(DiskException failure) {
+        if (failure.getKind() != DiskException.Kind.CLOSED) {
+            context.loop().execute(() -> handleDiskFailure(failure));
+        }
+    }
+
+    private ReplicaLifecycle getLifecycle() {
+        return Objects.requireNonNull(lifecycle);
+    }
+
+    private CompletableFuture<Object> callAsLeader(BiConsumer<RaftEngine, CompletableFuture<Object>> task) {
+        return callOnLoop(outcome -> {
+            RaftEngine engine = getLifecycle().getEngine();
+            if (engine == null) {
+                outcome.completeExceptionally(createNotLeaderException());
+            } else {
+                engine.runTask(() -> task.accept(engine, outcome));
+            }
+        });
+    }
+
+    /** Runs {@code task} on the event loop. The future fails with UNAVAILABLE if the replica closes first. */
+    private <T> CompletableFuture<T> callOnLoop(Consumer<CompletableFuture<T>> task) {
+        CompletableFuture<T> future = new CompletableFuture<>();
+        long callId;
+        synchronized (pendingCalls) {
+            if (closed) {
+                return CompletableFuture.failedFuture(createClosedException());
+            }
+            callId = nextCallId++;
+            pendingCalls.put(callId, future);
+        }
+        future.whenComplete((_, _) -> {
+            synchronized (pendingCalls) {
+                pendingCalls.remove(callId);
+            }
+        });
+        context.loop().execute(() -> task.accept(future));
+        return future;
+    }
+
+    private RpcException createClosedException() {
+        return new RpcException(RpcStatus.UNAVAILABLE, "the replica is closed: " + context.describeReplica());
+    }
+
+    private void handleDiskFailure(DiskException failure) {
+        if (closed && failure.getKind() == DiskException.Kind.CLOSED) {
+            return;
+        }
+        boolean soleVoter = Memberships.isSoleVoter(context.getContent().getLatestMembership(), context.self());
+        if (closed || soleVoter || failure.getKind() != DiskException.Kind.CORRUPT) {
+            context.host().environment.halt("the database of a replica failed: " + context.describeReplica(), failure);
+            return;
+        }
+        closeReplica("its database is corrupt", () -> owner.rebuildReplica(this, failure));
+    }
+
+    /** Runs on the event loop. {@code cleanup} runs once nothing uses the database or the log any more. */
+    private void closeReplica(String reason, Runnable cleanup) {
+        // First, so that appended proposals end as unknown, and only those that never ran as unavailable.
+        if (lifecycle != null) {
+            lifecycle.stopAllPhases(reason);
+        }
+        List<CompletableFuture<?>> calls;
+        synchronized (pendingCalls) {
+            closed = true;
+            calls = new ArrayList<>(pendingCalls.values());
+        }
+        calls.forEach(call -> call.completeExceptionally(createClosedException()));
+        S machine = stateMachine;
+        if (machine != null) {
+            machine.onClosed();
+        }
+        context.loop().close();
+        if (database != null) {
+            database.close();
+        }
+        context.host().environment.getBackgroundExecutor().execute(() -> {
+            cleanup.run();
+            closeFuture.complete(null);
+        });
+    }
+
+    private final class Observer implements ReplicaLifecycle.Observer {
+        @Override
+        public void handleTrusted() {
+            trusted = true;
+        }
+
+        @Override
+        public void handleStatus(ReplicaStatus newStatus) {
+            status = newStatus;
+        }
+
+        @Override
+        public void handleNotMember(boolean removed, MembershipRecord membership) {
+            closeReplica("it is not a member", () -> owner.deleteReplica(LocalReplica.this, removed, membership));
+        }
+    }
+}

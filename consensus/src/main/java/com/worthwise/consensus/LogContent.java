@@ -1,0 +1,236 @@
+package com.worthwise.consensus;
+
+import com.worthwise.consensus.message.Entry;
+import com.worthwise.consensus.message.LogPosition;
+import com.worthwise.consensus.message.MembershipRecord;
+import com.worthwise.consensus.message.SnapshotManifest;
+import com.worthwise.consensus.message.WalRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * The log of one replica in memory: a snapshot, consecutive entries, the term and the commit index. Entries at or before
+ * the snapshot can remain, for lagging replicas. Confined to the replica's event loop, except for {@link #getTerm}.
+ */
+final class LogContent {
+    /** What {@link #getTermAt} returns for an index that the log does not have. */
+    static final int UNKNOWN_TERM = -1;
+
+    /** The heap that an entry takes besides its serialized size, here and in MicroRaft. */
+    private static final int ENTRY_OVERHEAD_BYTES = 200;
+
+    private final AtomicLong nodeRetainedBytes;
+    private final List<Entry> entries = new ArrayList<>();
+    private final NavigableMap<Long, MembershipRecord> membershipsAfterSnapshot = new TreeMap<>();
+    private SnapshotManifest snapshot = SnapshotManifest.getDefaultInstance();
+    private long retainedBytes;
+    private long commitIndex;
+    private volatile int term;
+
+    LogContent(AtomicLong nodeRetainedBytes) {
+        this.nodeRetainedBytes = nodeRetainedBytes;
+    }
+
+    /** Applies a record that is being appended to the WAL or replayed from it. */
+    void applyRecord(WalRecord record) {
+        if (record.hasHardState()) {
+            term = Math.max(term, record.getHardState().getTerm());
+            raiseCommitIndex(record.getHardState().getCommitIndex());
+        }
+        if (record.getDiscardEntries()) {
+            discardAllEntries();
+        }
+        if (record.getSnapshot().getPosition().getIndex() > getSnapshotIndex()) {
+            compactLog(record.getSnapshot(), record.getSnapshot().getPosition().getIndex());
+        }
+        if (record.hasEntry()) {
+            insertEntry(record.getEntry());
+        }
+    }
+
+    /** Drops the entries that do not follow the snapshot, which damage to the WAL can leave. */
+    void finishReplay() {
+        if (isEmpty() || getFirstIndex() > getSnapshotIndex() + 1) {
+            discardAllEntries();
+        }
+        commitIndex = Math.min(commitIndex, getLastIndex());
+        term = Math.max(term, getLastPosition().getTerm());
+    }
+
+    /** Adopts a later snapshot and frees the entries through {@code discardedIndex}, which is not after it. */
+    void compactLog(SnapshotManifest laterSnapshot, long discardedIndex) {
+        int discardedCount = Math.clamp(discardedIndex - getFirstIndex() + 1, 0, entries.size());
+        removeEntries(0, discardedCount);
+        snapshot = laterSnapshot;
+        membershipsAfterSnapshot.headMap(getSnapshotIndex(), true).clear();
+        raiseCommitIndex(getSnapshotIndex());
+    }
+
+    void discardAllEntries() {
+        removeEntries(0, entries.size());
+        membershipsAfterSnapshot.clear();
+    }
+
+    void raiseCommitIndex(long index) {
+        commitIndex = Math.max(commitIndex, index);
+    }
+
+    /** Returns true until the log has its first snapshot. */
+    boolean isEmpty() {
+        return getSnapshotIndex() == 0;
+    }
+
+    int getTerm() {
+        return term;
+    }
+
+    long getCommitIndex() {
+        return commitIndex;
+    }
+
+    long getRetainedBytes() {
+        return retainedBytes;
+    }
+
+    SnapshotManifest getSnapshot() {
+        return snapshot;
+    }
+
+    long getSnapshotIndex() {
+        return snapshot.getPosition().getIndex();
+    }
+
+    /** Returns the index of the first entry, or the index after the snapshot if there is no entry. */
+    long getFirstIndex() {
+        return entries.isEmpty() ? getSnapshotIndex() + 1 : entries.getFirst().getIndex();
+    }
+
+    long getLastIndex() {
+        return getFirstIndex() + entries.size() - 1;
+    }
+
+    LogPosition getLastPosition() {
+        return getPositionAt(getLastIndex());
+    }
+
+    LogPosition getPositionAt(long index) {
+        return Positions.createPosition(getTermAt(index), index);
+    }
+
+    int getTermAt(long index) {
+        if (index == getSnapshotIndex()) {
+            return snapshot.getPosition().getTerm();
+        }
+        return index >= getFirstIndex() && index <= getLastIndex()
+                ? getEntry(index).getTerm()
+                : UNKNOWN_TERM;
+    }
+
+    /** Returns true if the log has the entry at {@code position}, or a snapshot at or after its index. */
+    boolean coversPosition(LogPosition position) {
+        return position.getIndex() <= getSnapshotIndex() || getTermAt(position.getIndex()) == position.getTerm();
+    }
+
+    Entry getEntry(long index) {
+        return entries.get(Math.toIntExact(index - getFirstIndex()));
+    }
+
+    /** Copies the entries in [{@code firstIndex}, {@code lastIndex}] that fit into {@code maxBytes}, at least one. */
+    List<Entry> listEntries(long firstIndex, long lastIndex, long maxBytes) {
+        List<Entry> selected = new ArrayList<>();
+        long totalBytes = 0;
+        for (long index = firstIndex; index <= lastIndex; index++) {
+            Entry entry = getEntry(index);
+            totalBytes += entry.getSerializedSize();
+            if (totalBytes > maxBytes && !selected.isEmpty()) {
+                break;
+            }
+            selected.add(entry);
+        }
+        return selected;
+    }
+
+    List<Entry> listEntriesAfter(long index) {
+        return listEntries(index + 1, getLastIndex(), Long.MAX_VALUE);
+    }
+
+    /** Returns the lowest index through which entries must be discarded so that at most {@code maxBytes} remain. */
+    long findIndexToDiscard(long maxBytes) {
+        long index = getFirstIndex() - 1;
+        long remainingBytes = retainedBytes;
+        while (remainingBytes > maxBytes) {
+            index++;
+            remainingBytes -= estimateHeapBytes(getEntry(index));
+        }
+        return index;
+    }
+
+    /** Returns the membership in effect at {@code index}, which is not before the snapshot. */
+    MembershipRecord getMembershipAt(long index) {
+        Map.Entry<Long, MembershipRecord> change = membershipsAfterSnapshot.floorEntry(index);
+        return change == null ? snapshot.getMembership() : change.getValue();
+    }
+
+    MembershipRecord getCommittedMembership() {
+        return getMembershipAt(commitIndex);
+    }
+
+    MembershipRecord getLatestMembership() {
+        return getMembershipAt(Long.MAX_VALUE);
+    }
+
+    List<MembershipRecord> listUncommittedMemberships() {
+        return List.copyOf(membershipsAfterSnapshot.tailMap(commitIndex, false).values());
+    }
+
+    /** Returns a manifest at {@code index}, for a state machine that has applied it and is at {@code stateIndex}. */
+    SnapshotManifest createManifest(long index, long stateIndex) {
+        return SnapshotManifest.newBuilder()
+                .setPosition(getPositionAt(index))
+                .setMembership(getMembershipAt(index))
+                .setStateIndex(Math.min(stateIndex, index))
+                .build();
+    }
+
+    private void insertEntry(Entry entry) {
+        long index = entry.getIndex();
+        if (index <= getSnapshotIndex() || getTermAt(index) == entry.getTerm()) {
+            return;
+        }
+        if (index < getFirstIndex() || index > getLastIndex() + 1) {
+            // Replay starts at the oldest segment, in the middle of the entries that a later snapshot replaces.
+            discardAllEntries();
+        } else if (index <= getLastIndex()) {
+            removeEntries((int) (index - getFirstIndex()), entries.size());
+            membershipsAfterSnapshot.tailMap(index, true).clear();
+        }
+        entries.add(entry);
+        addRetainedBytes(estimateHeapBytes(entry));
+        if (entry.hasMembership()) {
+            membershipsAfterSnapshot.put(index, entry.getMembership());
+        }
+    }
+
+    private void removeEntries(int startOffset, int endOffset) {
+        List<Entry> removed = entries.subList(startOffset, endOffset);
+        long removedBytes = 0;
+        for (Entry entry : removed) {
+            removedBytes += estimateHeapBytes(entry);
+        }
+        removed.clear();
+        addRetainedBytes(-removedBytes);
+    }
+
+    private void addRetainedBytes(long bytes) {
+        retainedBytes += bytes;
+        nodeRetainedBytes.addAndGet(bytes);
+    }
+
+    private static long estimateHeapBytes(Entry entry) {
+        return (long) entry.getSerializedSize() + ENTRY_OVERHEAD_BYTES;
+    }
+}

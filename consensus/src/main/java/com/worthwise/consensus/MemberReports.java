@@ -1,0 +1,144 @@
+package com.worthwise.consensus;
+
+import com.worthwise.consensus.message.Member;
+import com.worthwise.consensus.message.MembershipRecord;
+import com.worthwise.consensus.message.ReplicaReport;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** The latest report of each node about one group, this node's own included, and what follows from them. */
+final class MemberReports {
+    /** Whether the local replica belongs to the group. */
+    enum Standing {
+        MEMBER,
+        /** It was a member, and a later committed membership lacks it. */
+        REMOVED,
+        /** No known membership has it, and a leader has answered. */
+        NEVER_ADDED,
+        UNKNOWN
+    }
+
+    private final Member self;
+    private final List<String> seedAddresses;
+    private final MembershipRecord initialMembership;
+    private final Map<String, ReplicaReport> reportsByAddress = new LinkedHashMap<>();
+
+    /** {@code initialMembers} is empty unless the replica was created as a founder of the group. */
+    MemberReports(Member self, ReplicaReport ownReport, List<String> seedAddresses, List<Member> initialMembers) {
+        this.self = self;
+        this.seedAddresses = seedAddresses;
+        this.initialMembership =
+                Memberships.createFirstSnapshot(initialMembers, 0).getMembership();
+        reportsByAddress.put(self.getAddress(), ownReport);
+    }
+
+    void addReport(String address, ReplicaReport report) {
+        reportsByAddress.put(address, report);
+    }
+
+    ReplicaReport getReport(String address) {
+        return reportsByAddress.getOrDefault(address, ReplicaReport.getDefaultInstance());
+    }
+
+    /** Returns the default instance if nobody has heard of the group. */
+    MembershipRecord getNewestCommittedMembership() {
+        MembershipRecord newest = MembershipRecord.getDefaultInstance();
+        for (ReplicaReport report : reportsByAddress.values()) {
+            newest = Memberships.selectNewer(newest, report.getCommittedMembership());
+        }
+        return newest;
+    }
+
+    /** Returns every other node that may know something: the seeds and the members of the current memberships. */
+    List<String> listKnownAddresses() {
+        Set<String> addresses = new LinkedHashSet<>();
+        listCurrentMemberships()
+                .forEach(
+                        membership -> addresses.addAll(Memberships.listAddresses(Memberships.listMembers(membership))));
+        addresses.addAll(seedAddresses);
+        addresses.remove(self.getAddress());
+        return List.copyOf(addresses);
+    }
+
+    /**
+     * Returns the nodes whose report the restart rule still needs: the voters of the newest committed membership and of
+     * all later ones. A replica without a log also needs its seeds, which can be newer than those, unless a leader has
+     * answered.
+     */
+    List<String> listMissingAddresses() {
+        Set<String> addresses = new LinkedHashSet<>();
+        listCurrentMemberships()
+                .forEach(membership -> addresses.addAll(Memberships.listAddresses(membership.getVotersList())));
+        if (getReport(self.getAddress()).getLast().getIndex() == 0 && !hasLeader()) {
+            addresses.addAll(seedAddresses);
+        }
+        addresses.removeAll(reportsByAddress.keySet());
+        return List.copyOf(addresses);
+    }
+
+    Standing getStanding() {
+        if (listCurrentMemberships().stream().anyMatch(membership -> Memberships.isMember(membership, self))) {
+            return Standing.MEMBER;
+        }
+        MembershipRecord newest = getNewestCommittedMembership();
+        List<MembershipRecord> known = listReportedMemberships();
+        known.add(initialMembership);
+        if (known.stream()
+                .anyMatch(membership -> Memberships.isMember(membership, self)
+                        && Positions.isAfter(newest.getPosition(), membership.getPosition()))) {
+            return Standing.REMOVED;
+        }
+        return hasLeader() ? Standing.NEVER_ADDED : Standing.UNKNOWN;
+    }
+
+    /** Returns the node with the most up-to-date log: this one if it ties. */
+    String findBestAddress() {
+        String bestAddress = self.getAddress();
+        for (Map.Entry<String, ReplicaReport> entry : reportsByAddress.entrySet()) {
+            if (Positions.isAfter(
+                    entry.getValue().getLast(), getReport(bestAddress).getLast())) {
+                bestAddress = entry.getKey();
+            }
+        }
+        return bestAddress;
+    }
+
+    int getHighestTerm() {
+        return reportsByAddress.values().stream()
+                .mapToInt(ReplicaReport::getTerm)
+                .max()
+                .orElse(0);
+    }
+
+    long getHighestCommitIndex() {
+        return reportsByAddress.values().stream()
+                .mapToLong(ReplicaReport::getCommitIndex)
+                .max()
+                .orElse(0);
+    }
+
+    private boolean hasLeader() {
+        return reportsByAddress.values().stream().anyMatch(ReplicaReport::getLeader);
+    }
+
+    /** Returns the newest committed membership and all later ones. */
+    private List<MembershipRecord> listCurrentMemberships() {
+        MembershipRecord newest = getNewestCommittedMembership();
+        return listReportedMemberships().stream()
+                .filter(membership -> !Positions.isAfter(newest.getPosition(), membership.getPosition()))
+                .toList();
+    }
+
+    private List<MembershipRecord> listReportedMemberships() {
+        List<MembershipRecord> memberships = new ArrayList<>();
+        for (ReplicaReport report : reportsByAddress.values()) {
+            memberships.add(report.getCommittedMembership());
+            memberships.addAll(report.getLaterMembershipsList());
+        }
+        return memberships;
+    }
+}

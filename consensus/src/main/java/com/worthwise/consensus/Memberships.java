@@ -1,0 +1,75 @@
+package com.worthwise.consensus;
+
+import com.worthwise.consensus.message.Member;
+import com.worthwise.consensus.message.MembershipRecord;
+import com.worthwise.consensus.message.SnapshotManifest;
+import com.worthwise.protocol.message.Replica;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Operations on the stored form of a membership. */
+final class Memberships {
+    private Memberships() {}
+
+    static Member toMember(Replica replica) {
+        return Member.newBuilder()
+                .setReplicaId(replica.getReplicaId())
+                .setAddress(replica.getAddress())
+                .build();
+    }
+
+    static List<Member> toMembers(List<Replica> replicas) {
+        return replicas.stream().map(Memberships::toMember).toList();
+    }
+
+    static Replica toReplica(Member member) {
+        return Replica.newBuilder()
+                .setReplicaId(member.getReplicaId())
+                .setAddress(member.getAddress())
+                .build();
+    }
+
+    static List<Replica> toReplicas(List<Member> members) {
+        return members.stream().map(Memberships::toReplica).toList();
+    }
+
+    static Membership toMembership(MembershipRecord record) {
+        return new Membership(
+                record.getPosition().getIndex(),
+                toReplicas(record.getVotersList()),
+                toReplicas(record.getLearnersList()));
+    }
+
+    static List<Member> listMembers(MembershipRecord record) {
+        return Stream.concat(record.getVotersList().stream(), record.getLearnersList().stream())
+                .toList();
+    }
+
+    static List<String> listAddresses(List<Member> members) {
+        return members.stream().map(Member::getAddress).toList();
+    }
+
+    static boolean isMember(MembershipRecord record, Member member) {
+        return record.getVotersList().contains(member)
+                || record.getLearnersList().contains(member);
+    }
+
+    static boolean isSoleVoter(MembershipRecord record, Member member) {
+        return record.getVotersCount() == 1 && record.getVoters(0).equals(member);
+    }
+
+    static MembershipRecord selectNewer(MembershipRecord first, MembershipRecord second) {
+        return Positions.isAfter(second.getPosition(), first.getPosition()) ? second : first;
+    }
+
+    /** Returns the snapshot at index 1 of a new group, whose state has the applied index {@code stateIndex}. */
+    static SnapshotManifest createFirstSnapshot(List<Member> voters, long stateIndex) {
+        return SnapshotManifest.newBuilder()
+                .setPosition(Positions.FIRST)
+                .setMembership(MembershipRecord.newBuilder()
+                        .setPosition(Positions.FIRST)
+                        .addAllVoters(voters))
+                .setStateIndex(stateIndex)
+                .build();
+    }
+}

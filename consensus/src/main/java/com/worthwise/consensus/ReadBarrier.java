@@ -1,0 +1,170 @@
+package com.worthwise.consensus;
+
+import com.worthwise.consensus.message.ConfirmTermRequest;
+import com.worthwise.consensus.message.Member;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * ReadIndex. Thread-safe. A round asks the voters to confirm the leader's term, and callers that arrive meanwhile share
+ * the next round. The leader applies an entry in the task that commits it, so a confirmed caller only needs to run on the
+ * event loop.
+ *
+ * <p>MicroRaft's own ReadIndex travels with append requests, and so waits for the followers' fsync and apply. These
+ * requests are answered on the followers' network threads.
+ */
+final class ReadBarrier {
+    private static final class Round {
+        final int term;
+        final List<CompletableFuture<@Nullable Void>> callers;
+        final List<Member> confirmedVoters = new ArrayList<>();
+        boolean overdue;
+
+        Round(int term, List<CompletableFuture<@Nullable Void>> callers) {
+            this.term = term;
+            this.callers = callers;
+        }
+    }
+
+    private static final int MAX_CALLER_COUNT = 65_536;
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
+
+    private final ReplicaContext context;
+    private final Supplier<RpcException> notLeaderSupplier;
+    private List<CompletableFuture<@Nullable Void>> waitingCallers = new ArrayList<>();
+    private List<CompletableFuture<@Nullable Void>> confirmedCallers = new ArrayList<>();
+    private @Nullable Round round;
+    private List<Member> voters = List.of();
+    private int leaderTerm;
+
+    ReadBarrier(ReplicaContext context, Supplier<RpcException> notLeaderSupplier) {
+        this.context = context;
+        this.notLeaderSupplier = notLeaderSupplier;
+    }
+
+    /** Accepts callers. The replica must lead {@code term} and have applied an entry of it. */
+    synchronized void openBarrier(int term, List<Member> latestVoters) {
+        leaderTerm = term;
+        voters = latestVoters;
+    }
+
+    /** Refuses every caller, now and until the next {@link #openBarrier}. */
+    void closeBarrier() {
+        List<CompletableFuture<@Nullable Void>> callers = new ArrayList<>();
+        synchronized (this) {
+            leaderTerm = 0;
+            callers.addAll(confirmedCallers);
+            if (round != null) {
+                callers.addAll(round.callers);
+            }
+            callers.addAll(waitingCallers);
+            confirmedCallers.clear();
+            waitingCallers.clear();
+            round = null;
+        }
+        callers.forEach(caller -> caller.completeExceptionally(notLeaderSupplier.get()));
+    }
+
+    CompletableFuture<@Nullable Void> awaitConfirmation() {
+        CompletableFuture<@Nullable Void> caller = new CompletableFuture<>();
+        Round started;
+        synchronized (this) {
+            if (leaderTerm == 0) {
+                return CompletableFuture.failedFuture(notLeaderSupplier.get());
+            }
+            if (waitingCallers.size() + confirmedCallers.size() >= MAX_CALLER_COUNT) {
+                return CompletableFuture.failedFuture(new RpcException(
+                        RpcStatus.OVERLOADED, MAX_CALLER_COUNT + " reads are waiting: " + context.describeReplica()));
+            }
+            waitingCallers.add(caller);
+            started = round == null ? startRound() : null;
+        }
+        if (started != null) {
+            askVoters(started);
+        }
+        return caller;
+    }
+
+    /** Asks again if the round was already running at the previous call. */
+    void resendIfOverdue() {
+        Round current;
+        synchronized (this) {
+            current = round;
+            if (current == null) {
+                return;
+            }
+            if (!current.overdue) {
+                current.overdue = true;
+                return;
+            }
+        }
+        askVoters(current);
+    }
+
+    private Round startRound() {
+        Round started = new Round(leaderTerm, waitingCallers);
+        waitingCallers = new ArrayList<>();
+        round = started;
+        return started;
+    }
+
+    private void askVoters(Round asked) {
+        List<Member> currentVoters;
+        synchronized (this) {
+            currentVoters = voters;
+        }
+        for (Member voter : currentVoters) {
+            if (voter.equals(context.self())) {
+                recordConfirmation(asked, voter);
+                continue;
+            }
+            ConfirmTermRequest request = ConfirmTermRequest.newBuilder()
+                    .setGroupId(context.groupId())
+                    .setRecipientId(voter.getReplicaId())
+                    .setTerm(asked.term)
+                    .build();
+            context.getTransport()
+                    .call(voter.getAddress(), ConsensusMethods.CONFIRM_TERM, request, CALL_TIMEOUT)
+                    .thenRun(() -> recordConfirmation(asked, voter));
+        }
+    }
+
+    private void recordConfirmation(Round confirmed, Member voter) {
+        Round next;
+        synchronized (this) {
+            if (confirmed != round) {
+                return;
+            }
+            confirmed.confirmedVoters.add(voter);
+            int confirmedCount = 0;
+            for (Member current : voters) {
+                confirmedCount += confirmed.confirmedVoters.contains(current) ? 1 : 0;
+            }
+            if (confirmedCount <= voters.size() / 2) {
+                return;
+            }
+            confirmedCallers.addAll(confirmed.callers);
+            round = null;
+            next = waitingCallers.isEmpty() ? null : startRound();
+        }
+        context.loop().execute(this::completeConfirmedCallers);
+        if (next != null) {
+            askVoters(next);
+        }
+    }
+
+    private void completeConfirmedCallers() {
+        List<CompletableFuture<@Nullable Void>> callers;
+        synchronized (this) {
+            callers = confirmedCallers;
+            confirmedCallers = new ArrayList<>();
+        }
+        callers.forEach(caller -> caller.complete(null));
+    }
+}

@@ -1,0 +1,490 @@
+package com.worthwise.consensus;
+
+import com.worthwise.consensus.message.Entry;
+import com.worthwise.consensus.message.LogPosition;
+import com.worthwise.consensus.message.MembershipRecord;
+import com.worthwise.consensus.message.RaftEnvelope;
+import com.worthwise.consensus.message.ReplicaRecord;
+import com.worthwise.consensus.message.ReplicaReport;
+import com.worthwise.consensus.message.ReportRequest;
+import com.worthwise.consensus.message.SnapshotManifest;
+import com.worthwise.protocol.message.Replica;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Moves a replica between its phases, and applies its entries. Confined to the replica's event loop.
+ *
+ * <pre>
+ * untrusted start -> asking (RestartRule) -> copying (CatchUp) -> running (RaftEngine)
+ * trusted start   -> running, or for a learner without a log: idle until a leader writes to it -> copying
+ * running         -> copying, when the leader has compacted the entries that it needs
+ * copying         -> asking, when an untrusted replica's source fails
+ * </pre>
+ */
+final class ReplicaLifecycle implements RaftEngine.Listener {
+    /** Receives what other threads and the owner of the replica's files must learn. */
+    interface Observer {
+        /** The restart rule is satisfied, or was not needed. */
+        void handleTrusted();
+
+        void handleStatus(ReplicaStatus status);
+
+        /** The replica must be deleted. */
+        void handleNotMember(boolean removed, MembershipRecord membership);
+    }
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaLifecycle.class);
+    private static final Duration RETRY_DELAY = Duration.ofMillis(50);
+    private static final long STANDING_CHECK_INTERVAL_MILLIS = 1000;
+    private static final long WAIT_WARNING_INTERVAL_MILLIS = 30_000;
+    private static final long OVERLOAD_HANDOVER_INTERVAL_MILLIS = 10_000;
+    /** How long a new learner is kept although the leader does not know it. */
+    private static final long LEARNER_GRACE_MILLIS = 30_000;
+    /** Puts a forced recovery after every term that the unreachable voters may have used. */
+    private static final int FORCED_TERM_INCREMENT = 10_000;
+
+    private final ReplicaContext context;
+    private final LogContent content;
+    private final ReplicaRecord record;
+    private final ReplicaState state;
+    private final PeerLinks links;
+    private final PeerContacts contacts;
+    private final Leadership leadership;
+    private final Checkpointer checkpointer;
+    private final Observer observer;
+    private final long startMillis;
+    private @Nullable RestartRule restartRule;
+    private @Nullable CatchUp catchUp;
+    private @Nullable RaftEngine engine;
+    private PeerContacts.@Nullable Role publishedRole;
+    private boolean statusOutdated;
+    private boolean trusted;
+    private boolean serving;
+    private boolean stopping;
+    private boolean checkingStanding;
+    private long recoveredIndex;
+    private long applyingIndex;
+    private long nextStandingCheckMillis;
+    private long nextWarningMillis;
+    private long nextHandoverMillis;
+
+    ReplicaLifecycle(
+            ReplicaContext context,
+            ReplicaRecord record,
+            ReplicaState state,
+            PeerLinks links,
+            PeerContacts contacts,
+            Leadership leadership,
+            Observer observer) {
+        this.context = context;
+        this.content = context.getContent();
+        this.record = record;
+        this.state = state;
+        this.links = links;
+        this.contacts = contacts;
+        this.leadership = leadership;
+        this.checkpointer = new Checkpointer(context, state.database);
+        this.observer = observer;
+        this.startMillis = context.getNowMillis();
+        this.nextStandingCheckMillis = startMillis + STANDING_CHECK_INTERVAL_MILLIS;
+        this.nextWarningMillis = startMillis + WAIT_WARNING_INTERVAL_MILLIS;
+        this.nextHandoverMillis = startMillis;
+    }
+
+    void start(boolean trustedStart) {
+        if (trustedStart) {
+            markTrusted();
+            resumeRaft();
+        } else {
+            startRestartRule();
+        }
+    }
+
+    @Nullable
+    RaftEngine getEngine() {
+        return engine;
+    }
+
+    MembershipRecord getAppliedMembership() {
+        return content.getMembershipAt(applyingIndex);
+    }
+
+    /** Returns true if no earlier incarnation of this replica can have applied the entry being applied. */
+    boolean isApplyingNewEntry() {
+        return applyingIndex > recoveredIndex && Memberships.isMember(getAppliedMembership(), context.self());
+    }
+
+    void handleEnvelope(RaftEnvelope envelope) {
+        boolean idleLearner = trusted && catchUp == null && content.isEmpty();
+        if (envelope.getRecipientId() != context.self().getReplicaId()
+                || (engine == null && !idleLearner)
+                || !links.acceptEnvelope(envelope)) {
+            return;
+        }
+        RaftEnvelope.AppendRequest append = envelope.getAppendRequest();
+        String senderAddress = envelope.getSender().getAddress();
+        if (engine == null) {
+            if (envelope.hasAppendRequest()) {
+                startCatchUp(senderAddress, Positions.FIRST, this::resumeRaft, this::resumeRaft);
+            }
+        } else if (append.getCompacted()
+                && envelope.getTerm() >= content.getTerm()
+                && !content.coversPosition(append.getPrevious())) {
+            startCatchUp(senderAddress, append.getPrevious(), this::resumeRaft, this::resumeRaft);
+        } else {
+            engine.handleEnvelope(envelope);
+        }
+    }
+
+    /** Completes {@code response} once what it reports is durable. */
+    void answerReportRequest(ReportRequest request, CompletableFuture<ReplicaReport> response) {
+        if (request.getStartingReplicaId() != 0) {
+            links.ignoreEarlierIncarnations(request.getStartingReplicaId());
+            if (engine != null) {
+                engine.replication.forgetProgress(request.getStartingReplicaId());
+            }
+        }
+        ReplicaReport report =
+                createReport().setIncarnation(request.getIncarnation()).build();
+        context.log().runWhenDurable(() -> response.complete(report));
+    }
+
+    void runMaintenance() {
+        contacts.recordLoopProgress();
+        long nowMillis = context.getNowMillis();
+        if (engine != null) {
+            maintainEngine(engine, nowMillis);
+        } else if (nowMillis >= nextWarningMillis) {
+            nextWarningMillis = nowMillis + WAIT_WARNING_INTERVAL_MILLIS;
+            LOGGER.warn("not serving: {}: {}", context.describeReplica(), describeWait());
+        }
+        if (restartRule != null || !leadership.getLeaderAddress().isEmpty()) {
+            nextStandingCheckMillis = nowMillis + STANDING_CHECK_INTERVAL_MILLIS;
+        } else if (nowMillis >= nextStandingCheckMillis && !checkingStanding) {
+            // A leader stops writing to a replica that it removes, so the replica has to ask.
+            checkingStanding = true;
+            checkStanding(List.of(), () -> {
+                checkingStanding = false;
+                nextStandingCheckMillis = context.getNowMillis() + STANDING_CHECK_INTERVAL_MILLIS;
+            });
+        }
+        if (checkpointer.isDue() && !stopping) {
+            checkpointer.takeCheckpoint(createManifest(), () -> {});
+        }
+        publishStatus();
+    }
+
+    /** Asks once whether the replica is a member. It has the replica deleted if not, and runs {@code ifKept} if so. */
+    void checkStanding(List<String> extraAddresses, Runnable ifKept) {
+        new StandingCheck(extraAddresses, ifKept).start();
+    }
+
+    /** Hands over leadership and takes a checkpoint, then runs {@code continuation}. */
+    void stopGracefully(Runnable continuation) {
+        stopping = true;
+        CompletableFuture<Object> handover = CompletableFuture.completedFuture(true);
+        if (engine != null) {
+            engine.forbidCampaigns();
+            handover = leadership.handOver(engine);
+        }
+        handover.whenComplete((_, _) -> context.loop().execute(() -> {
+            SnapshotManifest manifest = createManifest();
+            stopAllPhases("the node is stopping");
+            checkpointer.takeCheckpoint(manifest, continuation);
+        }));
+    }
+
+    void stopAllPhases(String reason) {
+        if (restartRule != null) {
+            restartRule.cancelRule();
+            restartRule = null;
+        }
+        if (catchUp != null) {
+            catchUp.cancelCatchUp();
+            catchUp = null;
+        }
+        if (engine != null) {
+            engine.stop();
+            engine = null;
+        }
+        leadership.abandonAll(reason);
+        setServing(false);
+    }
+
+    /** Throws REJECTED, or makes this replica the only voter. */
+    void forceRecovery() {
+        if (content.isEmpty() || !state.coversSnapshot(content.getSnapshot())) {
+            throw rejectRecovery("the replica has no complete state");
+        }
+        if (!leadership.getLeaderAddress().isEmpty()) {
+            throw rejectRecovery("the group has the leader " + leadership.getLeaderAddress());
+        }
+        int reportedTerm = restartRule == null ? 0 : restartRule.getHighestTerm();
+        int term = Math.max(content.getTerm(), reportedTerm) + FORCED_TERM_INCREMENT;
+        LOGGER.warn("forcing recovery: {} lastIndex={}", context.describeReplica(), content.getLastIndex());
+        stopAllPhases("recovery was forced");
+        context.log().storeTerm(term, context.self().getReplicaId());
+        extendLogOverState();
+        long index = content.getLastIndex() + 1;
+        MembershipRecord membership = MembershipRecord.newBuilder()
+                .setPosition(Positions.createPosition(term, index))
+                .addVoters(context.self())
+                .build();
+        context.log()
+                .appendEntry(Entry.newBuilder()
+                        .setTerm(term)
+                        .setIndex(index)
+                        .setMembership(membership)
+                        .build());
+        context.log().storeCommitIndex(index);
+        context.log().syncNow();
+        markTrusted();
+        resumeRaft();
+    }
+
+    @Override
+    public long applyEntry(Entry entry) {
+        RaftEngine current = engine;
+        if (current == null) {
+            throw new IllegalStateException("an entry was applied without an engine: " + context.describeReplica());
+        }
+        leadership.checkRole(current);
+        applyingIndex = entry.getIndex();
+        Object result = true;
+        if (entry.hasMembership()) {
+            context.log().storeCommitIndex(entry.getIndex());
+            publishStatus();
+        } else if (entry.hasCommand() && entry.getIndex() > state.machine.getAppliedIndex()) {
+            result = state.machine.applyCommand(entry.getIndex(), entry.getCommand());
+        }
+        boolean wasLeader = leadership.isActive();
+        leadership.handleApplied(current, state.machine, entry, result);
+        statusOutdated |= wasLeader != leadership.isActive();
+        return state.machine.getAppliedIndex();
+    }
+
+    @Override
+    @SuppressWarnings("ReferenceEquality") // A new role is published only when it differs.
+    public void handleTaskFinished() {
+        if (engine != null) {
+            leadership.checkRole(engine);
+            leadership.advanceTransfer(engine);
+        }
+        if (statusOutdated || publishedRole != contacts.getRole()) {
+            publishStatus();
+        }
+    }
+
+    private void maintainEngine(RaftEngine current, long nowMillis) {
+        current.runMaintenance();
+        leadership.runMaintenance(current);
+        if (leadership.isActive()
+                && nowMillis >= nextHandoverMillis
+                && !context.host().wal.getOverloadReason().isEmpty()) {
+            // Another voter may have a disk that works.
+            nextHandoverMillis = nowMillis + OVERLOAD_HANDOVER_INTERVAL_MILLIS;
+            leadership.handOver(current);
+        }
+    }
+
+    private void startRestartRule() {
+        stopAllPhases("the replica is starting");
+        restartRule = new RestartRule(
+                context, createReports(List.of()), record.getInitialMembersList(), this::handleAllReports);
+        publishStatus();
+        restartRule.start();
+    }
+
+    private void handleAllReports(MemberReports reports) {
+        restartRule = null;
+        if (deleteIfNotMember(reports)) {
+            return;
+        }
+        String bestAddress = reports.findBestAddress();
+        Runnable onCopied = () -> {
+            content.raiseCommitIndex(Math.min(reports.getHighestCommitIndex(), content.getLastIndex()));
+            if (Memberships.isSoleVoter(content.getLatestMembership(), context.self())) {
+                extendLogOverState();
+            }
+            markTrusted();
+            resumeRaft();
+        };
+        startCatchUp(bestAddress, reports.getReport(bestAddress).getLast(), onCopied, this::startRestartRule);
+        if (catchUp != null) {
+            catchUp.addStateSources(reports.listKnownAddresses());
+        }
+    }
+
+    private void markTrusted() {
+        trusted = true;
+        recoveredIndex = content.getLastIndex();
+        observer.handleTrusted();
+    }
+
+    private void startCatchUp(String address, LogPosition target, Runnable onCopied, Runnable onSourceFailed) {
+        stopAllPhases("the replica is copying state");
+        catchUp = new CatchUp(context, state, address, target, copied -> {
+            if (copied) {
+                onCopied.run();
+            } else {
+                CatchUp failed = catchUp;
+                context.loop().schedule(RETRY_DELAY, () -> {
+                    if (failed != null && failed.equals(catchUp)) {
+                        onSourceFailed.run();
+                    }
+                });
+            }
+        });
+        publishStatus();
+        catchUp.start();
+    }
+
+    /** Takes part in Raft, after copying state if the state machine is behind the log's own snapshot. */
+    private void resumeRaft() {
+        catchUp = null;
+        if (content.isEmpty()) {
+            publishStatus();
+            return;
+        }
+        if (!state.coversSnapshot(content.getSnapshot())) {
+            startCatchUp(context.self().getAddress(), Positions.FIRST, this::resumeRaft, this::resumeRaft);
+            return;
+        }
+        engine = new RaftEngine(context, links, contacts, this);
+        if (stopping) {
+            engine.forbidCampaigns();
+        }
+        engine.start();
+        LOGGER.info(
+                "serving: {} term={} lastIndex={}",
+                context.describeReplica(),
+                content.getTerm(),
+                content.getLastIndex());
+        setServing(true);
+    }
+
+    /** Without other voters, nothing can supply the entries that the state has and the log has lost. */
+    private void extendLogOverState() {
+        long stateIndex = state.machine.getAppliedIndex();
+        if (stateIndex > content.getLastIndex()) {
+            state.database.flush();
+            context.log()
+                    .installSnapshot(SnapshotManifest.newBuilder()
+                            .setPosition(Positions.createPosition(content.getTerm(), stateIndex))
+                            .setMembership(content.getLatestMembership())
+                            .setStateIndex(stateIndex)
+                            .build());
+        }
+    }
+
+    private boolean deleteIfNotMember(MemberReports reports) {
+        MemberReports.Standing standing = reports.getStanding();
+        boolean newLearner = trusted && context.getNowMillis() - startMillis < LEARNER_GRACE_MILLIS;
+        if (standing == MemberReports.Standing.REMOVED
+                || (standing == MemberReports.Standing.NEVER_ADDED && !newLearner)) {
+            observer.handleNotMember(
+                    standing == MemberReports.Standing.REMOVED, reports.getNewestCommittedMembership());
+            return true;
+        }
+        return false;
+    }
+
+    private SnapshotManifest createManifest() {
+        return engine == null ? content.getSnapshot() : engine.createManifest();
+    }
+
+    private MemberReports createReports(List<String> extraAddresses) {
+        List<String> seedAddresses = new ArrayList<>(extraAddresses);
+        seedAddresses.addAll(record.getSeedAddressesList());
+        return new MemberReports(context.self(), createReport().build(), seedAddresses, record.getInitialMembersList());
+    }
+
+    private ReplicaReport.Builder createReport() {
+        return ReplicaReport.newBuilder()
+                .setTerm(content.getTerm())
+                .setLast(content.getLastPosition())
+                .setCommitIndex(content.getCommitIndex())
+                .setCommittedMembership(
+                        Memberships.selectNewer(content.getCommittedMembership(), record.getMembershipAtDeletion()))
+                .addAllLaterMemberships(content.listUncommittedMemberships())
+                .setLeader(leadership.isActive());
+    }
+
+    private RpcException rejectRecovery(String reason) {
+        return new RpcException(
+                RpcStatus.REJECTED, "cannot force recovery, since " + reason + ": " + context.describeReplica());
+    }
+
+    private void setServing(boolean newServing) {
+        boolean changed = serving != newServing;
+        serving = newServing;
+        publishStatus();
+        if (changed) {
+            state.machine.onServingChanged(serving);
+        }
+    }
+
+    private String describeWait() {
+        if (restartRule != null) {
+            return restartRule.describeWait();
+        }
+        return catchUp != null ? catchUp.describeWait() : "waiting for the leader";
+    }
+
+    private void publishStatus() {
+        publishedRole = contacts.getRole();
+        statusOutdated = false;
+        MembershipRecord membership = content.getCommittedMembership();
+        List<Replica> caughtUpMembers = engine == null || !leadership.isActive()
+                ? List.of()
+                : Memberships.listMembers(membership).stream()
+                        .filter(engine.replication::isCaughtUp)
+                        .map(Memberships::toReplica)
+                        .toList();
+        observer.handleStatus(new ReplicaStatus(
+                context.groupId(),
+                context.self().getReplicaId(),
+                serving,
+                leadership.isActive(),
+                content.getTerm(),
+                content.getCommitIndex(),
+                Memberships.toMembership(membership),
+                caughtUpMembers,
+                serving ? "" : describeWait()));
+    }
+
+    /** One round of reports outside the restart rule. */
+    private final class StandingCheck {
+        private final MemberSurvey survey;
+        private final Runnable ifKept;
+
+        StandingCheck(List<String> extraAddresses, Runnable ifKept) {
+            this.survey = new MemberSurvey(context, createReports(extraAddresses), false, this::evaluateReports);
+            this.ifKept = ifKept;
+        }
+
+        void start() {
+            survey.startRound();
+            evaluateReports();
+        }
+
+        private void evaluateReports() {
+            if (deleteIfNotMember(survey.reports)) {
+                survey.cancelSurvey();
+            } else if (survey.isRoundFinished()) {
+                if (catchUp != null) {
+                    catchUp.addStateSources(survey.reports.listKnownAddresses());
+                }
+                ifKept.run();
+            }
+        }
+    }
+}

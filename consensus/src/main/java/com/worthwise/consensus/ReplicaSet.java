@@ -1,0 +1,297 @@
+package com.worthwise.consensus;
+
+import com.worthwise.consensus.message.Member;
+import com.worthwise.consensus.message.MembershipRecord;
+import com.worthwise.consensus.message.ReplicaRecord;
+import com.worthwise.protocol.message.Replica;
+import com.worthwise.runtime.disk.Database;
+import com.worthwise.runtime.disk.DiskException;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Creates, opens and deletes the replicas of one kind. Thread-safe: every change holds the lock of the files. */
+final class ReplicaSet<S extends StateMachine> implements LocalReplicas<S> {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaSet.class);
+
+    final StateMachineFactory<S> factory;
+    private final HostContext host;
+    private final ReplicaFiles files;
+    private final RandomGenerator random;
+    private final NavigableMap<Long, LocalReplica<S>> replicasByGroupId = new ConcurrentSkipListMap<>();
+    private boolean stopped;
+
+    ReplicaSet(HostContext host, ReplicaFiles files, StateMachineFactory<S> factory) {
+        this.host = host;
+        this.files = files;
+        this.factory = factory;
+        this.random = host.environment.createRandom();
+    }
+
+    @Override
+    public @Nullable S findStateMachine(long groupId) {
+        LocalReplica<S> replica = replicasByGroupId.get(groupId);
+        return replica == null ? null : replica.findStateMachine();
+    }
+
+    @Override
+    public S getServingStateMachine(long groupId) {
+        LocalReplica<S> replica = getReplica(groupId, RpcStatus.UNAVAILABLE);
+        S machine = replica.findStateMachine();
+        if (machine == null || !replica.isServing()) {
+            throw new RpcException(
+                    RpcStatus.UNAVAILABLE,
+                    "not serving: " + replica.context.describeReplica() + ": "
+                            + replica.getStatus().waitReason());
+        }
+        return machine;
+    }
+
+    @Override
+    public List<ReplicaStatus> listStatuses() {
+        return replicasByGroupId.values().stream().map(LocalReplica::getStatus).toList();
+    }
+
+    @Override
+    public CompletableFuture<Replica> createInitialReplica(long groupId, List<Replica> initialMembers) {
+        List<Member> members = Memberships.toMembers(initialMembers);
+        return changeInBackground(() -> {
+            LocalReplica<S> existing = replicasByGroupId.get(groupId);
+            if (existing != null) {
+                return Memberships.toReplica(existing.context.self());
+            }
+            Member self = findSelf(members)
+                    .filter(_ -> areDistinct(members))
+                    .orElseThrow(() -> new RpcException(
+                            RpcStatus.REJECTED,
+                            "the initial members of group " + groupId + " must have distinct addresses and nonzero"
+                                    + " replica IDs, and include " + host.environment.getAddress()));
+            if (wasRemoved(groupId, self)) {
+                throw new RpcException(
+                        RpcStatus.REJECTED, "group " + groupId + " has removed replica " + self.getReplicaId());
+            }
+            createEmptyReplica(
+                    groupId,
+                    createRecord(groupId, self.getReplicaId(), Memberships.listAddresses(members))
+                            .addAllInitialMembers(members),
+                    false);
+            return Memberships.toReplica(self);
+        });
+    }
+
+    @Override
+    public CompletableFuture<@Nullable Void> recoverReplica(long groupId, List<Replica> replicas) {
+        List<Member> members = Memberships.toMembers(replicas);
+        List<String> addresses = Memberships.listAddresses(members);
+        Member self = findSelf(members).orElse(null);
+        if (self == null || replicasByGroupId.containsKey(groupId) || wasRemoved(groupId, self)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return changeInBackground(() -> {
+                    if (!replicasByGroupId.containsKey(groupId) && !wasRemoved(groupId, self)) {
+                        createEmptyReplica(groupId, createRecord(groupId, self.getReplicaId(), addresses), false);
+                    }
+                    return true;
+                })
+                .<@Nullable Void>thenApply(_ -> null);
+    }
+
+    @Override
+    public CompletableFuture<Replica> createLearner(long groupId, List<String> memberAddresses) {
+        // A replica that does not know of its removal must not be added again under its old ID.
+        return deleteReplicaIfRemoved(groupId, memberAddresses)
+                .thenCompose(_ -> changeInBackground(() -> {
+                    if (!replicasByGroupId.containsKey(groupId)) {
+                        long replicaId = random.nextLong(1L << 32, Long.MAX_VALUE);
+                        createEmptyReplica(groupId, createRecord(groupId, replicaId, memberAddresses), true);
+                    }
+                    return Memberships.toReplica(
+                            getReplica(groupId, RpcStatus.INTERNAL).context.self());
+                }));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> deleteReplicaIfRemoved(long groupId, List<String> memberAddresses) {
+        LocalReplica<S> replica = replicasByGroupId.get(groupId);
+        return replica == null
+                ? CompletableFuture.completedFuture(true)
+                : replica.checkStanding(memberAddresses).thenApply(_ -> !replicasByGroupId.containsKey(groupId));
+    }
+
+    @Override
+    public CompletableFuture<@Nullable Void> forceRecovery(long groupId) {
+        try {
+            return getReplica(groupId, RpcStatus.REJECTED).forceRecovery();
+        } catch (RpcException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    @Override
+    public CompletableFuture<@Nullable Void> stopGracefully() {
+        return changeInBackground(() -> {
+                    stopped = true;
+                    replicasByGroupId.values().forEach(LocalReplica::stopGracefully);
+                    return replicasByGroupId.values().stream()
+                            .map(replica -> replica.closeFuture)
+                            .toArray(CompletableFuture<?>[]::new);
+                })
+                .thenCompose(CompletableFuture::allOf);
+    }
+
+    /** Opens a replica whose record is stored. */
+    void openReplica(long groupId, ReplicaRecord record, ReplicaLog log, boolean trusted) {
+        LocalReplica<S> replica = new LocalReplica<>(host, this, groupId, record, log);
+        replica.start(trusted);
+        replicasByGroupId.put(groupId, replica);
+        host.replicasByGroupId.put(groupId, replica);
+    }
+
+    Database openDatabase(long groupId) {
+        return host.environment
+                .getDisk()
+                .openDatabase(ReplicaFiles.getDatabasePath(groupId), ReplicaState.listTables(factory));
+    }
+
+    /** The record is written last, so after a crash the parent replays the split and starts over. */
+    void createChildReplica(
+            long groupId, List<Member> members, Database parent, Consumer<Database> initializer, boolean trusted) {
+        synchronized (files) {
+            Member self = findSelf(members).orElse(null);
+            if (self == null || files.findRecord(groupId) != null) {
+                return;
+            }
+            files.deleteDatabase(groupId);
+            parent.createCheckpoint(ReplicaFiles.getDatabasePath(groupId));
+            try (Database database = openDatabase(groupId)) {
+                initializer.accept(database);
+                database.flush();
+            }
+            ReplicaRecord record = createRecord(groupId, self.getReplicaId(), Memberships.listAddresses(members))
+                    .build();
+            ReplicaLog log = createLog(record);
+            log.installSnapshot(Memberships.createFirstSnapshot(members, 1));
+            log.syncNow();
+            files.writeRecord(groupId, record);
+            LOGGER.info("created the child of a split: group={} trusted={}", groupId, trusted);
+            if (!stopped) {
+                openReplica(groupId, record, log, trusted);
+            }
+        }
+    }
+
+    /** Reopens a closed replica with its log and an empty database, which it fills from the others. */
+    void rebuildReplica(LocalReplica<S> closed, DiskException cause) {
+        LOGGER.error("rebuilding a replica whose database is corrupt: {}", closed.context.describeReplica(), cause);
+        host.metrics.corruptions.increment();
+        synchronized (files) {
+            files.deleteDatabase(closed.getGroupId());
+            if (!stopped) {
+                openReplica(closed.getGroupId(), closed.record, closed.context.log(), closed.isTrusted());
+            }
+        }
+    }
+
+    /** Deletes a closed replica. Its record stays, so that starting replicas still learn of {@code membership}. */
+    void deleteReplica(LocalReplica<S> closed, boolean removed, MembershipRecord membership) {
+        LOGGER.info("deleting a replica that is not a member: {}", closed.context.describeReplica());
+        long groupId = closed.getGroupId();
+        synchronized (files) {
+            files.writeRecord(
+                    groupId,
+                    ReplicaRecord.newBuilder()
+                            .setState(removed ? ReplicaRecord.State.REMOVED : ReplicaRecord.State.ABANDONED)
+                            .setReplicaId(closed.record.getReplicaId())
+                            .setMembershipAtDeletion(membership)
+                            .build());
+            closed.context.log().releaseResources();
+            files.deleteDatabase(groupId);
+            host.replicasByGroupId.remove(groupId);
+            replicasByGroupId.remove(groupId);
+        }
+    }
+
+    private void createEmptyReplica(long groupId, ReplicaRecord.Builder builder, boolean trusted) {
+        ReplicaRecord record = builder.build();
+        files.deleteDatabase(groupId);
+        files.writeRecord(groupId, record);
+        openReplica(groupId, record, createLog(record), trusted);
+    }
+
+    private ReplicaRecord.Builder createRecord(long groupId, long replicaId, List<String> seedAddresses) {
+        ReplicaRecord.Builder record = ReplicaRecord.newBuilder()
+                .setReplicaId(replicaId)
+                .setLogId(random.nextLong())
+                .addAllSeedAddresses(seedAddresses);
+        ReplicaRecord previous = files.findRecord(groupId);
+        return previous == null ? record : record.setMembershipAtDeletion(previous.getMembershipAtDeletion());
+    }
+
+    private ReplicaLog createLog(ReplicaRecord record) {
+        return new ReplicaLog(
+                host.wal, record.getLogId(), new LogContent(host.retainedBytes), host.wal.getCurrentSegment());
+    }
+
+    private boolean wasRemoved(long groupId, Member self) {
+        ReplicaRecord record = files.findRecord(groupId);
+        return record != null
+                && record.getState() == ReplicaRecord.State.REMOVED
+                && record.getReplicaId() == self.getReplicaId();
+    }
+
+    private Optional<Member> findSelf(List<Member> members) {
+        return members.stream()
+                .filter(member -> member.getAddress().equals(host.environment.getAddress()))
+                .findFirst();
+    }
+
+    private static boolean areDistinct(List<Member> members) {
+        long idCount = members.stream()
+                .mapToLong(Member::getReplicaId)
+                .filter(id -> id != 0)
+                .distinct()
+                .count();
+        return idCount == members.size()
+                && members.stream().map(Member::getAddress).distinct().count() == members.size();
+    }
+
+    private LocalReplica<S> getReplica(long groupId, RpcStatus statusIfAbsent) {
+        LocalReplica<S> replica = replicasByGroupId.get(groupId);
+        if (replica == null) {
+            throw new RpcException(
+                    statusIfAbsent, "node " + host.environment.getAddress() + " has no replica of group " + groupId);
+        }
+        return replica;
+    }
+
+    /** Runs {@code change} under the lock. Any exception but {@link RpcException} halts the node. */
+    private <T> CompletableFuture<T> changeInBackground(Supplier<T> change) {
+        CompletableFuture<T> future = new CompletableFuture<>();
+        host.environment.getBackgroundExecutor().execute(() -> {
+            T result;
+            try {
+                synchronized (files) {
+                    if (stopped) {
+                        throw new RpcException(RpcStatus.UNAVAILABLE, "the node is stopping");
+                    }
+                    result = change.get();
+                }
+            } catch (RpcException e) {
+                future.completeExceptionally(e);
+                return;
+            }
+            future.complete(result);
+        });
+        return future;
+    }
+}

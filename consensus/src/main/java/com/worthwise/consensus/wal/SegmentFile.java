@@ -1,0 +1,197 @@
+package com.worthwise.consensus.wal;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.UnsafeByteOperations;
+import com.worthwise.consensus.message.WalRecord;
+import com.worthwise.runtime.FormatVersion;
+import com.worthwise.runtime.disk.DiskException;
+import com.worthwise.runtime.disk.DiskFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+
+/**
+ * One file of the write-ahead log. Not thread-safe. All integers are big-endian.
+ *
+ * <pre>
+ * header: magic (4) | format version (4) | segment number (8) | salt (4) | CRC32C of the preceding bytes (4)
+ * frame:  payload length (4) | CRC32C of the payload, XOR length, XOR salt (4) | WalRecord
+ * </pre>
+ *
+ * A frame of length 0 seals the segment. The salt is random, so the frames that a recycled file still holds are invalid.
+ */
+final class SegmentFile implements AutoCloseable {
+    /** How the valid part of a segment ends. */
+    enum Ending {
+        SEALED,
+        UNSEALED,
+        NO_HEADER
+    }
+
+    private static final int MAGIC = 0x5757414c;
+    private static final int HEADER_BYTES = 24;
+    private static final int FRAME_HEADER_BYTES = 8;
+
+    private final DiskFile file;
+    private final long number;
+    private final ByteBuffer buffer;
+    private final CRC32C checksum = new CRC32C();
+    private int salt;
+    private long fileOffset;
+
+    /** {@code buffer} collects frames between writes. It must be empty, and is empty again after {@link #sync}. */
+    SegmentFile(DiskFile file, long number, ByteBuffer buffer) {
+        this.file = file;
+        this.number = number;
+        this.buffer = buffer;
+    }
+
+    long getSizeBytes() {
+        return fileOffset + buffer.position();
+    }
+
+    void writeHeader(int newSalt) {
+        salt = newSalt;
+        buffer.putInt(MAGIC).putInt(FormatVersion.CURRENT).putLong(number).putInt(salt);
+        buffer.putInt(computeChecksum(buffer.slice(0, HEADER_BYTES - Integer.BYTES)));
+    }
+
+    void appendRecord(WalRecord record) {
+        int length = record.getSerializedSize();
+        if (buffer.remaining() < FRAME_HEADER_BYTES + length) {
+            writeBuffer();
+        }
+        if (buffer.remaining() < FRAME_HEADER_BYTES + length) {
+            appendLargePayload(record.toByteArray());
+            return;
+        }
+        int payloadOffset = buffer.position() + FRAME_HEADER_BYTES;
+        try {
+            CodedOutputStream output = CodedOutputStream.newInstance(buffer.slice(payloadOffset, length));
+            record.writeTo(output);
+            output.flush();
+        } catch (IOException e) {
+            throw new IllegalStateException("WAL record exceeds its serialized size: length=" + length, e);
+        }
+        putFrameHeader(buffer.slice(payloadOffset, length));
+        buffer.position(payloadOffset + length);
+    }
+
+    /** Durably marks the end of the segment, after the last record that was appended or replayed. */
+    void seal() {
+        writeBuffer();
+        putFrameHeader(ByteBuffer.allocate(0));
+        sync();
+    }
+
+    void sync() {
+        writeBuffer();
+        file.sync();
+    }
+
+    /** Passes the records before the first invalid frame to {@code consumer}. */
+    Ending replayRecords(Consumer<WalRecord> consumer) {
+        if (!readHeader()) {
+            return Ending.NO_HEADER;
+        }
+        long fileBytes = file.getSizeBytes();
+        ByteBuffer frameHeader = ByteBuffer.allocate(FRAME_HEADER_BYTES);
+        while (file.read(fileOffset, frameHeader.clear()) == FRAME_HEADER_BYTES) {
+            int length = frameHeader.getInt(0);
+            long payloadOffset = fileOffset + FRAME_HEADER_BYTES;
+            if (length < 0 || length > fileBytes - payloadOffset) {
+                break;
+            }
+            byte[] payload = new byte[length];
+            file.read(payloadOffset, ByteBuffer.wrap(payload));
+            if (frameHeader.getInt(Integer.BYTES) != computeFrameChecksum(ByteBuffer.wrap(payload))) {
+                break;
+            }
+            if (length == 0) {
+                return Ending.SEALED;
+            }
+            consumer.accept(parseRecord(payload));
+            fileOffset = payloadOffset + length;
+        }
+        return Ending.UNSEALED;
+    }
+
+    @Override
+    public void close() {
+        file.close();
+    }
+
+    private boolean readHeader() {
+        ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+        int checkedBytes = HEADER_BYTES - Integer.BYTES;
+        if (file.read(0, header) < HEADER_BYTES
+                || header.getInt(checkedBytes) != computeChecksum(header.slice(0, checkedBytes))
+                || header.flip().getInt() != MAGIC) {
+            return false;
+        }
+        int version = header.getInt();
+        if (version != FormatVersion.CURRENT) {
+            throw new DiskException(
+                    DiskException.Kind.UNSUPPORTED_FORMAT,
+                    "WAL segment " + number + " has format version " + version + ", but this release reads version "
+                            + FormatVersion.CURRENT,
+                    null);
+        }
+        if (header.getLong() != number) {
+            return false;
+        }
+        salt = header.getInt();
+        fileOffset = HEADER_BYTES;
+        return true;
+    }
+
+    private WalRecord parseRecord(byte[] payload) {
+        try {
+            CodedInputStream input = UnsafeByteOperations.unsafeWrap(payload).newCodedInput();
+            input.enableAliasing(true);
+            return WalRecord.parseFrom(input);
+        } catch (IOException e) {
+            throw new DiskException(
+                    DiskException.Kind.UNSUPPORTED_FORMAT,
+                    "WAL record has a valid checksum but cannot be parsed: segment=" + number + " offset=" + fileOffset,
+                    e);
+        }
+    }
+
+    private void appendLargePayload(byte[] payload) {
+        putFrameHeader(ByteBuffer.wrap(payload));
+        int offset = 0;
+        while (offset < payload.length) {
+            int length = Math.min(buffer.remaining(), payload.length - offset);
+            buffer.put(payload, offset, length);
+            offset += length;
+            writeBuffer();
+        }
+    }
+
+    private void putFrameHeader(ByteBuffer payload) {
+        buffer.putInt(payload.remaining()).putInt(computeFrameChecksum(payload));
+    }
+
+    private int computeFrameChecksum(ByteBuffer payload) {
+        int length = payload.remaining();
+        return computeChecksum(payload) ^ length ^ salt;
+    }
+
+    private int computeChecksum(ByteBuffer bytes) {
+        checksum.reset();
+        checksum.update(bytes);
+        return (int) checksum.getValue();
+    }
+
+    private void writeBuffer() {
+        int length = buffer.position();
+        if (length > 0) {
+            file.write(fileOffset, buffer.flip());
+            fileOffset += length;
+            buffer.clear();
+        }
+    }
+}

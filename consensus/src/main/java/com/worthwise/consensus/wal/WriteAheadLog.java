@@ -1,0 +1,238 @@
+package com.worthwise.consensus.wal;
+
+import com.worthwise.consensus.message.WalRecord;
+import com.worthwise.runtime.EventLoop;
+import com.worthwise.runtime.NodeEnvironment;
+import com.worthwise.runtime.disk.Disk;
+import com.worthwise.runtime.disk.DiskException;
+import io.micrometer.core.instrument.Timer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * Group commit for many logs. Thread-safe. Appending only queues a record: the WAL's own event loop serializes all queued
+ * records, writes them and calls fdatasync once. Any disk failure halts the node, since after a failed fsync the content
+ * of the file is unknown.
+ *
+ * <p>Each log pins the oldest segment that it needs, and segments before every pin are reclaimed.
+ */
+public final class WriteAheadLog {
+    private record Waiter(long sequence, Runnable callback) {}
+
+    private static final int SEGMENTS_PER_CHECKPOINT = 8;
+    private static final int MAX_SEGMENT_COUNT = 8 * SEGMENTS_PER_CHECKPOINT;
+    private static final long MAX_QUEUED_BYTES = 128 << 20;
+    private static final long MAX_RESERVED_DISK_BYTES = 512 << 20;
+    private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
+
+    private final NodeEnvironment environment;
+    private final EventLoop loop;
+    private final long segmentBytes;
+    private final Timer syncTimer;
+    private final boolean intactAtStart;
+    private final Map<Long, Long> pinnedSegmentsByLogId = new ConcurrentHashMap<>();
+
+    private final Object fileLock = new Object();
+    private final SegmentDirectory directory;
+    private SegmentFile segment;
+    private boolean failed;
+
+    private final Object queueLock = new Object();
+    private final List<Waiter> waiters = new ArrayList<>();
+    private List<WalRecord> queue = new ArrayList<>();
+    private long appendedSequence;
+    private long queuedBytes;
+    private boolean syncScheduled;
+
+    private volatile long durableSequence;
+    private volatile long firstSegment;
+    private volatile long currentSegment;
+    private volatile boolean queueFull;
+    private volatile boolean diskNearlyFull;
+
+    /**
+     * Replays the stored records into {@code replayConsumer} and starts a new segment. Nothing is reclaimed before
+     * {@link #startReclaiming}.
+     *
+     * @param checkpointBytes how much is written before {@link #needsCheckpoint} asks a log to move its pin
+     */
+    public WriteAheadLog(
+            NodeEnvironment environment, long checkpointBytes, Timer syncTimer, Consumer<WalRecord> replayConsumer) {
+        this.environment = environment;
+        this.segmentBytes = checkpointBytes / SEGMENTS_PER_CHECKPOINT;
+        this.syncTimer = syncTimer;
+        this.directory =
+                new SegmentDirectory(environment.getDisk(), environment.createRandom(), SEGMENTS_PER_CHECKPOINT);
+        this.intactAtStart = directory.replaySegments(replayConsumer);
+        this.segment = directory.createSegment();
+        this.firstSegment = directory.getFirstNumber();
+        this.currentSegment = directory.getLastNumber();
+        this.loop = environment.createEventLoop("raft-wal");
+    }
+
+    /** Returns false if replay found damage before the last segment. Damage in the last one looks like a torn write. */
+    public boolean wasIntactAtStart() {
+        return intactAtStart;
+    }
+
+    /** Call it once every replayed log that is still needed has been pinned. */
+    public void startReclaiming() {
+        loop.scheduleRepeatedly(MAINTENANCE_INTERVAL, this::runMaintenance);
+    }
+
+    /** Queues {@code record} and returns its sequence number, which starts at 1 in each process. */
+    public long appendRecord(WalRecord record) {
+        int recordBytes = record.getSerializedSize();
+        long sequence;
+        boolean schedule;
+        synchronized (queueLock) {
+            queue.add(record);
+            queuedBytes += recordBytes;
+            queueFull = queuedBytes > MAX_QUEUED_BYTES;
+            sequence = ++appendedSequence;
+            schedule = !syncScheduled;
+            syncScheduled = true;
+        }
+        if (schedule) {
+            loop.execute(this::syncAndNotify);
+        }
+        return sequence;
+    }
+
+    public long getDurableSequence() {
+        return durableSequence;
+    }
+
+    /** Runs {@code callback}, which must not block, once the records through {@code sequence} are durable. */
+    public void runWhenDurable(long sequence, Runnable callback) {
+        synchronized (queueLock) {
+            if (sequence > durableSequence) {
+                waiters.add(new Waiter(sequence, callback));
+                return;
+            }
+        }
+        callback.run();
+    }
+
+    /** Blocks the calling thread until all appended records are durable. */
+    public void syncNow() {
+        synchronized (fileLock) {
+            List<WalRecord> records;
+            long lastSequence;
+            synchronized (queueLock) {
+                records = queue;
+                lastSequence = appendedSequence;
+                queue = new ArrayList<>();
+                queuedBytes = 0;
+                queueFull = false;
+            }
+            if (failed) {
+                throw new DiskException(DiskException.Kind.IO_ERROR, "an earlier WAL write failed", null);
+            }
+            if (!records.isEmpty()) {
+                writeRecords(records);
+                durableSequence = lastSequence;
+            }
+        }
+    }
+
+    /** Returns why new commands must be refused, or an empty string. */
+    public String getOverloadReason() {
+        if (diskNearlyFull) {
+            return "the disk is nearly full";
+        }
+        if (queueFull) {
+            return "more than " + MAX_QUEUED_BYTES + " bytes are waiting for the WAL";
+        }
+        return getSegmentCount() > MAX_SEGMENT_COUNT ? "the WAL has more than " + MAX_SEGMENT_COUNT + " segments" : "";
+    }
+
+    public long getFirstSegment() {
+        return firstSegment;
+    }
+
+    /** Returns a segment at or before that of every record that is appended later. */
+    public long getCurrentSegment() {
+        return currentSegment;
+    }
+
+    public long getSegmentCount() {
+        return currentSegment - firstSegment + 1;
+    }
+
+    /** Registers a log that needs the segments from {@code segmentNumber} on. */
+    public void addPin(long logId, long segmentNumber) {
+        pinnedSegmentsByLogId.put(logId, segmentNumber);
+    }
+
+    /** Releases the segments before {@code segmentNumber}, unless the log's pin was removed. */
+    public void advancePin(long logId, long segmentNumber) {
+        pinnedSegmentsByLogId.computeIfPresent(logId, (_, pinned) -> Math.max(pinned, segmentNumber));
+    }
+
+    public void removePin(long logId) {
+        pinnedSegmentsByLogId.remove(logId);
+    }
+
+    public boolean needsCheckpoint(long logId) {
+        long current = currentSegment;
+        return current - pinnedSegmentsByLogId.getOrDefault(logId, current) >= SEGMENTS_PER_CHECKPOINT;
+    }
+
+    private void syncAndNotify() {
+        synchronized (queueLock) {
+            syncScheduled = false;
+        }
+        syncNow();
+        List<Runnable> callbacks = new ArrayList<>();
+        synchronized (queueLock) {
+            long durable = durableSequence;
+            for (Waiter waiter : waiters) {
+                if (waiter.sequence() <= durable) {
+                    callbacks.add(waiter.callback());
+                }
+            }
+            waiters.removeIf(waiter -> waiter.sequence() <= durable);
+        }
+        callbacks.forEach(Runnable::run);
+    }
+
+    private void writeRecords(List<WalRecord> records) {
+        long startNanos = environment.getClock().getMonotonicNanos();
+        try {
+            if (segment.getSizeBytes() >= segmentBytes) {
+                segment.seal();
+                segment.close();
+                segment = directory.createSegment();
+                currentSegment = directory.getLastNumber();
+            }
+            for (WalRecord record : records) {
+                segment.appendRecord(record);
+            }
+            segment.sync();
+        } catch (DiskException e) {
+            failed = true;
+            environment.halt("cannot write the WAL: segment=" + currentSegment, e);
+            throw e;
+        }
+        syncTimer.record(environment.getClock().getMonotonicNanos() - startNanos, TimeUnit.NANOSECONDS);
+    }
+
+    private void runMaintenance() {
+        Disk disk = environment.getDisk();
+        diskNearlyFull = disk.getFreeBytes() < Math.min(MAX_RESERVED_DISK_BYTES, disk.getTotalBytes() / 50);
+        synchronized (fileLock) {
+            long oldestNeeded = currentSegment;
+            for (long pinned : pinnedSegmentsByLogId.values()) {
+                oldestNeeded = Math.min(oldestNeeded, pinned);
+            }
+            directory.reclaimSegmentsBefore(oldestNeeded);
+            firstSegment = directory.getFirstNumber();
+        }
+    }
+}

@@ -1,0 +1,330 @@
+package com.worthwise.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.protocol.message.ChangeMembershipRequest.Action;
+import com.worthwise.protocol.message.Replica;
+import com.worthwise.runtime.disk.Database;
+import com.worthwise.runtime.disk.Table;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
+import com.worthwise.runtime.settings.Settings;
+import com.worthwise.simulator.SimulatedDisk;
+import com.worthwise.simulator.SimulatedNetwork;
+import com.worthwise.simulator.SimulatedNode;
+import com.worthwise.simulator.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
+
+/**
+ * Simulated nodes that run {@link HistoryMachine}. It fails the run if two replicas apply different commands at one
+ * position, and records what was acknowledged and what was refused.
+ */
+final class RaftCluster {
+    static final long GROUP = 1;
+    static final String A = "a:1";
+    static final String B = "b:1";
+    static final String C = "c:1";
+    static final String D = "d:1";
+    static final List<String> FOUNDERS = List.of(A, B, C);
+    static final Duration TIMEOUT = Duration.ofSeconds(60);
+    /** Small enough that a few hundred commands cause state copies and checkpoints. */
+    static final Settings SMALL_LOGS = Settings.DEFAULTS
+            .with(ConsensusSettings.MAX_RETAINED_BYTES, "16KiB")
+            .with(ConsensusSettings.WAL_CHECKPOINT_BYTES, "32KiB");
+
+    private record Host(SimulatedNode node, LocalReplicas<HistoryMachine> replicas) {}
+
+    private record Slot(long groupId, long position) {}
+
+    final Simulation simulation;
+    final SimulatedNetwork network;
+    private final Settings settings;
+    private final Map<String, Host> hostsByAddress = new TreeMap<>();
+    private final Map<Slot, String> appliedNames = new HashMap<>();
+    private final Map<Slot, String> acknowledgedNames = new HashMap<>();
+    private final List<String> refusedNames = new ArrayList<>();
+    private long nextCommandNumber;
+
+    /** Starts the founders of {@link #GROUP} and waits until it has a leader. */
+    RaftCluster(long seed, Settings settings) {
+        this.simulation = new Simulation(seed);
+        this.network = simulation.getNetwork();
+        this.settings = settings;
+        FOUNDERS.forEach(this::startNode);
+        createGroup(GROUP, FOUNDERS);
+    }
+
+    RaftCluster(long seed) {
+        this(seed, Settings.DEFAULTS);
+    }
+
+    /** The source of {@code @MethodSource}. The system property {@code seedCount} widens it. */
+    static LongStream listSeeds() {
+        return LongStream.rangeClosed(1, Long.getLong("seedCount", 10));
+    }
+
+    static List<Replica> createMembers(List<String> addresses) {
+        return addresses.stream()
+                .map(address -> Replica.newBuilder()
+                        .setReplicaId(address.charAt(0))
+                        .setAddress(address)
+                        .build())
+                .toList();
+    }
+
+    static List<String> listFoundersExcept(String address) {
+        return FOUNDERS.stream().filter(other -> !other.equals(address)).toList();
+    }
+
+    void createGroup(long groupId, List<String> addresses) {
+        addresses.forEach(address -> getReplicas(address).createInitialReplica(groupId, createMembers(addresses)));
+        awaitConvergence(groupId);
+    }
+
+    void startNode(String address) {
+        SimulatedNode node = simulation.startNode(address, settings);
+        StateMachineFactory<HistoryMachine> factory = new StateMachineFactory<>() {
+            @Override
+            public List<Table> getTables() {
+                return List.of(HistoryMachine.TABLE);
+            }
+
+            @Override
+            public HistoryMachine createStateMachine(RaftGroup group, Database database) {
+                return new HistoryMachine(group, database, RaftCluster.this::recordApplied);
+            }
+        };
+        hostsByAddress.put(address, new Host(node, new RaftHost(node).openPartitionReplicas(factory)));
+    }
+
+    void restartNode(String address) {
+        getNode(address).crash();
+        startNode(address);
+    }
+
+    void restartWithDisk(String address, SimulatedDisk disk) {
+        getNode(address).crash();
+        simulation.replaceDisk(address, disk);
+        startNode(address);
+    }
+
+    /** Restarts a founder with an empty disk, on which it creates its initial replica again. */
+    void restartEmpty(String address) {
+        restartWithDisk(address, new SimulatedDisk());
+        getReplicas(address).createInitialReplica(GROUP, createMembers(FOUNDERS));
+    }
+
+    SimulatedNode getNode(String address) {
+        return hostsByAddress.get(address).node();
+    }
+
+    LocalReplicas<HistoryMachine> getReplicas(String address) {
+        return hostsByAddress.get(address).replicas();
+    }
+
+    /** Returns null if the node is down or has no open replica. */
+    HistoryMachine findMachine(long groupId, String address) {
+        Host host = hostsByAddress.get(address);
+        return host != null && host.node().isRunning() ? host.replicas().findStateMachine(groupId) : null;
+    }
+
+    RaftGroup getGroup(String address) {
+        return findMachine(GROUP, address).group;
+    }
+
+    boolean isServing(long groupId, String address) {
+        HistoryMachine machine = findMachine(groupId, address);
+        return machine != null && machine.group.isServing();
+    }
+
+    double getCounter(String address, String name) {
+        return getNode(address).getMeterRegistry().get(name).counter().count();
+    }
+
+    double getGauge(String address, String name) {
+        return getNode(address).getMeterRegistry().get(name).gauge().value();
+    }
+
+    /** Returns the address of the leader with the highest term, or null. */
+    String findLeader(long groupId) {
+        return hostsByAddress.keySet().stream()
+                .filter(address -> findMachine(groupId, address) != null
+                        && findMachine(groupId, address).group.isLeader())
+                .max(Comparator.comparingLong(address ->
+                        findMachine(groupId, address).group.getStatus().term()))
+                .orElse(null);
+    }
+
+    String awaitLeader(long groupId) {
+        waitUntil("group " + groupId + " has a leader", () -> findLeader(groupId) != null);
+        return findLeader(groupId);
+    }
+
+    void waitUntil(String description, BooleanSupplier condition) {
+        try {
+            simulation.runUntil(description, TIMEOUT, condition);
+        } catch (AssertionError e) {
+            throw new AssertionError(e.getMessage() + describeReplicas(), e);
+        }
+    }
+
+    void runFor(long millis) {
+        simulation.runFor(Duration.ofMillis(millis));
+    }
+
+    /** Proposes a new command with {@code paddingBytes} after its name. */
+    CompletableFuture<Long> proposeCommand(long groupId, String address, int paddingBytes) {
+        return proposeNamed(groupId, address, "command " + nextCommandNumber++, paddingBytes);
+    }
+
+    CompletableFuture<Long> proposeNamed(long groupId, String address, String name, int paddingBytes) {
+        ByteString command = ByteString.copyFromUtf8(name + "\n").concat(ByteString.copyFrom(new byte[paddingBytes]));
+        return findMachine(groupId, address)
+                .group
+                .proposeCommand(command, Long.class)
+                .whenComplete((position, failure) -> {
+                    if (failure == null) {
+                        acknowledgedNames.put(new Slot(groupId, position), name);
+                    } else if (RpcException.fromFailure(failure).getStatus().isDefiniteRefusal()) {
+                        refusedNames.add(name);
+                    }
+                });
+    }
+
+    /** Writes until {@code commandCount} commands are acknowledged. */
+    void writeCommands(long groupId, int commandCount) {
+        int remainingCount = commandCount;
+        for (int attempt = 0; remainingCount > 0; attempt++) {
+            assertThat(attempt).as("attempts to write").isLessThan(commandCount + 100);
+            if (awaitStatus(proposeCommand(groupId, awaitLeader(groupId), 100)) == null) {
+                remainingCount--;
+            } else {
+                runFor(50);
+            }
+        }
+    }
+
+    /** Returns null if {@code future} succeeds. */
+    RpcStatus awaitStatus(CompletableFuture<?> future) {
+        waitUntil("a call completes", future::isDone);
+        return future.isCompletedExceptionally()
+                ? RpcException.fromFailure(future.exceptionNow()).getStatus()
+                : null;
+    }
+
+    /** Retries until the leader accepts the change. */
+    void changeMembership(long groupId, Action action, Replica replica) {
+        for (int attempt = 0; attempt < 300; attempt++) {
+            RaftGroup leader = findMachine(groupId, awaitLeader(groupId)).group;
+            if (awaitStatus(leader.changeMembership(
+                            action, replica, leader.getMembership().index()))
+                    == null) {
+                return;
+            }
+            runFor(100);
+        }
+        throw new AssertionError(action + " was never accepted" + describeReplicas());
+    }
+
+    void moveLeadership(long groupId, String address) {
+        changeMembership(groupId, Action.TRANSFER_LEADERSHIP, findMember(groupId, address));
+        waitUntil(address + " leads", () -> address.equals(findLeader(groupId)));
+    }
+
+    Replica findMember(long groupId, String address) {
+        return findMachine(groupId, awaitLeader(groupId)).group.getMembership().listMembers().stream()
+                .filter(member -> member.getAddress().equals(address))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** Adds a learner on a running node, and promotes it. */
+    void addVoter(long groupId, String address) {
+        List<String> addresses =
+                findMachine(groupId, awaitLeader(groupId)).group.getMembership().listAddresses();
+        Replica learner = simulation.waitForResult(getReplicas(address).createLearner(groupId, addresses));
+        changeMembership(groupId, Action.ADD_LEARNER, learner);
+        changeMembership(groupId, Action.PROMOTE_LEARNER, learner);
+    }
+
+    void removeMember(long groupId, String address) {
+        changeMembership(groupId, Action.REMOVE_MEMBER, findMember(groupId, address));
+    }
+
+    /** Returns the number of commands that the leader has if it has all acknowledged ones. */
+    long countAcknowledgedPositions(long groupId) {
+        return acknowledgedNames.keySet().stream()
+                .filter(slot -> slot.groupId() == groupId)
+                .mapToLong(slot -> slot.position() + 1)
+                .max()
+                .orElse(0);
+    }
+
+    /** For a forced recovery, which may lose commands. */
+    void forgetHistory() {
+        appliedNames.clear();
+        acknowledgedNames.clear();
+    }
+
+    /** Waits until all members serve one history, and checks it against the acknowledged and the refused commands. */
+    List<String> awaitConvergence(long groupId) {
+        waitUntil("the members of group " + groupId + " agree", () -> isConverged(groupId));
+        HistoryMachine leader = findMachine(groupId, findLeader(groupId));
+        List<String> history = leader.listCommands();
+        for (String address : leader.group.getMembership().listAddresses()) {
+            assertThat(findMachine(groupId, address).listCommands()).isEqualTo(history);
+        }
+        assertThat((long) history.size()).isGreaterThanOrEqualTo(countAcknowledgedPositions(groupId));
+        acknowledgedNames.forEach((slot, name) -> {
+            if (slot.groupId() == groupId) {
+                assertThat(history.get((int) slot.position())).isEqualTo(name);
+            }
+        });
+        assertThat(history).doesNotHaveDuplicates().noneMatch(refusedNames::contains);
+        return history;
+    }
+
+    private boolean isConverged(long groupId) {
+        String leaderAddress = findLeader(groupId);
+        if (leaderAddress == null) {
+            return false;
+        }
+        HistoryMachine leader = findMachine(groupId, leaderAddress);
+        return leader.group.getMembership().listAddresses().stream()
+                .allMatch(address -> isServing(groupId, address)
+                        && findMachine(groupId, address).getAppliedIndex() == leader.getAppliedIndex()
+                        && findMachine(groupId, address)
+                                .group
+                                .getLeaderAddress()
+                                .equals(leaderAddress));
+    }
+
+    private void recordApplied(long groupId, long position, String name) {
+        String earlierName = appliedNames.putIfAbsent(new Slot(groupId, position), name);
+        if (earlierName != null && !Objects.equals(earlierName, name)) {
+            throw new IllegalStateException(
+                    "group " + groupId + " applied both " + earlierName + " and " + name + " at position " + position);
+        }
+    }
+
+    private String describeReplicas() {
+        StringBuilder description = new StringBuilder();
+        hostsByAddress.forEach((address, host) -> description
+                .append('\n')
+                .append(address)
+                .append(host.node().isRunning() ? " " : " (down) ")
+                .append(host.replicas().listStatuses().toString().replaceAll("\\s+", " ")));
+        return description.toString();
+    }
+}
