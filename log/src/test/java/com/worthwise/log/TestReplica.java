@@ -1,0 +1,196 @@
+package com.worthwise.log;
+
+import com.worthwise.consensus.Membership;
+import com.worthwise.log.feed.ChangeTail;
+import com.worthwise.log.feed.FeedBatch;
+import com.worthwise.log.message.LogCommand;
+import com.worthwise.log.message.PositionRow;
+import com.worthwise.log.state.AppliedWrites;
+import com.worthwise.log.state.LogTables;
+import com.worthwise.log.state.PartitionQueries;
+import com.worthwise.log.state.PartitionReader;
+import com.worthwise.log.state.PartitionState;
+import com.worthwise.log.state.RowPurger;
+import com.worthwise.protocol.message.Change;
+import com.worthwise.protocol.message.ChangePartitionRequest;
+import com.worthwise.protocol.message.FetchChangesRequest;
+import com.worthwise.protocol.message.FetchChangesResponse;
+import com.worthwise.protocol.message.KeyRange;
+import com.worthwise.protocol.message.PartitionDescriptor;
+import com.worthwise.protocol.message.Replica;
+import com.worthwise.protocol.message.ScanDocumentsRequest;
+import com.worthwise.protocol.message.ScanDocumentsResponse;
+import com.worthwise.protocol.message.WriteOperation;
+import com.worthwise.protocol.message.WriteResult;
+import com.worthwise.runtime.disk.Database;
+import com.worthwise.runtime.disk.DatabaseReader;
+import com.worthwise.runtime.disk.Disk;
+import com.worthwise.runtime.disk.Table;
+import com.worthwise.runtime.settings.Settings;
+import com.worthwise.simulator.Simulation;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** A partition's state machine and feed without Raft. The test applies the commands. */
+final class TestReplica implements PartitionState.Listener {
+    static final List<String> ADDRESSES = List.of("a:1", "b:1", "c:1");
+    static final Membership MEMBERSHIP =
+            new Membership(0, Operations.createMembers(Operations.PARTITION_ID, ADDRESSES), List.of());
+
+    private final Disk disk;
+    private final long partitionId;
+    private final Database database;
+    final ChangeTail tail = new ChangeTail();
+    PartitionState state;
+    TestReplica child;
+
+    TestReplica(Disk disk, String path, long partitionId) {
+        this(disk, disk.openDatabase(path, LogTables.ALL), partitionId);
+    }
+
+    private TestReplica(Disk disk, Database database, long partitionId) {
+        this.disk = disk;
+        this.database = database;
+        this.partitionId = partitionId;
+        state = new PartitionState(partitionId, database, this);
+    }
+
+    static Disk createSimulatedDisk() {
+        return new Simulation(0).startNode("a:1", Settings.DEFAULTS).getDisk();
+    }
+
+    static TestReplica createInitialized(Disk disk) {
+        TestReplica replica = new TestReplica(disk, "parent", Operations.PARTITION_ID);
+        replica.change(Operations.createInitialization());
+        return replica;
+    }
+
+    /** Drops everything that is only in memory. */
+    void reload() {
+        tail.clear();
+        state = new PartitionState(partitionId, database, this);
+    }
+
+    long getAppliedVersion() {
+        return state.getApplied().getAppliedVersion();
+    }
+
+    PartitionDescriptor getPartition() {
+        return state.getApplied().partition();
+    }
+
+    WriteResult write(WriteOperation operation) {
+        return write(List.of(operation)).getFirst();
+    }
+
+    List<WriteResult> write(List<WriteOperation> operations) {
+        LogCommand command = createCommand().addAllOperations(operations).build();
+        return state.applyWrites(getNextIndex(), command).results();
+    }
+
+    PartitionDescriptor change(ChangePartitionRequest request) {
+        return change(request, MEMBERSHIP);
+    }
+
+    PartitionDescriptor change(ChangePartitionRequest request, Membership membership) {
+        return state.applyChange(
+                getNextIndex(), createCommand().setChange(request).build(), membership);
+    }
+
+    TestReplica split() {
+        change(Operations.createSplit(getPartition().getEpoch(), Operations.SPLIT_KEY, ADDRESSES));
+        return child;
+    }
+
+    FetchChangesResponse fetch(FetchChangesRequest.Builder request) {
+        return FeedBatch.readBatch(state, tail, request.build()).build();
+    }
+
+    <R> R read(Function<PartitionReader, R> query) {
+        return state.readSnapshot(_ -> {}, query);
+    }
+
+    /** Scans all of {@code range} in pages of {@code maxBytes}. A deletion that several pages repeat is kept once. */
+    List<Change> scan(KeyRange range, int maxBytes) {
+        List<Change> changes = new ArrayList<>();
+        ScanDocumentsRequest.Builder request = ScanDocumentsRequest.newBuilder()
+                .setRange(range)
+                .setIncludeText(true)
+                .setMaxBytes(maxBytes);
+        while (true) {
+            ScanDocumentsResponse page = read(reader -> PartitionQueries.scanDocuments(reader, request.build()));
+            changes.addAll(page.getChangesList());
+            if (!page.hasNextKey()) {
+                return changes.stream().distinct().toList();
+            }
+            request.getRangeBuilder().setStartKey(page.getNextKey());
+        }
+    }
+
+    boolean runPurgeStep() {
+        return new RowPurger(database, Runnable::run).runStep(getPartition().getRange());
+    }
+
+    void finishPurging() {
+        boolean working = true;
+        while (working) {
+            working = runPurgeStep();
+        }
+    }
+
+    /** Copies one page from {@code source}, and returns true if it was the last. */
+    boolean copyPage(TestReplica source) {
+        tail.clear();
+        return state.applyCopyPage(source.state.readCopyPage(state.createCopyRequest()));
+    }
+
+    /** Returns every stored row as "table key value-hash". */
+    List<String> dumpRows() {
+        List<String> rows = new ArrayList<>();
+        for (Table table : LogTables.ALL) {
+            try (DatabaseReader.Cursor cursor = database.openCursor(table, new byte[0], new byte[0])) {
+                while (cursor.advance()) {
+                    rows.add(table.name() + " " + HexFormat.of().formatHex(cursor.getKey()) + " "
+                            + Arrays.hashCode(cursor.getValue()));
+                }
+            }
+        }
+        return rows;
+    }
+
+    long countRows(String tableName) {
+        return dumpRows().stream()
+                .filter(row -> row.startsWith(tableName + " "))
+                .count();
+    }
+
+    @Override
+    public void onVersionsAssigned(long afterVersion, PositionRow position, AppliedWrites writes) {
+        tail.appendChanges(
+                afterVersion, position.getAppliedVersion(), position.getLogTimeMillis(), writes.changes(), 0);
+    }
+
+    @Override
+    public void onPurgeQueued() {}
+
+    @Override
+    public void createChild(long childPartitionId, List<Replica> members, Consumer<Database> initializer) {
+        database.createCheckpoint("child");
+        Database childDatabase = disk.openDatabase("child", LogTables.ALL);
+        initializer.accept(childDatabase);
+        child = new TestReplica(disk, childDatabase, childPartitionId);
+    }
+
+    private long getNextIndex() {
+        return state.getApplied().position().getAppliedIndex() + 1;
+    }
+
+    private LogCommand.Builder createCommand() {
+        return LogCommand.newBuilder()
+                .setLogTimeMillis(state.getApplied().position().getLogTimeMillis() + 1);
+    }
+}
