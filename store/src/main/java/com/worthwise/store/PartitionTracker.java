@@ -5,8 +5,10 @@ import com.worthwise.protocol.LogMethods;
 import com.worthwise.protocol.message.GetPartitionRequest;
 import com.worthwise.protocol.message.GetPartitionResponse;
 import com.worthwise.protocol.message.KeyRange;
+import com.worthwise.protocol.message.LostVersions;
 import com.worthwise.protocol.message.PartitionDescriptor;
 import com.worthwise.protocol.message.PartitionLocation;
+import com.worthwise.protocol.message.ReplicaCheckpoint;
 import com.worthwise.protocol.message.ReplicaManifest;
 import com.worthwise.protocol.message.ShardDescriptor;
 import com.worthwise.protocol.message.ShardTransition;
@@ -14,6 +16,7 @@ import com.worthwise.routing.PartitionRoute;
 import com.worthwise.routing.PartitionRouter;
 import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.Futures;
+import com.worthwise.runtime.disk.DiskException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -180,6 +183,21 @@ final class PartitionTracker {
     /** Returns the newest descriptor seen since the replica was opened or followed a split. Its epoch is 0 if none. */
     PartitionDescriptor getDescriptor() {
         return descriptor;
+    }
+
+    /** Throws CORRUPT if the rows of {@code checkpoint} can reflect writes that a forced recovery has discarded. */
+    void requireNoLostVersion(ReplicaCheckpoint checkpoint) {
+        for (LostVersions lost : descriptor.getLostVersionsList()) {
+            for (long version : List.of(checkpoint.getAppliedVersion(), checkpoint.getBarrierVersion())) {
+                if (lost.getAfterVersion() < version && version < lost.getBeforeVersion()) {
+                    throw new DiskException(
+                            DiskException.Kind.CORRUPT,
+                            "the rows reflect version=" + version + ", but a forced recovery reset the log to version="
+                                    + lost.getAfterVersion(),
+                            null);
+                }
+            }
+        }
     }
 
     boolean isRetired() {

@@ -61,6 +61,10 @@ final class ReplicaDatabase {
         return rangeTables;
     }
 
+    List<Table> getAllTables() {
+        return allTables;
+    }
+
     ReplicaCheckpoint getCheckpoint() {
         return checkpoint;
     }

@@ -138,6 +138,7 @@ final class RowCopier {
     }
 
     private void storeRows(CopyRowsResponse response) {
+        tracker.requireNoLostVersion(response.getCheckpoint());
         ReplicaCheckpoint.Builder next = mergeCheckpoints(database.getCheckpoint(), response.getCheckpoint());
         WriteBatch mutations = new WriteBatch();
         for (int tableIndex = 0; tableIndex < response.getTablesCount(); tableIndex++) {

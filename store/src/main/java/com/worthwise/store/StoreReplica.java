@@ -108,9 +108,7 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
             RandomGenerator random = context.environment().createRandom();
             scheduleWithJitter(settings.get(StoreSettings.FLUSH_INTERVAL), random, this::flushDatabase);
             scheduleWithJitter(
-                    settings.get(StoreSettings.SCRUB_INTERVAL),
-                    random,
-                    onCompletion -> loop.runInBackground(getDatabase()::verifyChecksums, onCompletion));
+                    settings.get(StoreSettings.SCRUB_INTERVAL), random, new Scrubber(database, loop)::startPass);
         });
     }
 
@@ -306,6 +304,7 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
     }
 
     private void handlePartitionChange() {
+        tracker.requireNoLostVersion(database.getCheckpoint());
         if (!database.getCheckpoint().getCopyFinished() && copier == null && tracker.getStartVersion() >= 0) {
             copier = new RowCopier(context, loop, tracker, database, this::openStore);
             loop.execute(copier::requestRows);

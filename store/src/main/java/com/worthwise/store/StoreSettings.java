@@ -23,7 +23,9 @@ public final class StoreSettings {
             "store.flush_interval", "30s", "Time between flushes of a replica, which bounds the replay after a crash.");
 
     public static final Setting<Duration> SCRUB_INTERVAL = Setting.ofDuration(
-            "store.scrub_interval", "24h", "Mean time between checks of all checksums in the files of a replica.");
+            "store.scrub_interval",
+            "24h",
+            "Mean time between two passes that read every row of a replica, at 4 MiB/s, to find corruption.");
 
     public static final Setting<Duration> RETIREMENT_GRACE = Setting.ofDuration(
             "store.retirement_grace",

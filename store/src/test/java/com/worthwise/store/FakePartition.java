@@ -7,6 +7,7 @@ import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.FetchChangesRequest;
 import com.worthwise.protocol.message.FetchChangesResponse;
 import com.worthwise.protocol.message.KeyRange;
+import com.worthwise.protocol.message.LostVersions;
 import com.worthwise.protocol.message.PartitionDescriptor;
 import com.worthwise.protocol.message.ScanDocumentsRequest;
 import com.worthwise.protocol.message.ScanDocumentsResponse;
@@ -43,6 +44,23 @@ final class FakePartition {
         child.history.addAll(history);
         child.latestChanges.putAll(latestChanges);
         return child;
+    }
+
+    /** Discards the changes above {@code version}, and skips their versions, as a forced recovery does. */
+    void forceRecovery(long version) {
+        long nextVersion = getVersion() + 10;
+        history.subList((int) version, history.size()).clear();
+        latestChanges.clear();
+        history.forEach(change -> recordChange(latestChanges, change));
+        while (getVersion() < nextVersion) {
+            appendChange(
+                    Change.newBuilder()
+                            .setKind(Change.Kind.WORKSPACE_DELETION)
+                            .setKey(Keys.createWorkspaceKey("unused")),
+                    0);
+        }
+        changeDescriptor(next -> next.addLostVersions(
+                LostVersions.newBuilder().setAfterVersion(version).setBeforeVersion(nextVersion)));
     }
 
     long getVersion() {

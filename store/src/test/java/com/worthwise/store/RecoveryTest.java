@@ -131,6 +131,23 @@ class RecoveryTest {
     }
 
     @Test
+    void rebuildsOnlyReplicaThatAppliedWritesLostInForcedRecovery() {
+        FakePartition partition = cluster.log.getPartition(WORKSPACE);
+        long survivingVersion = partition.getVersion();
+        cluster.getNode(2).crash();
+        editDocuments();
+        cluster.waitUntilInSync(1);
+
+        partition.forceRecovery(survivingVersion);
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+        cluster.startNode(2);
+
+        cluster.assertConverged();
+        assertThat(cluster.getCounter(1, "rebuilds")).isEqualTo(1);
+        assertThat(cluster.getCounter(2, "rebuilds")).isZero();
+    }
+
+    @Test
     void doesNotServeUntilLeaderAnswers() {
         FakeLog.ADDRESSES.forEach(cluster.log::freezeMember);
         editDocuments();
