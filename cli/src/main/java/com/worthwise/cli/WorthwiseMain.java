@@ -21,6 +21,7 @@ import com.worthwise.cli.transfer.ImportCommand;
 import com.worthwise.client.WorthwiseException;
 import com.worthwise.launcher.LaunchException;
 import com.worthwise.runtime.settings.Setting;
+import com.worthwise.testkit.bench.BenchCommand;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -57,6 +58,7 @@ import picocli.CommandLine.ScopeType;
             OperationCommand.Drain.class,
             OperationCommand.Compact.class,
             KeyCommand.class,
+            BenchCommand.class,
             CertificatesCommand.class,
             RecoverCommand.class
         })
