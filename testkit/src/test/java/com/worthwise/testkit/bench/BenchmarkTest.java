@@ -90,6 +90,9 @@ class BenchmarkTest {
     }
 
     private static Rule findRule(RunReport run, String name) {
-        return run.rules().stream().filter(rule -> rule.name().equals(name)).findFirst().orElseThrow();
+        return run.rules().stream()
+                .filter(rule -> rule.name().equals(name))
+                .findFirst()
+                .orElseThrow();
     }
 }

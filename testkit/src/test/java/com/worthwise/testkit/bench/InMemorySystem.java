@@ -84,7 +84,12 @@ final class InMemorySystem implements SystemUnderTest {
         getDocuments(search.getWorkspaceId()).forEach((id, document) -> {
             if (defect == Defect.IGNORES_READERS || !Collections.disjoint(document.readers, principals)) {
                 document.chunks.forEach(chunk -> candidates.add(new Hit(
-                        id, document.version, document.title, chunk.startByte, chunk.text.getBytes(UTF_8), computeScore(query, chunk))));
+                        id,
+                        document.version,
+                        document.title,
+                        chunk.startByte,
+                        chunk.text.getBytes(UTF_8),
+                        computeScore(query, chunk))));
             }
         });
         List<Hit> hits = new ArrayList<>(candidates.stream()
@@ -97,7 +102,9 @@ final class InMemorySystem implements SystemUnderTest {
         }
         long committed = defect == Defect.REPORTS_OLD_COMMITTED_VERSION ? 1 : version;
         return CompletableFuture.completedFuture(new SearchResult(
-                defect == Defect.REVERSES_HITS ? hits.reversed() : hits, false, new Freshness(committed, committed, 0)));
+                defect == Defect.REVERSES_HITS ? hits.reversed() : hits,
+                false,
+                new Freshness(committed, committed, 0)));
     }
 
     @Override

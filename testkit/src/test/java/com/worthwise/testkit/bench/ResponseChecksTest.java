@@ -38,7 +38,12 @@ class ResponseChecksTest {
     private final PageStates pages = new PageStates(CORPUS, new SystemClock());
     private final List<Violation> violations = new ArrayList<>();
     private final Workload workload = new Workload(
-            pages, TrafficShape.REFERENCE, Worker.SINGLE, InMemorySystem.DIMENSIONS, Duration.ofHours(1), violations::add);
+            pages,
+            TrafficShape.REFERENCE,
+            Worker.SINGLE,
+            InMemorySystem.DIMENSIONS,
+            Duration.ofHours(1),
+            violations::add);
     private final List<Runnable> pendingSteps = new ArrayList<>();
 
     @ParameterizedTest
@@ -47,7 +52,9 @@ class ResponseChecksTest {
         InMemorySystem system = runTraffic(Defect.NONE, failureRate);
 
         assertThat(violations).isEmpty();
-        assertThat(measureRecall(system)).isNotEmpty().allMatch(recall -> recall.foundCount() == recall.expectedCount());
+        assertThat(measureRecall(system))
+                .isNotEmpty()
+                .allMatch(recall -> recall.foundCount() == recall.expectedCount());
     }
 
     @ParameterizedTest
@@ -116,7 +123,8 @@ class ResponseChecksTest {
     private void startEdit(InMemorySystem system, SplittableRandom random, boolean fails) {
         Edit edit = workload.createEdit(random);
         if (!fails) {
-            pendingSteps.add(() -> scheduleCompletion(edit, system.sendEdit(edit).join()));
+            pendingSteps.add(
+                    () -> scheduleCompletion(edit, system.sendEdit(edit).join()));
         } else if (random.nextBoolean()) {
             scheduleCompletion(edit, new WriteOutcome.Refused("injected"));
         } else {
@@ -137,7 +145,8 @@ class ResponseChecksTest {
     private List<Recall> measureRecall(InMemorySystem system) {
         return new BruteForceSearch(pages, InMemorySystem.DIMENSIONS)
                 .measureRecall(workload.createSearches(SizeClass.UP_TO_2000, 50, new SplittableRandom(2)).stream()
-                        .map(search -> new Sample(search, system.sendSearch(search).join()))
+                        .map(search ->
+                                new Sample(search, system.sendSearch(search).join()))
                         .toList());
     }
 }

@@ -19,8 +19,13 @@ class ReferenceWorkloadTest {
 
     @Test
     void corpusHasTheReferenceShape() {
-        List<Page> pages = IntStream.range(0, 20_000).mapToObj(i -> CORPUS.createPage(i * 40)).toList();
-        int[] sizes = pages.stream().mapToInt(page -> page.createText().length).sorted().toArray();
+        List<Page> pages = IntStream.range(0, 20_000)
+                .mapToObj(i -> CORPUS.createPage(i * 40))
+                .toList();
+        int[] sizes = pages.stream()
+                .mapToInt(page -> page.createText().length)
+                .sorted()
+                .toArray();
         double chunkCount = pages.stream().mapToInt(Page::getChunkCount).sum();
 
         assertThat(sizes[sizes.length / 2]).isCloseTo(4000, withinPercentage(5));
@@ -28,7 +33,8 @@ class ReferenceWorkloadTest {
         assertThat(chunkCount / pages.size() * CORPUS.getTotalPageCount()).isCloseTo(8e6, withinPercentage(4));
         assertThat(CORPUS.getPageCount(0) * CORPUS.getChunksPerPage()).isCloseTo(1.2e6, withinPercentage(1));
         assertThat(6.8e6 / CORPUS.getWorkspaceCount()).isCloseTo(83, withinPercentage(10));
-        assertThat(pages.stream().filter(page -> page.getReaders() != null).count()).isCloseTo(6000, withinPercentage(5));
+        assertThat(pages.stream().filter(page -> page.getReaders() != null).count())
+                .isCloseTo(6000, withinPercentage(5));
     }
 
     @Test
@@ -42,7 +48,12 @@ class ReferenceWorkloadTest {
     @Test
     void editsHaveTheReferenceMix() {
         Workload workload = new Workload(
-                new PageStates(CORPUS, new SystemClock()), TrafficShape.REFERENCE, Worker.SINGLE, 8, Duration.ZERO, _ -> {});
+                new PageStates(CORPUS, new SystemClock()),
+                TrafficShape.REFERENCE,
+                Worker.SINGLE,
+                8,
+                Duration.ZERO,
+                _ -> {});
         SplittableRandom random = new SplittableRandom(1);
         double[] percentages = new double[EditKind.values().length];
         double largeWorkspacePercentage = 0;
@@ -54,7 +65,8 @@ class ReferenceWorkloadTest {
             largeWorkspacePercentage += edit.page().getId().workspace() == 0 ? 0.005 : 0;
             if (edit.kind().changesOneParagraph() && version % 10 == 0) {
                 List<String> oldParagraphs = findParagraphs(edit.previous());
-                assertThat(findParagraphs(edit.page())).filteredOn(text -> !oldParagraphs.contains(text))
+                assertThat(findParagraphs(edit.page()))
+                        .filteredOn(text -> !oldParagraphs.contains(text))
                         .hasSize(1);
             }
         }
