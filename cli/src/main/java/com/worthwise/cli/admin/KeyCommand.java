@@ -1,5 +1,6 @@
 package com.worthwise.cli.admin;
 
+import com.worthwise.cli.cluster.AdministratorKeyCommand;
 import com.worthwise.cli.terminal.ClientCommand;
 import com.worthwise.cli.terminal.TerminalText;
 import com.worthwise.client.WorthwiseClient;
@@ -15,7 +16,12 @@ import picocli.CommandLine.Parameters;
         name = "key",
         description = "Create, list and revoke API keys.",
         synopsisSubcommandLabel = "COMMAND",
-        subcommands = {KeyCommand.Create.class, KeyCommand.ListKeys.class, KeyCommand.Revoke.class})
+        subcommands = {
+            KeyCommand.Create.class,
+            KeyCommand.ListKeys.class,
+            KeyCommand.Revoke.class,
+            AdministratorKeyCommand.class
+        })
 public final class KeyCommand {
     @Command(name = "create", description = "Create a key and print it. It cannot be shown again.")
     static final class Create extends ClientCommand {

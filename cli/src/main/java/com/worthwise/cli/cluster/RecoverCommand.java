@@ -1,9 +1,11 @@
 package com.worthwise.cli.cluster;
 
+import com.google.protobuf.Empty;
 import com.worthwise.cli.terminal.CommandException;
 import com.worthwise.cli.terminal.PrintingCommand;
 import com.worthwise.launcher.LocalCluster;
 import com.worthwise.node.NodeProcess;
+import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.LogMethods;
 import com.worthwise.protocol.message.ForceRecoveryRequest;
 import com.worthwise.runtime.ClusterSecret;
@@ -96,15 +98,20 @@ public final class RecoverCommand extends PrintingCommand {
         ClusterSecret secret =
                 NodeProcess.loadSecret(settings).deriveNodeSecret(settings.get(RuntimeSettings.CLUSTER_NAME));
         try (NetworkThreads threads = new NetworkThreads(1)) {
-            new NettyTransport("operator", threads, secret, TlsContexts.createNodeClientContext(settings))
-                    .call(
-                            address,
-                            LogMethods.FORCE_RECOVERY,
-                            ForceRecoveryRequest.newBuilder()
-                                    .setPartitionId(groupId)
-                                    .build(),
-                            TIMEOUT)
-                    .get();
+            NettyTransport transport =
+                    new NettyTransport("operator", threads, secret, TlsContexts.createNodeClientContext(settings));
+            if (groupId == CONTROLLER_GROUP_ID) {
+                transport
+                        .call(address, ControlMethods.FORCE_CONTROLLER_RECOVERY, Empty.getDefaultInstance(), TIMEOUT)
+                        .get();
+            } else {
+                ForceRecoveryRequest request = ForceRecoveryRequest.newBuilder()
+                        .setPartitionId(groupId)
+                        .build();
+                transport
+                        .call(address, LogMethods.FORCE_RECOVERY, request, TIMEOUT)
+                        .get();
+            }
         } catch (ExecutionException e) {
             throw new CommandException("forced recovery at " + address + " failed: "
                     + Objects.requireNonNullElse(e.getCause(), e).getMessage());

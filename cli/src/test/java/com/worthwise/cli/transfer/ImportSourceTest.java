@@ -1,0 +1,114 @@
+package com.worthwise.cli.transfer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.worthwise.cli.terminal.ProgressBar;
+import com.worthwise.client.model.DocumentWrite;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class ImportSourceTest {
+    private static final String TEXT = "# Café 𐀀\r\n\r\nMenu\0\n";
+
+    private final Map<String, DocumentWrite> documents = new TreeMap<>();
+    private final StringWriter errors = new StringWriter();
+    private final ImportReport report = new ImportReport(new ProgressBar(new PrintWriter(errors)), 0);
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void readsEveryEncodingThatHasByteOrderMark() throws IOException {
+        Files.createDirectory(directory.resolve("sub dir"));
+        Files.writeString(directory.resolve("sub dir/plain.MD"), TEXT);
+        for (String encoding : List.of("UTF-8", "UTF-16LE", "UTF-16BE", "UTF-32LE")) {
+            Files.writeString(directory.resolve(encoding + ".txt"), "\uFEFF" + TEXT, Charset.forName(encoding));
+        }
+        readSource(new DirectorySource(directory, StandardCharsets.UTF_8));
+        assertThat(documents).hasSize(5).containsKey("sub dir/plain.MD");
+        assertThat(documents.values()).containsOnly(DocumentWrite.ofText(TEXT).withTitle("Café 𐀀"));
+    }
+
+    @Test
+    void reportsUnreadableFilesAndContinues() throws IOException {
+        Files.writeString(directory.resolve("latin.txt"), "one\ncafé", StandardCharsets.ISO_8859_1);
+        Files.writeString(directory.resolve("wide.txt"), "no mark", StandardCharsets.UTF_16LE);
+        Files.writeString(directory.resolve("large.md"), "x".repeat((4 << 20) + 1));
+        Files.createSymbolicLink(directory.resolve("broken.md"), directory.resolve("absent"));
+        Files.createSymbolicLink(directory.resolve("loop"), directory);
+        Files.writeString(directory.resolve("image.png"), "");
+        Files.writeString(directory.resolve("empty.md"), "");
+        readSource(new DirectorySource(directory, StandardCharsets.UTF_8));
+        assertThat(documents)
+                .isEqualTo(Map.of("empty.md", DocumentWrite.ofText("").withTitle("empty")));
+        assertThat(report.getSummary()).isEqualTo(new ImportReport.Summary(0, 4, 2, 0));
+        assertThat(errors.toString())
+                .contains(
+                        "latin.txt: line 2 is not valid UTF-8",
+                        "wide.txt: over a third",
+                        "large.md: the text exceeds",
+                        "broken.md: no such file");
+    }
+
+    @Test
+    void readsGivenEncoding() throws IOException {
+        Path file = Files.writeString(directory.resolve("price.txt"), "5 €", Charset.forName("windows-1252"));
+        readSource(new DirectorySource(file, Charset.forName("windows-1252")));
+        assertThat(documents.get("price.txt").text()).isEqualTo("5 €");
+    }
+
+    @Test
+    void reportsInvalidLinesByNumberAndContinues() throws IOException {
+        String lines = """
+                {"document_id": 1, "text": "first", "title": null, "source_version": 7.0}
+
+                {"document_id": "a", "text": "café"}
+                {"document_id": "b", "text": "x", "reader": ["ann"]}
+                {"document_id": "c", "text": "x", "readers": null}
+                {"document_id": "d", "text": "x", "text": "y"}
+                {"document_id": "e", "text": "x"} {"document_id": "f", "text": "x"}
+                {"document_id": "g"}
+                {"document_id": "h", "text": "truncated
+                {"document_id": "last", "text": "", "readers": []}""";
+        Path file = Files.writeString(
+                directory.resolve("in.jsonl"), lines.replace("\n", "\r\n"), StandardCharsets.ISO_8859_1);
+        readSource(new JsonLinesSource(file, StandardCharsets.UTF_8));
+        assertThat(documents)
+                .isEqualTo(Map.of(
+                        "1",
+                        DocumentWrite.ofText("first").withSourceVersion(7),
+                        "last",
+                        DocumentWrite.ofText("").withReaders(List.of())));
+        assertThat(errors.toString())
+                .hasLineCount(7)
+                .contains(
+                        ":3: the line is not valid UTF-8",
+                        ":4: unknown field \"reader\"",
+                        ":5: field \"readers\"",
+                        ":6: the line has invalid JSON",
+                        ":7: the line has invalid JSON",
+                        ":8: field \"text\" is missing",
+                        ":9: the line has invalid JSON");
+    }
+
+    @Test
+    void explainsJsonArray() throws IOException {
+        readSource(new JsonLinesSource(
+                Files.writeString(directory.resolve("in.json"), "[\n  {\n  }\n]"), StandardCharsets.UTF_8));
+        assertThat(errors.toString()).hasLineCount(1).contains("jq -c '.[]'");
+    }
+
+    private void readSource(ImportSource source) throws IOException {
+        source.readRecords(record -> documents.put(record.documentId(), record.fields()), report);
+    }
+}

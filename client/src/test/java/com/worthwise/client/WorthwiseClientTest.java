@@ -1,0 +1,192 @@
+package com.worthwise.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import com.worthwise.client.model.BatchResult;
+import com.worthwise.client.model.DocumentWrite;
+import com.worthwise.client.model.WriteOperation;
+import com.worthwise.client.model.WriteResult;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The retry rules, against a scripted gateway. */
+final class WorthwiseClientTest {
+    private record Reply(int status, String contentType, String body, int retryAfterSeconds) {}
+
+    private record Request(String target, String ifMatch, String body, long timeNanos) {}
+
+    private static final Reply DISCONNECT = new Reply(0, "", "", 0);
+    private static final Reply ACK = createReply("{\"version\": 7, \"chunk_count\": 1, \"unknown\": true}");
+    private static final WriteOperation PUT = createPut("d");
+
+    private final Queue<Reply> replies = new ConcurrentLinkedQueue<>();
+    private final List<Request> requests = new CopyOnWriteArrayList<>();
+    private HttpServer server;
+    private WorthwiseClient client;
+
+    @BeforeEach
+    void startGateway() throws IOException {
+        server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0, "/", this::handleRequest);
+        server.start();
+        client = createBuilder(server.getAddress().getPort()).build();
+    }
+
+    @AfterEach
+    void stopGateway() {
+        client.close();
+        server.stop(0);
+    }
+
+    @Test
+    void encodesIdsAndConditions() {
+        replies.addAll(List.of(ACK, ACK));
+        client.writeDocument(createPut("a/b c+é?").withIfVersion(3));
+        client.writeDocument(WriteOperation.delete("w", "d").withSourceVersion(0));
+        assertThat(requests)
+                .extracting(request -> request.target + " " + request.ifMatch + " " + request.body)
+                .containsExactly(
+                        "PUT /v1/workspaces/w/documents/a%2Fb%20c%2B%C3%A9%3F \"3\" {\"text\":\"x\"}",
+                        "DELETE /v1/workspaces/w/documents/d?source_version=0 null ");
+        assertThatThrownBy(() -> client.deleteDocument("w", "\uD800")).hasMessageContaining("well-formed Unicode");
+    }
+
+    @Test
+    void retriesRefusalAfterRetryAfter() {
+        replies.addAll(List.of(createProblem(429, 1), ACK));
+        assertThat(client.writeDocument(PUT)).isEqualTo(new WriteResult(7, 1));
+        assertThat(Duration.ofNanos(requests.get(1).timeNanos - requests.get(0).timeNanos))
+                .isGreaterThanOrEqualTo(Duration.ofSeconds(1));
+    }
+
+    @Test
+    void doesNotResendUnconditionalWriteAfterUnknownOutcome() {
+        for (Reply reply : List.of(DISCONNECT, createProblem(504, 0), new Reply(503, "text/html", "from a proxy", 0))) {
+            requests.clear();
+            replies.add(reply);
+            assertThatThrownBy(() -> client.writeDocument(PUT)).hasMessageContaining("(504 ");
+            assertThat(requests).hasSize(1);
+        }
+    }
+
+    @Test
+    void resendsWriteWithSourceVersion() {
+        replies.addAll(List.of(DISCONNECT, createProblem(504, 0), ACK));
+        assertThat(client.writeDocument(PUT.withSourceVersion(5)).version()).isEqualTo(7);
+    }
+
+    @Test
+    void reportsUnknownOutcomeWhenResendFailsItsCondition() {
+        replies.addAll(List.of(DISCONNECT, createProblem(412, 0)));
+        assertThatThrownBy(() -> client.writeDocument(PUT.withIfVersion(5)))
+                .hasMessageContainingAll("resend got 412", "504 outcome_unknown");
+    }
+
+    @Test
+    void skipsGatewayThatRefusesConnections() throws IOException {
+        replies.add(ACK);
+        // A bound socket that does not listen refuses connections.
+        try (Socket stopped = new Socket()) {
+            stopped.bind(new InetSocketAddress("127.0.0.1", 0));
+            try (WorthwiseClient failingOver = createBuilder(
+                            stopped.getLocalPort(), server.getAddress().getPort())
+                    .setRetryTimeout(Duration.ZERO)
+                    .build()) {
+                assertThat(failingOver.writeDocument(PUT).version()).isEqualTo(7);
+            }
+        }
+    }
+
+    @Test
+    void resendsRefusedOperationUnlessLaterOneOnItsDocumentFinished() {
+        replies.add(createReply("{\"results\": [" + formatProblem(429) + "," + formatProblem(429)
+                + ", {\"status\": 200, \"version\": 1}]}"));
+        replies.add(createBatchAck(1));
+        List<BatchResult> results =
+                client.writeBatch(List.of(createPut("a"), createPut("b"), WriteOperation.delete("w", "a")));
+        assertThat(results).extracting(BatchResult::status).containsExactly(429, 200, 200);
+        assertThat(requests.get(1).body)
+                .isEqualTo(
+                        "{\"operations\":[{\"op\":\"put\",\"workspace_id\":\"w\",\"document_id\":\"b\",\"text\":\"x\"}]}");
+    }
+
+    @Test
+    void resendsOnlyIdempotentOperationsOfLostBatch() {
+        replies.addAll(List.of(DISCONNECT, createBatchAck(1)));
+        assertThat(client.writeBatch(List.of(createPut("a"), createPut("b").withSourceVersion(1))))
+                .extracting(BatchResult::status)
+                .containsExactly(504, 200);
+    }
+
+    @Test
+    void dividesBatchByCountAndSize() {
+        replies.addAll(List.of(createBatchAck(1000), createBatchAck(2), createBatchAck(1)));
+        List<WriteOperation> operations = new ArrayList<>(Collections.nCopies(1001, PUT));
+        operations.addAll(Collections.nCopies(
+                2, WriteOperation.put("w", "large", DocumentWrite.ofText("x".repeat(3 << 20)))));
+        assertThat(client.writeBatch(operations)).hasSize(1003).allMatch(BatchResult::isAcknowledged);
+        assertThat(requests).hasSize(3);
+    }
+
+    private void handleRequest(HttpExchange exchange) throws IOException {
+        try (exchange) {
+            requests.add(new Request(
+                    exchange.getRequestMethod() + " " + exchange.getRequestURI(),
+                    exchange.getRequestHeaders().getFirst("If-Match"),
+                    new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8),
+                    System.nanoTime()));
+            Reply reply = Objects.requireNonNullElse(replies.poll(), DISCONNECT);
+            if (!reply.equals(DISCONNECT)) {
+                exchange.getResponseHeaders().add("Content-Type", reply.contentType);
+                exchange.getResponseHeaders().add("Retry-After", Integer.toString(reply.retryAfterSeconds));
+                exchange.sendResponseHeaders(reply.status, 0);
+                exchange.getResponseBody().write(reply.body.getBytes(StandardCharsets.UTF_8));
+            }
+        }
+    }
+
+    private static WorthwiseClient.Builder createBuilder(int... ports) {
+        return WorthwiseClient.builder()
+                .setApiKey("key")
+                .setGateways(IntStream.of(ports)
+                        .mapToObj(port -> "http://127.0.0.1:" + port)
+                        .toList());
+    }
+
+    private static WriteOperation createPut(String documentId) {
+        return WriteOperation.put("w", documentId, DocumentWrite.ofText("x"));
+    }
+
+    private static Reply createReply(String body) {
+        return new Reply(200, "application/json", body, 0);
+    }
+
+    private static Reply createBatchAck(int count) {
+        return createReply("{\"results\": ["
+                + String.join(",", Collections.nCopies(count, "{\"status\": 200, \"version\": 2}")) + "]}");
+    }
+
+    private static Reply createProblem(int status, int retryAfterSeconds) {
+        return new Reply(status, "application/problem+json", formatProblem(status), retryAfterSeconds);
+    }
+
+    private static String formatProblem(int status) {
+        return "{\"status\": " + status + ", \"code\": \"scripted\", \"detail\": \"\", \"retryable\": false}";
+    }
+}
