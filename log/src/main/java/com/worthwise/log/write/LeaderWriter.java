@@ -38,7 +38,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LeaderWriter {
     private static final int MAX_UNAPPLIED_ENTRY_COUNT = 8;
-    private static final Duration REPORT_TIMEOUT = Duration.ofMillis(750);
+    /** A store replica repeats an unchanged report once a second. */
+    private static final Duration REPORT_TIMEOUT = Duration.ofMillis(1300);
+
     private static final long MIN_TICK_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
 
     private final WriteContext context;

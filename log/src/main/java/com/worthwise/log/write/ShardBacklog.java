@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShardBacklog {
     /** After this time without a newer report from the best replica, any replica that is as far replaces it. */
-    private static final long REPORT_LIFETIME_MILLIS = 2000;
+    private static final long REPORT_LIFETIME_MILLIS = 2500;
 
     private static final int MAX_ADDITION_COUNT = 65_536;
     private static final int MERGED_WORKSPACE_COUNT = 1024;

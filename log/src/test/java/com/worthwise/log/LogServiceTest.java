@@ -1,0 +1,229 @@
+package com.worthwise.log;
+
+import static com.worthwise.log.LogCluster.ADDRESSES;
+import static com.worthwise.log.Operations.LOWER_RANGE;
+import static com.worthwise.log.Operations.PARTITION_ID;
+import static com.worthwise.log.Operations.createFetch;
+import static com.worthwise.log.Operations.createKey;
+import static com.worthwise.log.Operations.createPut;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.protocol.LogMethods;
+import com.worthwise.protocol.message.Change;
+import com.worthwise.protocol.message.CheckVersionsRequest;
+import com.worthwise.protocol.message.FetchChangesResponse;
+import com.worthwise.protocol.message.FetchDocumentsRequest;
+import com.worthwise.protocol.message.ForceRecoveryRequest;
+import com.worthwise.protocol.message.PartitionReplicaStatus;
+import com.worthwise.protocol.message.WriteResult;
+import com.worthwise.runtime.rpc.RpcStatus;
+import com.worthwise.runtime.settings.Settings;
+import io.micrometer.core.instrument.DistributionSummary;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+final class LogServiceTest {
+    private static final ByteString KEY = createKey(0, "page");
+
+    private final LogCluster cluster = new LogCluster(1, Settings.DEFAULTS);
+
+    @Test
+    void acknowledgedWriteSurvivesAPowerLossOfAllNodes() {
+        long version = cluster.write(PARTITION_ID, createPut(KEY, "text")).getVersion();
+
+        ADDRESSES.forEach(cluster::crashNode);
+        ADDRESSES.forEach(cluster::startNode);
+
+        assertThat(cluster.checkVersion(PARTITION_ID, KEY).getVersionsList()).containsExactly(version);
+        assertThat(cluster.write(PARTITION_ID, createPut(KEY, "new")).getVersion())
+                .isGreaterThan(version);
+    }
+
+    @Test
+    void deposedLeaderDoesNotAnswerAVersionCheck() {
+        cluster.write(PARTITION_ID, createPut(KEY, "text"));
+        String leader = cluster.waitForLeader(PARTITION_ID);
+        cluster.getNode(leader).pause();
+        cluster.simulation.runFor(Duration.ofSeconds(3));
+        cluster.checkVersion(PARTITION_ID, KEY);
+        cluster.write(PARTITION_ID, Operations.createDelete(KEY));
+        ADDRESSES.forEach(address -> cluster.simulation.getNetwork().blockLink(leader, address));
+        CompletableFuture<?> check = cluster.startCall(
+                leader,
+                LogMethods.CHECK_VERSIONS,
+                CheckVersionsRequest.newBuilder()
+                        .setPartitionId(PARTITION_ID)
+                        .setWorkspaceKey(Operations.WORKSPACES.getFirst())
+                        .build());
+        cluster.simulation.runFor(Duration.ofMillis(10));
+
+        cluster.getNode(leader).resume();
+
+        assertThat(cluster.waitForFailure(check)).isEqualTo(RpcStatus.NOT_LEADER);
+    }
+
+    @Test
+    void longPollAtAFollowerEndsWithTheNextWrite() {
+        String follower = cluster.listFollowers(PARTITION_ID).getFirst();
+        CompletableFuture<FetchChangesResponse> poll = startPoll(follower, 0, 30_000);
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+        assertThat(poll).isNotDone();
+
+        long version = cluster.write(PARTITION_ID, createPut(KEY, "text")).getVersion();
+        cluster.simulation.runFor(Duration.ofMillis(200));
+
+        assertThat(poll).isCompleted();
+        assertThat(poll.join().getChangesList()).extracting(Change::getVersion).containsExactly(version);
+        assertThat(poll.join().getMayHaveSkipped()).isFalse();
+    }
+
+    @Test
+    void longPollEndsWithANewEpoch() {
+        CompletableFuture<FetchChangesResponse> poll = startPoll(cluster.waitForLeader(PARTITION_ID), 0, 30_000);
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+
+        cluster.split();
+        cluster.simulation.runFor(Duration.ofMillis(200));
+
+        assertThat(poll)
+                .isCompletedWithValueMatching(batch -> batch.getPartition().getEpoch() == 2);
+    }
+
+    @Test
+    void replicaRefusesAVersionThatItHasNotApplied() {
+        String leader = cluster.waitForLeader(PARTITION_ID);
+        FetchDocumentsRequest fetch = FetchDocumentsRequest.newBuilder()
+                .setPartitionId(PARTITION_ID)
+                .addDocumentKeys(KEY)
+                .setMinVersion(1)
+                .build();
+
+        assertThat(cluster.waitForFailure(startPoll(leader, 1, 100))).isEqualTo(RpcStatus.UNAVAILABLE);
+        assertThat(cluster.waitForFailure(cluster.startCall(leader, LogMethods.FETCH_DOCUMENTS, fetch)))
+                .isEqualTo(RpcStatus.UNAVAILABLE);
+        cluster.write(PARTITION_ID, createPut(KEY, "text"));
+        assertThat(cluster.callNode(leader, LogMethods.FETCH_DOCUMENTS, fetch).getDocumentsList())
+                .extracting(change -> Operations.decodeText(change.getPageText()))
+                .containsExactly("text");
+    }
+
+    @Test
+    void idlePartitionAdvancesTheLogTimeOfItsFeed() {
+        String follower = cluster.listFollowers(PARTITION_ID).getFirst();
+
+        FetchChangesResponse batch = cluster.simulation.waitForResult(startPoll(follower, 0, 20_000));
+
+        assertThat(getLogTimeMillis() - batch.getThroughLogTimeMillis()).isBetween(0L, 2000L);
+    }
+
+    @Test
+    void logTimeIgnoresWallClockJumpsAcrossAFailover() {
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+        List<String> followers = cluster.listFollowers(PARTITION_ID);
+        long startNanos = cluster.simulation.getNowNanos();
+        long startMillis = getLogTimeMillis();
+        followers.forEach(address -> cluster.getNode(address).jumpWallClock(Duration.ofHours(3)));
+        cluster.crashNode(cluster.waitForLeader(PARTITION_ID));
+        cluster.simulation.runFor(Duration.ofSeconds(10));
+
+        assertLogTimeTracksElapsedTime(startMillis, startNanos);
+    }
+
+    @Test
+    void logTimeIncludesTheDowntimeOfAllNodes() {
+        cluster.write(PARTITION_ID, createPut(KEY, "text"));
+        long startNanos = cluster.simulation.getNowNanos();
+        long startMillis = getLogTimeMillis();
+        ADDRESSES.forEach(cluster::crashNode);
+        cluster.simulation.runFor(Duration.ofMinutes(2));
+        ADDRESSES.forEach(cluster::startNode);
+
+        assertLogTimeTracksElapsedTime(startMillis, startNanos);
+    }
+
+    @Test
+    void concurrentRequestsShareEntriesAndTheBusiestWorkspaceIsReported() {
+        String leader = cluster.waitForLeader(PARTITION_ID);
+        List<CompletableFuture<List<WriteResult>>> writes = new ArrayList<>();
+        for (int index = 0; index < 8000; index++) {
+            ByteString key = createKey(index % 2 == 0 ? 1 : index % 6, "page-" + index % 50);
+            writes.add(cluster.startWrite(PARTITION_ID, List.of(createPut(key, "text " + index))));
+            cluster.simulation.runFor(Duration.ofMillis(1));
+        }
+        PartitionReplicaStatus status = cluster.findStatus(leader, PARTITION_ID).orElseThrow();
+
+        assertThat(writes.stream()
+                        .map(write -> cluster.simulation
+                                .waitForResult(write)
+                                .getFirst()
+                                .getVersion()))
+                .doesNotHaveDuplicates();
+        DistributionSummary entries = cluster.getNode(leader)
+                .getMeterRegistry()
+                .get("worthwise.log.entry.operations")
+                .summary();
+        assertThat(entries.mean()).isGreaterThan(4);
+        assertThat(status.getWritesPerSecond()).isBetween(950, 1050);
+        assertThat(status.getBusiestWorkspaceKey()).isEqualTo(Operations.WORKSPACES.get(1));
+        assertThat(status.getBusiestWorkspaceWritesPerSecond()).isBetween(620, 700);
+    }
+
+    @Test
+    void malformedOperationNeverEntersTheLog() {
+        for (ByteString key : List.of(ByteString.EMPTY, Operations.WORKSPACES.getFirst(), KEY.concat(KEY))) {
+            assertThat(cluster.waitForFailure(cluster.startWrite(PARTITION_ID, List.of(createPut(key, "text")))))
+                    .isEqualTo(RpcStatus.REJECTED);
+        }
+        assertThat(cluster.write(PARTITION_ID, createPut(KEY, "text")).getVersion())
+                .isEqualTo(1);
+    }
+
+    @Test
+    void forcedRecoveryDoesNotReuseLostVersions() {
+        long keptVersion = cluster.write(PARTITION_ID, createPut(KEY, "kept")).getVersion();
+        String survivor = cluster.listFollowers(PARTITION_ID).getFirst();
+        cluster.crashNode(survivor);
+        long lostVersion = cluster.write(PARTITION_ID, createPut(KEY, "lost")).getVersion();
+        ADDRESSES.stream().filter(address -> !address.equals(survivor)).forEach(cluster::crashNode);
+        cluster.startNode(survivor);
+        cluster.simulation.runFor(Duration.ofSeconds(2));
+
+        cluster.callNode(
+                survivor,
+                LogMethods.FORCE_RECOVERY,
+                ForceRecoveryRequest.newBuilder().setPartitionId(PARTITION_ID).build());
+
+        assertThat(cluster.checkVersion(PARTITION_ID, KEY).getVersionsList()).containsExactly(keptVersion);
+        long newVersion = cluster.write(PARTITION_ID, createPut(KEY, "new")).getVersion();
+        assertThat(newVersion).isGreaterThan(lostVersion);
+        assertThat(cluster.simulation
+                        .waitForResult(startPoll(survivor, lostVersion, 0))
+                        .getChangesList())
+                .extracting(Change::getVersion)
+                .containsExactly(newVersion);
+    }
+
+    private void assertLogTimeTracksElapsedTime(long startMillis, long startNanos) {
+        long logMillis = getLogTimeMillis() - startMillis;
+        long elapsedMillis = (cluster.simulation.getNowNanos() - startNanos) / 1_000_000;
+        assertThat(logMillis).isBetween(elapsedMillis - 10, elapsedMillis + 100);
+    }
+
+    private long getLogTimeMillis() {
+        return cluster.checkVersion(PARTITION_ID, KEY).getLogTimeMillis();
+    }
+
+    private CompletableFuture<FetchChangesResponse> startPoll(String address, long afterVersion, int maxWaitMillis) {
+        return cluster.startCall(
+                address,
+                LogMethods.FETCH_CHANGES,
+                createFetch(PARTITION_ID, LOWER_RANGE, afterVersion)
+                        .setKnownEpoch(1)
+                        .setMaxWaitMillis(maxWaitMillis)
+                        .build());
+    }
+}
