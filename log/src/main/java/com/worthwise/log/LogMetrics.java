@@ -48,7 +48,7 @@ final class LogMetrics implements WriteContext.Metrics {
 
     @Override
     public void recordOutcome(Outcome outcome) {
-        operationsByOutcome.get(outcome.ordinal()).increment();
+        operationsByOutcome.get(outcome.getNumber()).increment();
     }
 
     void recordOverloadedRequest() {

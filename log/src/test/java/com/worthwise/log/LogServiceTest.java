@@ -200,11 +200,11 @@ final class LogServiceTest {
         assertThat(cluster.checkVersion(PARTITION_ID, KEY).getVersionsList()).containsExactly(keptVersion);
         long newVersion = cluster.write(PARTITION_ID, createPut(KEY, "new")).getVersion();
         assertThat(newVersion).isGreaterThan(lostVersion);
-        assertThat(cluster.simulation
-                        .waitForResult(startPoll(survivor, lostVersion, 0))
-                        .getChangesList())
-                .extracting(Change::getVersion)
-                .containsExactly(newVersion);
+        FetchChangesResponse batch = cluster.simulation.waitForResult(startPoll(survivor, lostVersion, 0));
+        assertThat(batch.getChangesList()).extracting(Change::getVersion).containsExactly(newVersion);
+        assertThat(batch.getPartition().getLostVersionsList())
+                .singleElement()
+                .matches(lost -> lost.getAfterVersion() == keptVersion && lost.getBeforeVersion() == newVersion - 1);
     }
 
     private void assertLogTimeTracksElapsedTime(long startMillis, long startNanos) {

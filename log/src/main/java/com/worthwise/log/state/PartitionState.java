@@ -62,23 +62,25 @@ public final class PartitionState {
         PositionRow.Builder position = advancePosition(index, command);
         WriteBatch batch = new WriteBatch();
         AppliedWrites writes = AppliedWrites.NONE;
+        PartitionDescriptor partition = applied.partition();
         boolean purgeQueued = false;
         if (command.getOperationsCount() > 0) {
             WriteTransaction transaction =
                     new WriteTransaction(database, workspaceCache, afterVersion, position.getLogTimeMillis());
-            writes = transaction.applyOperations(
-                    command.getOperationsList(), applied.partition().getRange());
+            writes = transaction.applyOperations(command.getOperationsList(), partition.getRange());
             purgeQueued = transaction.writeRows(batch);
             position.setAppliedVersion(transaction.getLastVersion());
         } else if (command.getSkipVersions()) {
             position.setAppliedVersion(afterVersion + SKIPPED_VERSION_COUNT);
+            partition = new ShardTableEditor(partition).recordLostVersions(afterVersion, position.getAppliedVersion());
+            batch.put(LogTables.CONTROL, LogTables.PARTITION_KEY, partition.toByteArray());
         }
         PositionRow newPosition = position.build();
         writeBatch(database, batch, newPosition);
         if (newPosition.getAppliedVersion() != afterVersion) {
             listener.onVersionsAssigned(afterVersion, newPosition, writes);
         }
-        publishState(newPosition, applied.partition());
+        publishState(newPosition, partition);
         if (purgeQueued) {
             listener.onPurgeQueued();
         }

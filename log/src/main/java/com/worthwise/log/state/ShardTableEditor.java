@@ -7,6 +7,7 @@ import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.ShardTables;
 import com.worthwise.protocol.message.ChangePartitionRequest;
 import com.worthwise.protocol.message.KeyRange;
+import com.worthwise.protocol.message.LostVersions;
 import com.worthwise.protocol.message.PartitionDescriptor;
 import com.worthwise.protocol.message.PartitionLocation;
 import com.worthwise.protocol.message.Replica;
@@ -29,6 +30,9 @@ final class ShardTableEditor {
             .thenComparing(shard -> shard.getRange().getStartKey(), Keys::compareKeys);
     /** A move promotes its learner before it removes the old member, so a group of three passes through four. */
     private static final int VOTER_COUNT_DURING_MOVE = 4;
+
+    /** More changes of the descriptor than a forced recovery can lose. */
+    private static final long SKIPPED_EPOCH_COUNT = 1L << 24;
 
     private final PartitionDescriptor current;
     private final long newEpoch;
@@ -64,6 +68,18 @@ final class ShardTableEditor {
             case CHANGE_NOT_SET -> throw createRejection("the request names no change");
         }
         return new Result(next.build(), child);
+    }
+
+    /** Returns the descriptor after a forced recovery. Its epochs are above those that the lost entries assigned. */
+    PartitionDescriptor recordLostVersions(long afterVersion, long beforeVersion) {
+        PartitionDescriptor.Builder next = current.toBuilder()
+                .addLostVersions(
+                        LostVersions.newBuilder().setAfterVersion(afterVersion).setBeforeVersion(beforeVersion));
+        if (current.getEpoch() != 0) {
+            next.setEpoch(current.getEpoch() + SKIPPED_EPOCH_COUNT);
+            next.getShardsBuilderList().forEach(shard -> shard.setEpoch(next.getEpoch()));
+        }
+        return next.build();
     }
 
     private void initializeTable(ChangePartitionRequest.Initialize initialize, PartitionDescriptor.Builder next) {
@@ -134,6 +150,7 @@ final class ShardTableEditor {
         PartitionDescriptor.Builder child = PartitionDescriptor.newBuilder()
                 .setPartitionId(split.getChildPartitionId())
                 .setEpoch(newEpoch + 1)
+                .addAllLostVersions(current.getLostVersionsList())
                 .setRange(KeyRanges.createRange(splitKey, range.getEndKey()));
         next.setRange(KeyRanges.createRange(range.getStartKey(), splitKey)).clearShards();
         for (ShardDescriptor shard : current.getShardsList()) {
