@@ -33,7 +33,7 @@ public final class TextInput {
                 .get();
         return new InputStreamReader(
                 stream,
-                Charset.forName(stream.getBOMCharsetName(), encoding)
+                (stream.hasBOM() ? Charset.forName(stream.getBOMCharsetName()) : encoding)
                         .newDecoder()
                         .onMalformedInput(CodingErrorAction.REPLACE)
                         .onUnmappableCharacter(CodingErrorAction.REPLACE)
