@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -230,7 +231,7 @@ final class NodeRegistry {
         NodeRecord record = NodeRecord.newBuilder()
                 .setNode(node.descriptor.toBuilder().clearIncarnation())
                 .build();
-        if (!node.saving && !record.equals(context.state.findNode(node.descriptor.getAddress()))) {
+        if (!node.saving && !Objects.equals(record, context.state.findNode(node.descriptor.getAddress()))) {
             node.saving = true;
             context.handleOutcome(
                     context.proposeCommand(ControllerCommand.newBuilder().addNodes(record)),

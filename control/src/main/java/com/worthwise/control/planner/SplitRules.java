@@ -102,6 +102,7 @@ final class SplitRules {
         NodePool pool = round.getPool(shard.getStore());
         Subject subject = Subject.ofShard(partition.getPartitionId(), shard);
         if (round.hasStep(subject)
+                || round.findStep(Subject.ofGroup(subject.partitionId())) instanceof Step.SplitPartition
                 || Transitions.indexBySource(partition.descriptor()).containsKey(shard.getShardId())
                 || shard.getReplicasList().stream()
                         .noneMatch(replica -> partition.hasState(replica, StoreReplicaStatus.State.SERVING))
@@ -165,7 +166,7 @@ final class SplitRules {
         long replicaCount = 0;
         int nodeCount = 0;
         for (NodeLoad load : pool.getLoads()) {
-            if (load.node.health() == Health.LOST && load.replicaCount == 0) {
+            if (!load.isRetained() && load.replicaCount == 0) {
                 continue;
             }
             if (load.node.health() != Health.STABLE || load.node.draining() || load.incomingCopyCount > 0) {

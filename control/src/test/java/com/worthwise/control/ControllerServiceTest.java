@@ -1,0 +1,289 @@
+package com.worthwise.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
+import com.worthwise.control.planner.Transitions;
+import com.worthwise.protocol.ControlMethods;
+import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.LogMethods;
+import com.worthwise.protocol.message.ApiKey;
+import com.worthwise.protocol.message.ClusterDirectory;
+import com.worthwise.protocol.message.ClusterStatus;
+import com.worthwise.protocol.message.HeartbeatRequest;
+import com.worthwise.protocol.message.LocatePartitionRequest;
+import com.worthwise.protocol.message.NodeDescriptor;
+import com.worthwise.protocol.message.OperationStatus;
+import com.worthwise.protocol.message.Role;
+import com.worthwise.protocol.message.ShardDescriptor;
+import com.worthwise.protocol.message.StartOperationRequest;
+import com.worthwise.protocol.message.VerifyReplicaResponse;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
+import com.worthwise.runtime.settings.Settings;
+import com.worthwise.simulator.SimulatedDisk;
+import com.worthwise.simulator.SimulatedNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ControllerServiceTest {
+    private static final Settings SETTINGS =
+            Settings.DEFAULTS.with(ControlSettings.REPAIR_DELAY, "10s").with(ControlSettings.STALL_TIMEOUT, "40s");
+
+    @Test
+    void placesOnceEveryRoleHasJoinedAndNoFurtherNodeArrives() {
+        FakeCluster cluster = new FakeCluster(1, SETTINGS);
+        IntStream.range(0, 3)
+                .forEach(index -> cluster.startNode(
+                        FakeCluster.getAddress(index), "node" + index, List.of(Role.LOG, Role.TEXT, Role.METADATA)));
+        cluster.simulation.runFor(Duration.ofSeconds(20));
+        assertThat(cluster.getStatus().getOperations(0).getDetail()).contains("vector role");
+        cluster.startNode("vector1:7400", "vector1", List.of(Role.VECTOR));
+        cluster.simulation.runFor(Duration.ofSeconds(3));
+        cluster.startNode("vector2:7400", "vector2", List.of(Role.VECTOR));
+        cluster.waitUntil("all shards are placed", () -> cluster.getStatus().getShardsCount() == 4 * 6);
+        assertThat(cluster.model.listReplicaSets(Role.VECTOR)).allMatch(addresses -> addresses.size() == 2);
+    }
+
+    @Test
+    void plansAPartitionAgainIfAMemberIsLostBeforeItsCreation() {
+        FakeCluster cluster = new FakeCluster(1, SETTINGS.with(ControlSettings.EXPECTED_NODE_COUNT, "5"));
+        cluster.simulation.getNetwork().setInterceptor((message, deliver) -> {
+            if (message.method().equals(LogMethods.CREATE_PARTITION_REPLICA)) {
+                cluster.nodes.get(FakeCluster.getAddress(4)).kill();
+            }
+            deliver.accept(message.payload());
+        });
+        IntStream.range(0, 5).forEach(cluster::startNode);
+        cluster.simulation.runFor(Duration.ofSeconds(60));
+        assertThat(cluster.getStatus().getShardsList())
+                .hasSize(4 * 10)
+                .flatExtracting(ClusterStatus.Shard::getReplicasList)
+                .allMatch(replica -> replica.getState().equals("serving"));
+    }
+
+    @Test
+    void declaresNoNodeDeadAfterAPauseOfTheWholeControllerGroup() {
+        FakeCluster cluster = FakeCluster.startCluster(6, SETTINGS);
+        List<ShardDescriptor> shards = cluster.model.listShards();
+        List<SimulatedNode> seeds = cluster.nodes.values().stream().limit(3).toList();
+        seeds.forEach(SimulatedNode::pause);
+        cluster.simulation.runFor(Duration.ofMinutes(2));
+        seeds.forEach(SimulatedNode::resume);
+        cluster.simulation.runFor(Duration.ofSeconds(20));
+        assertThat(cluster.model.listShards()).isEqualTo(shards);
+    }
+
+    @Test
+    void replacesTheEmbeddingOwnerWithinSecondsEvenIfItLedTheController() {
+        FakeCluster cluster = FakeCluster.startCluster(4, SETTINGS);
+        SimulatedNode leader = cluster.getLeader();
+        BooleanSupplier ownsShard = () -> cluster.model.listShards().stream()
+                .anyMatch(shard -> Transitions.getOwnerAddress(shard).equals(leader.getAddress()));
+        assertThat(ownsShard.getAsBoolean()).isTrue();
+        leader.crash();
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+        assertThat(ownsShard.getAsBoolean()).isFalse();
+    }
+
+    @Test
+    void survivesTheLossOfEverySeedInTurn() {
+        FakeCluster cluster = FakeCluster.startCluster(6, SETTINGS);
+        ApiKey key = ApiKey.newBuilder().setKeyId("k1").build();
+        cluster.callController(ControlMethods.PUT_API_KEY, key);
+        for (int index = 0; index < 3; index++) {
+            cluster.nodes.get(FakeCluster.getAddress(index)).crash();
+            cluster.simulation.runFor(Duration.ofSeconds(40));
+        }
+        assertThat(cluster.lastResponses.get(FakeCluster.getAddress(5)).getControllerAddressesList())
+                .containsExactlyInAnyOrder(
+                        FakeCluster.getAddress(3), FakeCluster.getAddress(4), FakeCluster.getAddress(5));
+        assertThat(cluster.callController(ControlMethods.LIST_API_KEYS, Empty.getDefaultInstance())
+                        .getApiKeysList())
+                .containsExactly(key);
+    }
+
+    @Test
+    void rebuildsItsDirectoryInsteadOfPlacingAgainAfterLosingEveryDisk() {
+        FakeCluster cluster = FakeCluster.startCluster(6, SETTINGS);
+        List<ShardDescriptor> shards = cluster.model.listShards();
+        for (int index = 0; index < 3; index++) {
+            cluster.nodes.get(FakeCluster.getAddress(index)).crash();
+            cluster.simulation.replaceDisk(FakeCluster.getAddress(index), new SimulatedDisk());
+        }
+        IntStream.range(0, 3).forEach(cluster::startNode);
+        cluster.simulation.runFor(Duration.ofSeconds(20));
+        assertThat(cluster.model.listShards())
+                .extracting(ShardDescriptor::getReplicasList)
+                .isEqualTo(shards.stream().map(ShardDescriptor::getReplicasList).toList());
+        assertThat(cluster.callController(ControlMethods.LOCATE_PARTITION, LocatePartitionRequest.getDefaultInstance())
+                        .getPartitionId())
+                .isEqualTo(1);
+    }
+
+    @Test
+    void refusesADuplicateNameUntilItsHolderIsLost() {
+        FakeCluster cluster = FakeCluster.startCluster(5, SETTINGS);
+        HeartbeatRequest heartbeat = HeartbeatRequest.newBuilder()
+                .setNode(NodeDescriptor.newBuilder().setName("node3").setAddress("other:7400"))
+                .build();
+        assertThatThrownBy(() -> cluster.callController(ControlMethods.HEARTBEAT, heartbeat))
+                .hasMessageContaining("node name \"node3\" is in use by the node at node3:7400");
+        cluster.nodes.get(FakeCluster.getAddress(3)).crash();
+        cluster.simulation.runFor(Duration.ofSeconds(15));
+        cluster.callController(ControlMethods.HEARTBEAT, heartbeat);
+        assertThat(cluster.getStatus().getNodesList())
+                .extracting(node -> node.getNode().getName())
+                .contains("node3", "node3@node3:7400");
+    }
+
+    @Test
+    void sendsOnlyChangedDirectoryEntriesAndKeepsAKeyRevoked() {
+        FakeCluster cluster = FakeCluster.startCluster(3, SETTINGS);
+        HeartbeatRequest.Builder heartbeat = HeartbeatRequest.newBuilder()
+                .setNode(NodeDescriptor.newBuilder()
+                        .setName("gateway")
+                        .setAddress("gateway:7400")
+                        .addRoles(Role.GATEWAY));
+        ClusterDirectory full = cluster.callController(ControlMethods.HEARTBEAT, heartbeat.build())
+                .getDirectory();
+        assertThat(full.getPartitionsCount()).isEqualTo(6);
+        heartbeat.setDirectoryVersion(full.getVersion());
+        assertThat(cluster.callController(ControlMethods.HEARTBEAT, heartbeat.build())
+                        .hasDirectory())
+                .isFalse();
+
+        ApiKey revoked = ApiKey.newBuilder().setKeyId("k1").setRevoked(true).build();
+        cluster.callController(ControlMethods.PUT_API_KEY, revoked);
+        cluster.callController(
+                ControlMethods.PUT_API_KEY,
+                revoked.toBuilder().setRevoked(false).build());
+        cluster.waitForOperation(cluster.startOperation(createLogSplit("acme")));
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+        ClusterDirectory changes = cluster.callController(ControlMethods.HEARTBEAT, heartbeat.build())
+                .getDirectory();
+        assertThat(changes.getIncremental()).isTrue();
+        assertThat(changes.getPartitionsCount()).isEqualTo(2);
+        assertThat(changes.getApiKeysList()).containsExactly(revoked);
+    }
+
+    @Test
+    void splitsALogPartitionOnceForARepeatedRequestAndFailsWhenNothingIsLeft() {
+        FakeCluster cluster = FakeCluster.startCluster(3, SETTINGS);
+        StartOperationRequest request =
+                createLogSplit("acme").setOperationId("same").build();
+        cluster.callController(ControlMethods.START_OPERATION, request);
+        cluster.waitForOperation("same");
+        assertThat(cluster.callController(ControlMethods.START_OPERATION, request)
+                        .getState())
+                .isEqualTo(OperationStatus.State.SUCCEEDED);
+        assertThat(cluster.model.partitions).hasSize(7);
+        cluster.waitForOperation(cluster.startOperation(createLogSplit("acme")));
+        assertThat(cluster.waitForOperation(cluster.startOperation(createLogSplit("acme")))
+                        .getDetail())
+                .contains("already has a log partition of its own");
+        assertThat(cluster.model.partitions).hasSize(8);
+    }
+
+    @Test
+    void refusesADrainThatLeavesTooFewNodesAndForgetsADrainedNode() {
+        FakeCluster cluster = FakeCluster.startCluster(4, SETTINGS);
+        String operationId = cluster.startOperation(createDrain("node0"));
+        assertThatThrownBy(() -> cluster.startOperation(createDrain("node1"))).hasMessageContaining("add a node first");
+        assertThatThrownBy(() -> cluster.startOperation(createDrain("absent")))
+                .hasMessageContaining("no node is named");
+        assertThat(cluster.waitForOperation(operationId).getState()).isEqualTo(OperationStatus.State.SUCCEEDED);
+        cluster.simulation.runFor(Duration.ofSeconds(30));
+        assertThat(cluster.getStatus().getNodesList())
+                .extracting(node -> node.getNode().getName())
+                .containsExactly("node1", "node2", "node3");
+        assertThat(cluster.lastResponses.get(FakeCluster.getAddress(0)).getAssignmentsList())
+                .isEmpty();
+    }
+
+    /** Each of 256 keys is one document, and each replica reports one orphan for every document that it compares. */
+    @Test
+    void comparesEveryKeyOnceOnEveryReplicaAcrossSplitsAndTheLossOfTheLeader() {
+        FakeCluster cluster = FakeCluster.startCluster(5, SETTINGS);
+        cluster.verifier = (address, request) -> {
+            if (cluster.simulation.getRandom().nextInt(4) == 0) {
+                throw new RpcException(RpcStatus.UNAVAILABLE, "catching up");
+            }
+            List<ByteString> keys = IntStream.range(0, 256)
+                    .mapToObj(value -> ByteString.copyFrom(new byte[] {(byte) value, 1}))
+                    .filter(key -> KeyRanges.containsKey(request.getRange(), key))
+                    .toList();
+            int count = Math.min(keys.size(), 1 + Math.floorMod(address.hashCode(), 3));
+            VerifyReplicaResponse.Builder response = VerifyReplicaResponse.newBuilder();
+            response.getCountsBuilder().setCheckedDocumentCount(count).setOrphanedCount(count);
+            return count < keys.size() ? response.setNextKey(keys.get(count)).build() : response.build();
+        };
+        String operationId = cluster.startOperation(createVerification());
+        cluster.startOperation(createLogSplit("acme"));
+        cluster.simulation.runFor(Duration.ofMillis(1600));
+        assertThat(cluster.getOperation(operationId).getProgress()).isStrictlyBetween(0f, 1f);
+        cluster.getLeader().crash();
+        OperationStatus status = cluster.waitForOperation(operationId);
+        assertThat(status.getState()).isEqualTo(OperationStatus.State.SUCCEEDED);
+        assertThat(status.getVerification().getCheckedDocumentCount()).isEqualTo(256);
+        assertThat(status.getVerification().getOrphanedCount()).isEqualTo(256 * 3 * 2);
+    }
+
+    @Test
+    void failsAVerificationThatCannotReachAReplicaButCompactsTheOthers() {
+        FakeCluster cluster = FakeCluster.startCluster(3, SETTINGS.with(ControlSettings.REPAIR_DELAY, "1h"));
+        cluster.nodes.get(FakeCluster.getAddress(1)).crash();
+        OperationStatus verification = cluster.waitForOperation(cluster.startOperation(createVerification()));
+        assertThat(verification.getState()).isEqualTo(OperationStatus.State.FAILED);
+        assertThat(verification.getDetail()).contains("node node1 is down");
+        OperationStatus compaction = cluster.waitForOperation(cluster.startOperation(StartOperationRequest.newBuilder()
+                .setCompaction(StartOperationRequest.Compaction.getDefaultInstance())));
+        assertThat(compaction.getState()).isEqualTo(OperationStatus.State.SUCCEEDED);
+        assertThat(compaction.getDetail()).contains("on node node1");
+    }
+
+    @Test
+    void boundsTheHistoryAndCopiesItToAReplicaWithAnEmptyDisk() {
+        FakeCluster cluster = FakeCluster.startCluster(3, SETTINGS);
+        List<String> operationIds = new ArrayList<>();
+        for (int count = 1; count <= ControllerState.MAX_FINISHED_OPERATIONS + 100; count++) {
+            operationIds.add(cluster.startOperation(createVerification()));
+            if (count % 100 == 0) {
+                cluster.waitForOperation(operationIds.getLast());
+            }
+        }
+        for (int index = 0; index < 3; index++) {
+            cluster.nodes.get(FakeCluster.getAddress(index)).crash();
+            cluster.simulation.replaceDisk(FakeCluster.getAddress(index), new SimulatedDisk());
+            cluster.startNode(index);
+            cluster.simulation.runFor(Duration.ofSeconds(10));
+        }
+        assertThatThrownBy(() -> cluster.getOperation(operationIds.get(99)))
+                .hasMessageContaining("finished too long ago");
+        assertThat(cluster.getOperation(operationIds.get(100)).getState()).isEqualTo(OperationStatus.State.SUCCEEDED);
+    }
+
+    private static StartOperationRequest.Builder createLogSplit(String workspaceId) {
+        return StartOperationRequest.newBuilder()
+                .setSplit(StartOperationRequest.Split.newBuilder()
+                        .setStore(Role.LOG)
+                        .setWorkspaceKey(Keys.createWorkspaceKey(workspaceId)));
+    }
+
+    private static StartOperationRequest.Builder createDrain(String nodeName) {
+        return StartOperationRequest.newBuilder()
+                .setDrain(StartOperationRequest.Drain.newBuilder().setNodeName(nodeName));
+    }
+
+    private static StartOperationRequest.Builder createVerification() {
+        return StartOperationRequest.newBuilder()
+                .setVerification(StartOperationRequest.Verification.getDefaultInstance());
+    }
+}

@@ -1,0 +1,239 @@
+package com.worthwise.control.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.control.planner.ClusterView.GroupView;
+import com.worthwise.control.planner.ClusterView.Health;
+import com.worthwise.control.planner.ClusterView.MemberView;
+import com.worthwise.control.planner.ClusterView.PartitionView;
+import com.worthwise.control.planner.ClusterView.ReplicaView;
+import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.ShardTables;
+import com.worthwise.protocol.message.ChangeMembershipRequest.Action;
+import com.worthwise.protocol.message.Role;
+import com.worthwise.protocol.message.ShardDescriptor;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class PlannerTest {
+    private static final ByteString WORKSPACE_KEY = Keys.createWorkspaceKey("acme");
+
+    @Test
+    void movesNothingAfterTheInitialPlacement() {
+        for (int nodeCount = 1; nodeCount <= 12; nodeCount++) {
+            PlannerHarness harness = PlannerHarness.createCluster(nodeCount, 2 * nodeCount);
+            harness.runUntilQuiet();
+            assertThat(harness.listExecuted(Step.MoveShard.class)).isEmpty();
+            assertThat(harness.listExecuted(Step.AddLearner.class)).isEmpty();
+        }
+    }
+
+    @Test
+    void changesOnlyTheEmbeddingOwnersOfANodeThatIsDownButNotLost() {
+        PlannerHarness harness = PlannerHarness.createCluster(4, 8);
+        harness.setHealth("n1", Health.DOWN);
+        harness.runUntilQuiet();
+        assertThat(harness.model.listShards())
+                .noneMatch(shard -> Transitions.getOwnerAddress(shard).equals("n1"));
+        assertThat(harness.listExecuted(Step.MoveShard.class)).isEmpty();
+        assertThat(harness.listExecuted(Step.AddLearner.class)).isEmpty();
+    }
+
+    @Test
+    void replacesEveryReplicaOfALostNode() {
+        PlannerHarness harness = PlannerHarness.createCluster(4, 8);
+        harness.setHealth("n0", Health.LOST);
+        harness.runUntilQuiet();
+        for (Role role : PlannerHarness.ROLES) {
+            assertThat(harness.model.countReplicas(role)).containsOnlyKeys("n1", "n2", "n3");
+        }
+        assertThat(Transitions.listAddresses(harness.controller.voters)).containsExactlyInAnyOrder("n1", "n2", "n3");
+    }
+
+    @Test
+    void keepsALostReplicaWithoutASpareNode() {
+        PlannerHarness harness = PlannerHarness.createCluster(3, 6);
+        harness.setHealth("n2", Health.LOST);
+        harness.runUntilQuiet();
+        assertThat(harness.model.listReplicaSets(Role.LOG)).allMatch(addresses -> addresses.contains("n2"));
+    }
+
+    @Test
+    void raisesTheReplicaCountsWhenNodesArrive() {
+        PlannerHarness harness = PlannerHarness.createCluster(1, 2);
+        harness.addNodes(2, _ -> "");
+        harness.runUntilQuiet();
+        for (Role role : PlannerHarness.ROLES) {
+            assertThat(harness.model.listReplicaSets(role))
+                    .allMatch(addresses -> addresses.size() == PlannerLimits.getReplicationFactor(role));
+        }
+        assertThat(harness.controller.voters).hasSize(3);
+    }
+
+    @Test
+    void abortsASplitWhoseTargetIsLostAndPlansItAgain() {
+        PlannerHarness harness = PlannerHarness.createCluster(5, 5);
+        harness.runUntilQuiet();
+        harness.requestSplit(Role.TEXT, WORKSPACE_KEY);
+        harness.runRound();
+        harness.setHealth(
+                harness.listExecuted(Step.SplitShard.class)
+                        .getFirst()
+                        .upperAddresses()
+                        .getFirst(),
+                Health.LOST);
+        harness.runUntilQuiet();
+        assertThat(harness.listExecuted(Step.AbortTransition.class)).hasSize(1);
+        assertThat(harness.model.listShards())
+                .filteredOn(shard -> shard.getRange().getStartKey().equals(WORKSPACE_KEY))
+                .hasSize(1);
+    }
+
+    @Test
+    void keepsAServingReplicaWhileTheOneThatWouldStayIsDown() {
+        PlannerHarness harness = PlannerHarness.createCluster(5, 5);
+        harness.drainNode("n4");
+        harness.runRound();
+        Step.MoveShard move = harness.listExecuted(Step.MoveShard.class).getFirst();
+        harness.setHealth(move.keptReplicas().getFirst().getAddress(), Health.DOWN);
+        IntStream.range(0, 20).forEach(_ -> harness.runRound());
+        assertThat(harness.listExecuted(Step.CommitTransition.class))
+                .isNotEmpty()
+                .noneMatch(step -> step.subject().equals(move.subject()));
+    }
+
+    @Test
+    void splitsAPartitionAfterItsThreeStores() {
+        PlannerHarness harness = PlannerHarness.createCluster(3, 6);
+        harness.requestSplit(Role.LOG, WORKSPACE_KEY);
+        harness.runUntilQuiet();
+        assertThat(harness.listExecuted(Step.SplitShard.class))
+                .extracting(step -> step.shard().getStore())
+                .containsExactlyInAnyOrderElementsOf(ShardTables.STORE_ROLES);
+        assertThat(harness.model.partitions).hasSize(7);
+    }
+
+    @Test
+    void splitsUntilNoShardExceedsTheChunkLimit() {
+        PlannerHarness harness = PlannerHarness.createCluster(3, 6);
+        ShardDescriptor large = harness.model.listShards().getLast();
+        harness.setChunkCounts(shard -> shard.equals(large) ? 7 * PlannerHarness.MAX_SHARD_CHUNKS : 0);
+        harness.runUntilQuiet();
+        assertThat(harness.model.listReplicaSets(large.getStore())).hasSize(5 + 8);
+    }
+
+    @Test
+    void isolatesAHotWorkspaceOnlyIfItSharesItsPartition() {
+        PlannerHarness harness = PlannerHarness.createCluster(3, 6);
+        harness.runUntilQuiet();
+        harness.viewFilter = view ->
+                new PartitionView(view.descriptor(), view.group(), view.replicas(), 0, 3000, WORKSPACE_KEY, 3000);
+        assertThat(harness.planSteps())
+                .singleElement()
+                .isInstanceOfSatisfying(
+                        Step.StartSplit.class,
+                        step -> assertThat(step.workspaceKey()).isEqualTo(WORKSPACE_KEY));
+        harness.requestSplit(Role.LOG, WORKSPACE_KEY);
+        harness.requestSplit(Role.LOG, Keys.getPrefixRange(WORKSPACE_KEY).getEndKey());
+        harness.runUntilQuiet();
+        assertThat(harness.listExecuted(Step.StartSplit.class)).isEmpty();
+        assertThat(harness.model.partitions).hasSize(8);
+    }
+
+    @Test
+    void splitsAHotShardUnlessItIsTiny() {
+        PlannerHarness harness = PlannerHarness.createCluster(3, 6);
+        harness.runUntilQuiet();
+        ShardDescriptor large = harness.model.listShards().getFirst();
+        harness.setChunkCounts(shard -> shard.equals(large) ? SplitRules.MIN_SPLIT_CHUNKS : 10);
+        harness.viewFilter = view -> {
+            view.replicas()
+                    .replaceAll(
+                            (_, replica) -> new ReplicaView(replica.state(), replica.chunkCount(), 0, 20_000, 0, 0));
+            return view;
+        };
+        assertThat(harness.planSteps())
+                .singleElement()
+                .isInstanceOfSatisfying(
+                        Step.StartSplit.class,
+                        step -> assertThat(step.subject().shardId()).isEqualTo(large.getShardId()));
+    }
+
+    @Test
+    void emptiesAFullDiskAndPlacesNothingOnIt() {
+        PlannerHarness harness = PlannerHarness.createCluster(5, 10);
+        harness.updateNode("n3", Health.STABLE, false, 1 << 20);
+        harness.runUntilQuiet();
+        for (Role role : PlannerHarness.ROLES) {
+            assertThat(harness.model.countReplicas(role)).doesNotContainKey("n3");
+        }
+    }
+
+    @Test
+    void swapsShardsUntilTheBytesAreNearTheMean() {
+        PlannerHarness harness = PlannerHarness.createCluster(6, 30);
+        harness.setChunkCounts(
+                shard -> Transitions.listAddresses(shard.getReplicasList()).contains("n0") ? 4_000_000 : 500_000);
+        harness.runUntilQuiet();
+        Map<String, Long> chunkCounts = new TreeMap<>();
+        for (ShardDescriptor shard : harness.model.listShards()) {
+            if (shard.getStore() == Role.TEXT) {
+                shard.getReplicasList()
+                        .forEach(replica -> chunkCounts.merge(
+                                replica.getAddress(),
+                                harness.model.chunkCountsByShardId.get(shard.getShardId()),
+                                Long::sum));
+            }
+        }
+        double mean = chunkCounts.values().stream()
+                .mapToLong(count -> count)
+                .average()
+                .orElseThrow();
+        assertThat(chunkCounts.values()).allMatch(count -> Math.abs((double) count - mean) <= 0.2 * mean);
+    }
+
+    @Test
+    void countsRunningStepsAgainstTheCopyLimit() {
+        PlannerHarness harness = PlannerHarness.createCluster(3, 30);
+        harness.runUntilQuiet();
+        harness.addNodes(1, _ -> "");
+        List<Step> running = harness.planSteps();
+        assertThat(running)
+                .filteredOn(Step.MoveShard.class::isInstance)
+                .hasSize(3 * PlannerHarness.LIMITS.maxCopiesPerNode() / 2);
+        assertThat(Planner.planSteps(harness.createView(running), PlannerHarness.LIMITS)
+                        .steps())
+                .isEmpty();
+    }
+
+    @Test
+    void replacesALearnerThatStallsWhileAVoterIsDown() {
+        PlannerHarness harness = PlannerHarness.createCluster(4, 4);
+        harness.setHealth("n3", Health.LOST);
+        harness.runRound();
+        harness.viewFilter = view -> {
+            GroupView group = view.group();
+            List<MemberView> members = group.members().stream()
+                    .map(member -> new MemberView(
+                            member.replica(), member.learner(), member.caughtUp(), member.caughtUp() ? 0 : 20_000))
+                    .toList();
+            return new PartitionView(
+                    view.descriptor(),
+                    new GroupView(group.groupId(), group.membershipIndex(), group.leaderAddress(), members, 0),
+                    view.replicas(),
+                    0,
+                    0,
+                    ByteString.EMPTY,
+                    0);
+        };
+        assertThat(harness.planSteps())
+                .filteredOn(
+                        step -> step instanceof Step.ChangeMembership change && change.action() == Action.REMOVE_MEMBER)
+                .hasSameSizeAs(harness.listExecuted(Step.AddLearner.class))
+                .isNotEmpty();
+    }
+}
