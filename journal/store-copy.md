@@ -25,7 +25,9 @@ freshness. A response must hold all rows of a document, so it ends between two d
 Losing all sources needs no code of its own: the rest of the range counts as an empty response at version 0.
 
 `RandomFaultsTest` copies in responses of 300 bytes under edits, deletions, crashes, and empty and old disks. 400 seeds
-converged, and no read showed a row older than its reported freshness.
+converged, and no read showed a row older than its reported freshness. Keeping the first response's applied version
+instead of the lowest makes it fail. `StoreFaultsSimulationTest` runs splits in the whole cluster with pauses, crashes,
+and full, corrupt and empty disks on store nodes; 70 seeds had no violation.
 
 ## What went wrong
 
