@@ -78,7 +78,7 @@ final class CatchUp {
 
     private void copyLog(long previousIndex) {
         if (content.coversPosition(target)) {
-            copyState(content.getSnapshot(), () -> resultListener.accept(true));
+            copyState(content.getSnapshot(), this::finishWhenDurable);
             return;
         }
         FetchLogRequest request = FetchLogRequest.newBuilder()
@@ -92,7 +92,18 @@ final class CatchUp {
                 _ -> resultListener.accept(false));
     }
 
+    /** A replica that serves counts as a copy of the data, so an operator may then take another one down. */
+    private void finishWhenDurable() {
+        context.log()
+                .runWhenDurable(() -> context.loop().execute(() -> {
+                    if (!cancelled) {
+                        resultListener.accept(true);
+                    }
+                }));
+    }
+
     private void handleLogResponse(long previousIndex, FetchLogResponse response) {
+        adoptTerm(response.getTerm());
         if (response.hasSnapshot()) {
             handleSnapshot(response.getSnapshot());
         } else if (response.getEntriesCount() > 0) {
@@ -159,8 +170,8 @@ final class CatchUp {
             continuation.run();
             return;
         }
-        Runnable retry = () -> context.loop()
-                .schedule(RETRY_DELAY, () -> fetchPage(snapshot, Math.max(0, failureCount + 1), continuation));
+        Runnable retry =
+                () -> context.loop().schedule(RETRY_DELAY, () -> fetchPage(snapshot, failureCount + 1, continuation));
         if (stateAddresses.isEmpty()) {
             retry.run();
             return;
@@ -170,6 +181,7 @@ final class CatchUp {
                 .setGroupId(context.groupId())
                 .setMinStateIndex(snapshot.getStateIndex())
                 .setCommitted(knownCommitted)
+                .setTerm(content.getTerm())
                 .setCopyRequest(state.machine.createCopyRequest())
                 .build();
         awaitResult(
@@ -184,11 +196,19 @@ final class CatchUp {
     /** Returns the delay before the next page. */
     private Duration applyPage(FetchStateResponse response) {
         int pageBytes = response.getPage().size();
+        adoptTerm(response.getTerm());
         raiseKnownCommitted(response.getCommitted());
         state.applyCopyPage(response.getPage());
         copiedStateBytes += pageBytes;
         context.host().metrics.copiedStateBytes.increment(pageBytes);
         return context.host().chargeCopiedBytes(pageBytes);
+    }
+
+    /** A follower acknowledges its commit index unchecked, so it must refuse every leader from before that commit. */
+    private void adoptTerm(int term) {
+        if (term > content.getTerm()) {
+            context.log().storeTerm(term, 0);
+        }
     }
 
     private void raiseKnownCommitted(LogPosition position) {

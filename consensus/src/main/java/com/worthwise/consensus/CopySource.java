@@ -26,7 +26,7 @@ final class CopySource {
         }
         long previousIndex = request.getPrevious().getIndex();
         int previousTerm = content.getTermAt(previousIndex);
-        FetchLogResponse.Builder page = FetchLogResponse.newBuilder();
+        FetchLogResponse.Builder page = FetchLogResponse.newBuilder().setTerm(content.getTerm());
         int targetTerm = content.getTermAt(request.getTarget().getIndex());
         // A snapshot covers the target also if another entry was committed at its index.
         if (previousTerm == LogContent.UNKNOWN_TERM
@@ -64,6 +64,7 @@ final class CopySource {
                     if (state.getCopiedPageCount() == copiedPageCount) {
                         response.complete(FetchStateResponse.newBuilder()
                                 .setPage(bytes)
+                                .setTerm(content.getTerm())
                                 .setCommitted(content.getPositionAt(content.getCommitIndex()))
                                 .build());
                     } else {

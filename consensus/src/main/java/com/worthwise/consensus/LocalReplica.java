@@ -153,7 +153,7 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
         return callOnLoop(response -> {
             RaftEngine engine = getLifecycle().getEngine();
             if (engine != null) {
-                engine.learnCommit(request.getCommitted());
+                engine.learnCommit(request.getCommitted(), request.getTerm());
             }
             CopySource.readState(context, Objects.requireNonNull(state), request, response);
         });

@@ -21,8 +21,10 @@ final class MicroRaftMessages {
     /**
      * Leaves out the entries of an append request. A snapshot becomes an append request after the snapshot's position, so
      * MicroRaft never installs one: a follower that lacks that position copies state first.
+     *
+     * @param firstIndex the first entry that the sender's log retains
      */
-    static RaftEnvelope.Builder toEnvelope(RaftMessage message) {
+    static RaftEnvelope.Builder toEnvelope(RaftMessage message, long firstIndex) {
         RaftEnvelope.Builder envelope = RaftEnvelope.newBuilder().setTerm(message.getTerm());
         return switch (message) {
             case AppendEntriesRequest request ->
@@ -36,7 +38,7 @@ final class MicroRaftMessages {
                         .setPrevious(Positions.createPosition(request.getSnapshotTerm(), request.getSnapshotIndex()))
                         .setCommitIndex(request.getSnapshotIndex())
                         .setFlowSequence(request.getFlowControlSequenceNumber())
-                        .setCompacted(true));
+                        .setLowestPreviousIndex(Math.min(firstIndex, request.getSnapshotIndex())));
             case AppendEntriesSuccessResponse response ->
                 envelope.setAppendSuccess(RaftEnvelope.AppendSuccess.newBuilder()
                         .setLastIndex(response.getLastLogIndex())

@@ -193,12 +193,28 @@ final class RaftEngine {
         }
     }
 
-    /** Applies the log through {@code committed}, if it has that entry. */
-    void learnCommit(LogPosition committed) {
-        if (content.getTermAt(committed.getIndex()) == committed.getTerm()
-                && (state.role() == RaftRole.FOLLOWER || state.role() == RaftRole.LEARNER)) {
-            runTask(() -> commitThrough(committed.getIndex()));
+    /** Applies the log through {@code committed}, if it has that entry. {@code term} is that of a replica that knew. */
+    void learnCommit(LogPosition committed, int term) {
+        if (committed.getIndex() > state.commitIndex()
+                && content.getTermAt(committed.getIndex()) == committed.getTerm()) {
+            runTask(() -> {
+                if (term > state.term() || state.role() == RaftRole.CANDIDATE) {
+                    node.toFollower(Math.max(term, state.term()));
+                }
+                if (!isLeader()) {
+                    commitThrough(committed.getIndex());
+                }
+            });
         }
+    }
+
+    /** Answers {@code request} by acknowledging the committed entries, which the leader has too. */
+    void acknowledgeCommitted(RaftEnvelope request) {
+        handleEnvelope(request.toBuilder()
+                .setAppendRequest(RaftEnvelope.AppendRequest.newBuilder()
+                        .setPrevious(content.getPositionAt(state.commitIndex()))
+                        .setFlowSequence(request.getAppendRequest().getFlowSequence()))
+                .build());
     }
 
     /** Sends heartbeats, and frees the entries that every member has. */
@@ -254,6 +270,10 @@ final class RaftEngine {
     }
 
     private void handlePreVoteRequest(RaftEnvelope envelope) {
+        if (state.role() == RaftRole.CANDIDATE && envelope.getTerm() == state.term()) {
+            // MicroRaft would grant it, and the two would split the vote of this term.
+            return;
+        }
         if (isLeader()) {
             replication.resendAppendRequest(MicroRaftModels.toEndpoint(envelope.getSender()));
         } else if (contacts.getLeaderSilenceMillis() >= context.host().leaderTimeoutMillis / 2) {
@@ -341,7 +361,7 @@ final class RaftEngine {
     }
 
     private void sendMessage(Endpoint peer, RaftMessage message) {
-        RaftEnvelope.Builder envelope = MicroRaftMessages.toEnvelope(message);
+        RaftEnvelope.Builder envelope = MicroRaftMessages.toEnvelope(message, content.getFirstIndex());
         switch (envelope.getBodyCase()) {
             case APPEND_REQUEST -> {
                 int entryCount = message instanceof AppendEntriesRequest request

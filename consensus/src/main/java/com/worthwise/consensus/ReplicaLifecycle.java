@@ -130,17 +130,18 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
             return;
         }
         RaftEnvelope.AppendRequest append = envelope.getAppendRequest();
-        String senderAddress = envelope.getSender().getAddress();
         if (engine == null) {
             if (envelope.hasAppendRequest()) {
-                startCatchUp(senderAddress, Positions.FIRST, this::resumeRaft, this::resumeRaft);
+                catchUpWithLeader(envelope, Positions.FIRST);
             }
-        } else if (append.getCompacted()
-                && envelope.getTerm() >= content.getTerm()
-                && !content.coversPosition(append.getPrevious())) {
-            startCatchUp(senderAddress, append.getPrevious(), this::resumeRaft, this::resumeRaft);
-        } else {
+        } else if (append.getLowestPreviousIndex() == 0
+                || envelope.getTerm() < content.getTerm()
+                || content.coversPosition(append.getPrevious())) {
             engine.handleEnvelope(envelope);
+        } else if (content.getCommitIndex() >= append.getLowestPreviousIndex()) {
+            engine.acknowledgeCommitted(envelope);
+        } else {
+            catchUpWithLeader(envelope, append.getPrevious());
         }
     }
 
@@ -327,6 +328,18 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
         trusted = true;
         recoveredIndex = content.getLastIndex();
         observer.handleTrusted();
+    }
+
+    /** Answers {@code request} right after the copy, before the leader discards the entries that follow it. */
+    private void catchUpWithLeader(RaftEnvelope request, LogPosition committed) {
+        Runnable onCopied = () -> {
+            content.raiseCommitIndex(committed.getIndex());
+            resumeRaft();
+            if (engine != null) {
+                engine.acknowledgeCommitted(request);
+            }
+        };
+        startCatchUp(request.getSender().getAddress(), committed, onCopied, this::resumeRaft);
     }
 
     private void startCatchUp(String address, LogPosition target, Runnable onCopied, Runnable onSourceFailed) {

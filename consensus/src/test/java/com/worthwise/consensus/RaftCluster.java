@@ -15,12 +15,13 @@ import com.worthwise.simulator.SimulatedNetwork;
 import com.worthwise.simulator.SimulatedNode;
 import com.worthwise.simulator.Simulation;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -53,7 +54,8 @@ final class RaftCluster {
     private final Map<String, Host> hostsByAddress = new TreeMap<>();
     private final Map<Slot, String> appliedNames = new HashMap<>();
     private final Map<Slot, String> acknowledgedNames = new HashMap<>();
-    private final List<String> refusedNames = new ArrayList<>();
+    private final Map<Long, Long> acknowledgedCountsByGroupId = new HashMap<>();
+    private final Set<String> refusedNames = new HashSet<>();
     private long nextCommandNumber;
 
     /** Starts the founders of {@link #GROUP} and waits until it has a leader. */
@@ -196,6 +198,7 @@ final class RaftCluster {
                 .whenComplete((position, failure) -> {
                     if (failure == null) {
                         acknowledgedNames.put(new Slot(groupId, position), name);
+                        acknowledgedCountsByGroupId.merge(groupId, position + 1, Math::max);
                     } else if (RpcException.fromFailure(failure).getStatus().isDefiniteRefusal()) {
                         refusedNames.add(name);
                     }
@@ -264,17 +267,14 @@ final class RaftCluster {
 
     /** Returns the number of commands that the leader has if it has all acknowledged ones. */
     long countAcknowledgedPositions(long groupId) {
-        return acknowledgedNames.keySet().stream()
-                .filter(slot -> slot.groupId() == groupId)
-                .mapToLong(slot -> slot.position() + 1)
-                .max()
-                .orElse(0);
+        return acknowledgedCountsByGroupId.getOrDefault(groupId, 0L);
     }
 
     /** For a forced recovery, which may lose commands. */
     void forgetHistory() {
         appliedNames.clear();
         acknowledgedNames.clear();
+        acknowledgedCountsByGroupId.clear();
     }
 
     /** Waits until all members serve one history, and checks it against the acknowledged and the refused commands. */
@@ -291,7 +291,7 @@ final class RaftCluster {
                 assertThat(history.get((int) slot.position())).isEqualTo(name);
             }
         });
-        assertThat(history).doesNotHaveDuplicates().noneMatch(refusedNames::contains);
+        assertThat(new HashSet<>(history)).hasSameSizeAs(history).noneMatch(refusedNames::contains);
         return history;
     }
 

@@ -253,6 +253,8 @@ final class RestartRuleTest {
     @Test
     void distrustsAChildThatAnOldDiskCreatesAgain() {
         cluster.writeCommands(GROUP, 5);
+        // With an entry less, B would pass the split by copying state.
+        cluster.runFor(10);
         SimulatedDisk oldDisk = cluster.simulation.getDisk(B).createCopy();
         // C lags, so the parent keeps the split record in its log and B replays it.
         cluster.network.isolateMachine(C);
@@ -266,8 +268,12 @@ final class RestartRuleTest {
                 case ReportRequest request -> request.getGroupId() == CHILD;
                 default -> false;
             };
-            if (!childMessage
-                    || !(message.sender().equals(A) || message.receiver().equals(A))) {
+            boolean keepsLagging = message.payload() instanceof RaftEnvelope
+                    && message.receiver().equals(C)
+                    && cluster.findMachine(CHILD, B) == null;
+            boolean reachesChildAtA = childMessage
+                    && (message.sender().equals(A) || message.receiver().equals(A));
+            if (!keepsLagging && !reachesChildAtA) {
                 deliver.accept(message.payload());
             }
         });
@@ -276,6 +282,7 @@ final class RestartRuleTest {
         cluster.waitUntil("B replays the split", () -> cluster.findMachine(CHILD, B) != null);
         cluster.runFor(5000);
 
+        assertThat(cluster.isServing(CHILD, C)).isTrue();
         assertThat(cluster.isServing(CHILD, B)).isFalse();
         assertThat(cluster.findLeader(CHILD)).isNull();
         cluster.network.removeInterceptor();

@@ -1,0 +1,175 @@
+package com.worthwise.consensus;
+
+import static com.worthwise.consensus.RaftCluster.A;
+import static com.worthwise.consensus.RaftCluster.B;
+import static com.worthwise.consensus.RaftCluster.C;
+import static com.worthwise.consensus.RaftCluster.FOUNDERS;
+import static com.worthwise.consensus.RaftCluster.GROUP;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.worthwise.runtime.disk.DiskException;
+import com.worthwise.runtime.disk.DiskFile;
+import com.worthwise.runtime.rpc.RpcStatus;
+import com.worthwise.simulator.SimulatedDisk;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.MethodSource;
+
+@ParameterizedClass
+@MethodSource("com.worthwise.consensus.RaftCluster#listSeeds")
+final class DiskFaultTest {
+    private static final String CORRUPTIONS = "worthwise.raft.corruptions";
+
+    private final RaftCluster cluster;
+
+    DiskFaultTest(long seed) {
+        cluster = new RaftCluster(seed, RaftCluster.SMALL_LOGS);
+        cluster.moveLeadership(GROUP, A);
+        cluster.writeCommands(GROUP, 100);
+    }
+
+    @Test
+    void recoversFromACorruptWalSegment() {
+        cluster.network.blockLink(A, C);
+        cluster.writeCommands(GROUP, 20);
+        cluster.getNode(B).kill();
+        SimulatedDisk disk = cluster.simulation.getDisk(B);
+        disk.corruptPath(listSegments(disk).getFirst(), cluster.simulation.getRandom());
+        cluster.startNode(B);
+        cluster.waitUntil("B serves", () -> cluster.isServing(GROUP, B));
+        assertThat(cluster.getCounter(B, CORRUPTIONS)).isEqualTo(1);
+        cluster.getNode(A).crash();
+        cluster.writeCommands(GROUP, 1);
+
+        cluster.network.healPartitions();
+        cluster.startNode(A);
+        assertThat(cluster.awaitConvergence(GROUP)).hasSize(121);
+    }
+
+    @Test
+    void rebuildsACorruptDatabaseWhileRunning() {
+        cluster.simulation.getDisk(A).corruptPath("raft/state/1", cluster.simulation.getRandom());
+        cluster.writeCommands(GROUP, 5);
+
+        assertThat(cluster.awaitConvergence(GROUP)).hasSizeGreaterThanOrEqualTo(105);
+        assertThat(cluster.getCounter(A, CORRUPTIONS)).isEqualTo(1);
+    }
+
+    @Test
+    void rebuildsACorruptDatabaseAfterAllNodesLosePower() {
+        cluster.writeCommands(GROUP, 300);
+        cluster.runFor(cluster.simulation.getRandom().nextLong(1000));
+        FOUNDERS.forEach(address -> cluster.getNode(address).crash());
+        cluster.simulation.getDisk(A).corruptPath("raft/state/1", cluster.simulation.getRandom());
+        FOUNDERS.forEach(cluster::startNode);
+
+        assertThat(cluster.awaitConvergence(GROUP)).hasSize(400);
+    }
+
+    @Test
+    void recreatesAReplicaWhoseRecordIsCorrupt() {
+        cluster.getNode(B).kill();
+        cluster.simulation.getDisk(B).corruptPath("raft/replicas/1", cluster.simulation.getRandom());
+        cluster.startNode(B);
+        cluster.getReplicas(B).recoverReplica(GROUP, RaftCluster.createMembers(FOUNDERS));
+
+        assertThat(cluster.awaitConvergence(GROUP)).hasSize(100);
+    }
+
+    @Test
+    void haltsWithoutAcknowledgingWhenFsyncFails() {
+        cluster.simulation.allowHalts(DiskException.class::isInstance);
+        cluster.awaitConvergence(GROUP);
+        cluster.network.isolateMachine(C);
+        cluster.simulation.getDisk(B).setSyncFailing(true);
+
+        assertThat(cluster.awaitStatus(cluster.proposeCommand(GROUP, A, 0))).isEqualTo(RpcStatus.OUTCOME_UNKNOWN);
+        assertThat(cluster.getNode(B).isRunning()).isFalse();
+        cluster.simulation.getDisk(B).setSyncFailing(false);
+        cluster.network.healPartitions();
+        cluster.restartNode(B);
+        cluster.awaitConvergence(GROUP);
+    }
+
+    @Test
+    void doesNotCountTheLeaderBeforeItsOwnFsync() {
+        cluster.simulation.allowHalts(DiskException.class::isInstance);
+        cluster.awaitConvergence(GROUP);
+        cluster.network.isolateMachine(C);
+        cluster.simulation.getDisk(A).setSyncFailing(true);
+
+        CompletableFuture<Long> proposal = cluster.proposeCommand(GROUP, A, 0);
+        cluster.runFor(1000);
+
+        assertThat(proposal).isNotCompleted();
+        assertThat(cluster.getNode(A).isRunning()).isFalse();
+    }
+
+    @Test
+    void haltsWhenTheDiskIsFullAndLosesNothing() {
+        cluster.simulation.allowHalts(DiskException.class::isInstance);
+        SimulatedDisk disk = cluster.simulation.getDisk(B);
+        disk.setTotalBytes(disk.getUsedBytes());
+        cluster.writeCommands(GROUP, 100);
+        assertThat(cluster.getNode(B).isRunning()).isFalse();
+
+        disk.setTotalBytes(1L << 40);
+        cluster.startNode(B);
+        assertThat(cluster.awaitConvergence(GROUP)).hasSize(200);
+    }
+
+    @Test
+    void refusesCommandsWhileEveryDiskIsNearlyFull() {
+        cluster.runFor(3000);
+        for (String address : FOUNDERS) {
+            SimulatedDisk disk = cluster.simulation.getDisk(address);
+            try (DiskFile ballast = cluster.getNode(address).getDisk().openFile("ballast")) {
+                ballast.write(0, ByteBuffer.allocate(1 << 20));
+            }
+            disk.setTotalBytes(disk.getUsedBytes() + 10_000);
+        }
+        cluster.runFor(5000);
+        String leader = cluster.awaitLeader(GROUP);
+
+        assertThat(cluster.awaitStatus(cluster.proposeCommand(GROUP, leader, 0)))
+                .isEqualTo(RpcStatus.OVERLOADED);
+        assertThat(cluster.awaitStatus(cluster.getGroup(leader).awaitReadBarrier()))
+                .isNull();
+        FOUNDERS.forEach(address -> cluster.getNode(address).getDisk().deletePath("ballast"));
+        cluster.writeCommands(GROUP, 1);
+    }
+
+    @Test
+    void haltsWhenTheStateMachineThrows() {
+        cluster.proposeNamed(GROUP, A, "throw", 0);
+        assertThatThrownBy(() -> cluster.runFor(1000)).hasMessageContaining(HistoryMachine.FAILURE_MESSAGE);
+    }
+
+    @Test
+    void reclaimsTheWalAlthoughOneGroupIsIdleAndRestartsFromCheckpoints() {
+        cluster.createGroup(2, FOUNDERS);
+        for (int round = 0; round < 10; round++) {
+            cluster.writeCommands(2, 100);
+            cluster.runFor(1000);
+        }
+        for (String address : FOUNDERS) {
+            assertThat(listSegments(cluster.simulation.getDisk(address))).hasSizeLessThan(16);
+            cluster.getNode(address).crash();
+        }
+        FOUNDERS.forEach(cluster::startNode);
+
+        assertThat(cluster.awaitConvergence(GROUP)).hasSize(100);
+        assertThat(cluster.awaitConvergence(2)).hasSize(1000);
+        assertThat(FOUNDERS).allMatch(address -> cluster.getCounter(address, "worthwise.raft.copied.bytes") == 0);
+    }
+
+    private static List<String> listSegments(SimulatedDisk disk) {
+        return disk.listPaths().stream()
+                .filter(path -> path.startsWith("raft/wal/"))
+                .toList();
+    }
+}

@@ -1,0 +1,218 @@
+package com.worthwise.consensus;
+
+import static com.worthwise.consensus.RaftCluster.A;
+import static com.worthwise.consensus.RaftCluster.B;
+import static com.worthwise.consensus.RaftCluster.C;
+import static com.worthwise.consensus.RaftCluster.D;
+import static com.worthwise.consensus.RaftCluster.FOUNDERS;
+import static com.worthwise.consensus.RaftCluster.GROUP;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.worthwise.protocol.message.ChangeMembershipRequest.Action;
+import com.worthwise.runtime.settings.Settings;
+import com.worthwise.simulator.SimulatedDisk;
+import com.worthwise.simulator.SimulatedNetwork;
+import com.worthwise.simulator.SimulatedNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Writes and reads on every node under random faults and membership changes. A disk is lost, rolled back or corrupted
+ * only while all replicas serve, since two such faults at once can destroy every copy of an entry.
+ */
+final class RandomFaultTest {
+    private static final List<String> ADDRESSES = List.of(A, B, C, D, "e:1");
+    private static final int STEP_COUNT = 60;
+
+    private final List<Long> groupIds = new ArrayList<>(List.of(GROUP));
+    private final Map<String, SimulatedDisk> backupsByAddress = new HashMap<>();
+    private final List<String> staleReads = new ArrayList<>();
+    private RaftCluster cluster;
+    private RandomGenerator random;
+    private boolean clientsRunning;
+    private int confirmedReadCount;
+
+    @ParameterizedTest
+    @MethodSource("com.worthwise.consensus.RaftCluster#listSeeds")
+    void losesNoAcknowledgedCommandAndServesNoStaleRead(long seed) {
+        runScenario(seed);
+    }
+
+    @Test
+    void repeatsARunExactly() {
+        assertThat(new RandomFaultTest().runScenario(1)).isEqualTo(new RandomFaultTest().runScenario(1));
+    }
+
+    private long runScenario(long seed) {
+        cluster = new RaftCluster(seed, seed % 3 == 0 ? Settings.DEFAULTS : RaftCluster.SMALL_LOGS);
+        random = cluster.simulation.getRandom();
+        ADDRESSES.subList(FOUNDERS.size(), ADDRESSES.size()).forEach(cluster::startNode);
+        clientsRunning = true;
+        runClients();
+        runController();
+        for (int step = 0; step < STEP_COUNT; step++) {
+            injectFault(pickElement(ADDRESSES));
+            cluster.runFor(random.nextLong(1L << random.nextInt(1, 12)));
+        }
+        healCluster();
+        clientsRunning = false;
+        for (int position = 0; position < groupIds.size(); position++) {
+            cluster.writeCommands(groupIds.get(position), 1);
+            cluster.awaitConvergence(groupIds.get(position));
+        }
+        assertThat(staleReads).as("seed %d", seed).isEmpty();
+        assertThat(confirmedReadCount).isPositive();
+        return cluster.simulation.getTraceHash();
+    }
+
+    private void injectFault(String address) {
+        SimulatedNode node = cluster.getNode(address);
+        switch (random.nextInt(16)) {
+            case 0 -> node.crash();
+            case 1 -> node.kill();
+            case 2 -> node.crashAtDiskOperation(random.nextInt(1, 30));
+            case 3 -> node.pause();
+            case 4 -> cluster.network.isolateMachine(address);
+            case 5 -> cluster.network.blockLink(address, pickElement(ADDRESSES));
+            case 6 -> cluster.network.setFaults(new SimulatedNetwork.Faults(0.05, 0.05, 0.1, Duration.ofSeconds(2)));
+            case 7 ->
+                backupsByAddress.put(
+                        address, cluster.simulation.getDisk(address).createCopy());
+            case 8, 9 -> damageDisk(address);
+            case 10 -> splitGroup();
+            case 11 -> {
+                if (random.nextInt(3) == 0) {
+                    ADDRESSES.forEach(other -> cluster.getNode(other).crash());
+                }
+                ADDRESSES.forEach(this::reviveNode);
+            }
+            case 12 -> cluster.network.healPartitions();
+            default -> healCluster();
+        }
+    }
+
+    private void damageDisk(String address) {
+        cluster.waitUntil("all replicas serve", () -> {
+            healCluster();
+            return groupIds.stream().allMatch(this::isHealthy);
+        });
+        SimulatedDisk disk = cluster.simulation.getDisk(address);
+        switch (random.nextInt(3)) {
+            case 0 -> disk = new SimulatedDisk();
+            case 1 -> disk = backupsByAddress.getOrDefault(address, disk).createCopy();
+            default -> {
+                cluster.getNode(address).crash();
+                disk.corruptPath(pickElement(disk.listPaths()), random);
+            }
+        }
+        cluster.restartWithDisk(address, disk);
+    }
+
+    private boolean isHealthy(long groupId) {
+        String leader = cluster.findLeader(groupId);
+        if (leader == null) {
+            return false;
+        }
+        ReplicaStatus status = cluster.findMachine(groupId, leader).group.getStatus();
+        return status.membership().listMembers().stream()
+                .allMatch(member -> cluster.isServing(groupId, member.getAddress())
+                        && status.caughtUpMembers().contains(member));
+    }
+
+    private void splitGroup() {
+        String leader = cluster.findLeader(GROUP);
+        if (leader != null && groupIds.size() < 3) {
+            cluster.proposeNamed(GROUP, leader, "split " + (2 + random.nextInt(1_000_000)), 0);
+        }
+    }
+
+    private void healCluster() {
+        cluster.network.healPartitions();
+        cluster.network.setFaults(SimulatedNetwork.Faults.NONE);
+        for (String address : ADDRESSES) {
+            cluster.getNode(address).crashAtDiskOperation(0);
+            reviveNode(address);
+        }
+    }
+
+    private void reviveNode(String address) {
+        cluster.getNode(address).resume();
+        if (!cluster.getNode(address).isRunning()) {
+            cluster.startNode(address);
+        }
+    }
+
+    private void runClients() {
+        long groupId = pickElement(groupIds);
+        for (String address : ADDRESSES) {
+            HistoryMachine machine = cluster.findMachine(groupId, address);
+            if (machine != null && machine.group.isLeader()) {
+                cluster.proposeCommand(groupId, address, random.nextInt(300));
+                long expectedCount = cluster.countAcknowledgedPositions(groupId);
+                machine.group.awaitReadBarrier().thenRun(() -> {
+                    confirmedReadCount++;
+                    if (machine.getCommandCount() < expectedCount) {
+                        staleReads.add(address + " had " + machine.getCommandCount() + " of " + expectedCount);
+                    }
+                });
+            }
+        }
+        if (clientsRunning) {
+            cluster.simulation.schedule(Duration.ofMillis(random.nextInt(10)), this::runClients);
+        }
+    }
+
+    /** Recreates lost replicas and moves replicas and leaders at random, from what each node reports. */
+    private void runController() {
+        for (String address : ADDRESSES) {
+            if (cluster.getNode(address).isRunning()) {
+                for (ReplicaStatus status : cluster.getReplicas(address).listStatuses()) {
+                    manageGroup(address, status);
+                }
+            }
+        }
+        cluster.simulation.schedule(Duration.ofMillis(300), this::runController);
+    }
+
+    private void manageGroup(String address, ReplicaStatus status) {
+        long groupId = status.groupId();
+        Membership membership = status.membership();
+        if (!groupIds.contains(groupId)) {
+            groupIds.add(groupId);
+        }
+        for (String member : membership.listAddresses()) {
+            if (cluster.getNode(member).isRunning() && (status.leader() || cluster.findLeader(groupId) == null)) {
+                cluster.getReplicas(member).recoverReplica(groupId, membership.listMembers());
+            }
+        }
+        HistoryMachine machine = cluster.findMachine(groupId, address);
+        if (!status.leader() || machine == null || !clientsRunning) {
+            return;
+        }
+        RaftGroup group = machine.group;
+        String target = pickElement(ADDRESSES);
+        if (membership.voters().size() > FOUNDERS.size()) {
+            group.changeMembership(Action.REMOVE_MEMBER, pickElement(membership.voters()), membership.index());
+        } else if (!membership.learners().isEmpty()) {
+            Action action = random.nextInt(10) == 0 ? Action.REMOVE_MEMBER : Action.PROMOTE_LEARNER;
+            group.changeMembership(action, membership.learners().getFirst(), membership.index());
+        } else if (random.nextInt(8) == 0) {
+            group.changeMembership(Action.TRANSFER_LEADERSHIP, pickElement(membership.voters()), membership.index());
+        } else if (random.nextInt(3) == 0 && !membership.listAddresses().contains(target)) {
+            cluster.getReplicas(target)
+                    .createLearner(groupId, membership.listAddresses())
+                    .thenAccept(learner -> group.changeMembership(Action.ADD_LEARNER, learner, membership.index()));
+        }
+    }
+
+    private <T> T pickElement(List<T> elements) {
+        return elements.get(random.nextInt(elements.size()));
+    }
+}
