@@ -22,6 +22,7 @@ import com.worthwise.client.WorthwiseException;
 import com.worthwise.launcher.LaunchException;
 import com.worthwise.runtime.settings.Setting;
 import com.worthwise.testkit.bench.BenchCommand;
+import com.worthwise.testkit.scenario.ScenarioCommand;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -60,7 +61,8 @@ import picocli.CommandLine.ScopeType;
             KeyCommand.class,
             BenchCommand.class,
             CertificatesCommand.class,
-            RecoverCommand.class
+            RecoverCommand.class,
+ ScenarioCommand.class
         })
 public final class WorthwiseMain {
     @Option(

@@ -13,7 +13,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Reads and atomically replaces the files in a cluster's directory. */
-final class StateFiles {
+public final class StateFiles {
     private StateFiles() {}
 
     static <T> T readJson(Path directory, String fileName, Class<T> type) {
@@ -57,7 +57,7 @@ final class StateFiles {
         }
     }
 
-    static void deleteRecursively(Path directory) {
+    public static void deleteRecursively(Path directory) {
         try (Stream<Path> paths = Files.walk(directory)) {
             for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
                 Files.deleteIfExists(path);

@@ -131,8 +131,8 @@ public final class SimulatedCluster implements TestCluster {
     }
 
     @Override
-    public ApiConnection createEmbedderConnection() {
-        return connectTo(List.of("embedder"));
+    public List<ApiConnection> createEmbedderConnections() {
+        return List.of(connectTo(List.of("embedder")));
     }
 
     public ApiConnection connectTo(List<String> names) {

@@ -3,6 +3,7 @@ package com.worthwise.testkit.bench;
 import com.worthwise.embedder.EmbedderSettings;
 import com.worthwise.launcher.ClusterFile;
 import com.worthwise.launcher.ClusterSpec;
+import com.worthwise.launcher.LocalCluster;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that name a running cluster, or describe a temporary one. */
-final class ClusterOptions {
+public final class ClusterOptions {
     @Option(names = "--data-dir", paramLabel = "DIR", description = "Directory of a running local cluster.")
     private @Nullable Path dataDirectory;
 
@@ -53,8 +54,7 @@ final class ClusterOptions {
     int networkThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 6);
 
     /** Returns null if no running cluster is named. */
-    @Nullable
-    ClusterAccess findRunningCluster() {
+    public @Nullable ClusterAccess findRunningCluster() {
         if (dataDirectory == null && gatewayUrls.isEmpty()) {
             return null;
         }
@@ -72,12 +72,25 @@ final class ClusterOptions {
         return new ClusterAccess(gatewayUrls, apiKey, caFile, embedderUrls);
     }
 
+    /** Returns null unless {@code --data-dir} is given. */
+    public @Nullable LocalCluster findLocalCluster() {
+        return dataDirectory == null ? null : LocalCluster.openCluster(dataDirectory);
+    }
+
+    public int getDimensions() {
+        return dimensions;
+    }
+
     ClusterSpec createSpec() {
+        return createSpec(ClusterSpec.DEFAULT_NODES, Map.of());
+    }
+
+    public ClusterSpec createSpec(String defaultNodes, Map<String, String> defaultSettings) {
         if (settings.containsKey(EmbedderSettings.DIMENSIONS.key())) {
             throw new IllegalArgumentException(
                     "give --dimensions instead of --set " + EmbedderSettings.DIMENSIONS.key());
         }
-        return ClusterSpec.parseNodes(Objects.requireNonNullElse(nodes, ClusterSpec.DEFAULT_NODES))
+        return ClusterSpec.parseNodes(Objects.requireNonNullElse(nodes, defaultNodes)).withSettings(defaultSettings)
                 .withSettings(settings)
                 .withSetting(EmbedderSettings.DIMENSIONS.key(), Integer.toString(dimensions));
     }

@@ -5,6 +5,7 @@ import com.worthwise.client.model.Operation;
 import com.worthwise.testkit.history.ApiConnection;
 import com.worthwise.testkit.history.ApiConnection.Reply;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -19,7 +20,7 @@ public final class ClusterOperator {
 
     private final TestCluster cluster;
     private final ApiConnection gateways;
-    private final ApiConnection embedder;
+    private final List<ApiConnection> embedders;
 
     /** A condition did not hold in time. */
     public static final class WaitTimeoutException extends RuntimeException {
@@ -31,7 +32,7 @@ public final class ClusterOperator {
     public ClusterOperator(TestCluster cluster) {
         this.cluster = cluster;
         gateways = cluster.createConnection();
-        embedder = cluster.createEmbedderConnection();
+        embedders = cluster.createEmbedderConnections();
     }
 
     public Reply sendRequest(String method, String uri, @Nullable Object body) {
@@ -66,6 +67,13 @@ public final class ClusterOperator {
                 "a healthy cluster", RECOVERY_TIMEOUT, () -> findStatus("").filter(ClusterStatus::isHealthy));
     }
 
+    /** Waits until every replica serves and no operation runs. A node may be down if it has been replaced. */
+    public void waitUntilStable() {
+        waitForValue("serving replicas and no running operation", RECOVERY_TIMEOUT.multipliedBy(3), () -> findStatus("")
+                .filter(status -> status.operations().isEmpty()
+                        && status.shards().stream().flatMap(shard -> shard.replicas().stream()).allMatch(ClusterStatus.Replica::isServing)));
+    }
+
     /** Starts an operation, such as one of {@code splits}, and returns its ID, or empty if the request failed. */
     public Optional<String> tryStartOperation(String collection, Map<String, String> body) {
         Reply reply = sendRequest("POST", "/v1/admin/" + collection, body);
@@ -90,24 +98,25 @@ public final class ClusterOperator {
                         .filter(operation -> !operation.isRunning()));
     }
 
-    /** Sets fields of the configuration of the fake embedder's document pool. */
+    /** Sets fields of the configuration of each fake embedder's document pool. */
     public void configureEmbedder(Map<String, ?> fields) {
-        callEmbedder("PUT", "/config", Map.of("documents", fields));
+        callEmbedders("PUT", "/config", Map.of("documents", fields));
     }
 
     public long getEmbeddedChunkCount() {
-        return callEmbedder("GET", "/stats", null)
-                .parseTree()
-                .path("documents")
-                .path("input_count")
-                .asLong();
+        return callEmbedders("GET", "/stats", null).stream()
+                .mapToLong(reply -> reply.parseTree().path("documents").path("input_count").asLong())
+                .sum();
     }
 
-    private Reply callEmbedder(String method, String uri, @Nullable Object body) {
-        Reply reply = cluster.runOnLoop(embedder.getLoop(), () -> embedder.sendRequest(method, uri, body));
-        if (reply.status() != 200) {
-            throw new IllegalStateException(method + " " + uri + " of the fake embedder got status " + reply.status());
+    private List<Reply> callEmbedders(String method, String uri, @Nullable Object body) {
+        if (embedders.isEmpty()) {
+            throw new IllegalArgumentException("this scenario controls the fake embedders: give --embedder-url");
         }
-        return reply;
+        return embedders.stream()
+                .map(embedder -> waitForValue(method + " " + uri + " of a fake embedder", RECOVERY_TIMEOUT,
+                        () -> Optional.of(cluster.runOnLoop(embedder.getLoop(), () -> embedder.sendRequest(method, uri, body)))
+                                .filter(reply -> reply.status() == 200)))
+                .toList();
     }
 }

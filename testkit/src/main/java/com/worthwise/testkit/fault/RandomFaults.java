@@ -186,7 +186,7 @@ public final class RandomFaults {
     private String chooseNode() {
         List<String> candidates = (random.nextBoolean() ? cluster.listNodes("log") : listNodes())
                 .stream().filter(node -> !affectedNodes.contains(node)).toList();
-        String node = chooseElement(candidates);
+        String node = candidates.isEmpty() ? "" : chooseElement(candidates);
         affectedNodes.add(node);
         return node;
     }

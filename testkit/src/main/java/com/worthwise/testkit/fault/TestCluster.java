@@ -20,8 +20,8 @@ public interface TestCluster {
     /** Returns a connection to all gateways, with a new event loop. Faults do not affect the links of clients. */
     ApiConnection createConnection();
 
-    /** Returns a connection to the fake embedder, with a new event loop. */
-    ApiConnection createEmbedderConnection();
+    /** Returns a connection to each fake embedder, each with a new event loop. */
+    List<ApiConnection> createEmbedderConnections();
 
     /** Starts {@code action} on {@code loop} and blocks until its result is there. */
     <T> T runOnLoop(EventLoop loop, Supplier<CompletableFuture<T>> action);

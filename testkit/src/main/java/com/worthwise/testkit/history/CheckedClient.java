@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.HdrHistogram.Histogram;
 
 /** Sends requests and passes every outcome to a {@link HistoryChecker}. Call it on the loop of its connection. */
 public final class CheckedClient {
@@ -28,6 +29,8 @@ public final class CheckedClient {
     private final HistoryChecker checker;
     private final int dimensions;
     private final Map<String, Long> outcomeCounts = new TreeMap<>();
+    private final Histogram searchLatencyMillis = new Histogram(3);
+    private volatile boolean latencyRecording;
 
     public CheckedClient(ApiConnection connection, HistoryChecker checker, int dimensions) {
         this.connection = connection;
@@ -46,6 +49,15 @@ public final class CheckedClient {
     /** Returns the number of finished operations by outcome, such as {@code write 200} or {@code search partial}. */
     public Map<String, Long> getOutcomeCounts() {
         return new TreeMap<>(outcomeCounts);
+    }
+
+    /** Turns the recording of the latency of searches without {@code min_version} on or off, from any thread. */
+    public void setLatencyRecording(boolean enabled) {
+        latencyRecording = enabled;
+    }
+
+    public long getSearchLatencyMillis(double percentile) {
+        return searchLatencyMillis.getValueAtPercentile(percentile);
     }
 
     /** Sends a write that the checker has begun, and returns the status. */
@@ -101,7 +113,8 @@ public final class CheckedClient {
         ReadStart start = checker.beginRead(workspace);
         return handleReply(
                 connection.sendRequest("POST", getPath(workspace) + "/search", probe.createBody()), reply -> {
-                    if (reply.status() != 200) {
+                    if (latencyRecording && probe.minVersion() == 0) { searchLatencyMillis.recordValue(checker.getElapsedMillis(start)); }
+if (reply.status() != 200) {
                         checkFailedRead(reply);
                         countOutcome("search", reply.status());
                         return Optional.empty();

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * requests. A check runs when a response arrives, when everything that ended before the request began is recorded.
  */
 public final class HistoryChecker {
+    /** Hits of documents whose ID starts with this are checked for duplicates and scores only. */
+    public static final String UNTRACKED_ID_PREFIX = "bulk-";
+
     static final String WRITE_ATTRIBUTE = "write";
     static final String GROUP_ATTRIBUTE = "group";
 
@@ -20,6 +23,7 @@ public final class HistoryChecker {
     private final int paragraphBytes;
     private final List<Write> writes = new ArrayList<>();
     private long tick;
+    private long newChunkCount;
 
     /** The moment at which a read began, and the highest version that clients had seen in its workspace. */
     public record ReadStart(long tick, long nanos, long observedVersion) {}
@@ -37,9 +41,16 @@ public final class HistoryChecker {
         return violations;
     }
 
+    /** Returns the number of chunks in all puts that the latest known text of their document lacked. */
+    public long getNewChunkCount() {
+        return newChunkCount;
+    }
+
     /** Records a put that is about to be sent. {@code ifVersion} is 0 for an unconditional write. */
     public Write beginPut(DocumentHistory document, int[] paragraphIds, Access access, long ifVersion) {
+        Write latest = document.findLatestChange(write -> write.kind != Write.Kind.PATCH);
         document.draft = new PageContent(document.getPageSeed(), paragraphIds, paragraphBytes);
+        newChunkCount += document.draft.countChunksMissingFrom(latest == null ? PageContent.EMPTY : latest.content);
         return beginWrite(new Write(
                 writes.size(), Write.Kind.PUT, document.workspace, document, access, ifVersion, document.draft));
     }
@@ -67,6 +78,10 @@ public final class HistoryChecker {
 
     public ReadStart beginRead(WorkspaceHistory workspace) {
         return new ReadStart(++tick, clock.getMonotonicNanos(), workspace.latestObservedVersion);
+    }
+
+    long getElapsedMillis(ReadStart start) {
+        return (clock.getMonotonicNanos() - start.nanos) / 1_000_000;
     }
 
     public void recordAck(Write write, long version) {

@@ -5,6 +5,7 @@ import com.worthwise.protocol.Chunker;
 import com.worthwise.testkit.workload.TextGenerator;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /** The text of one put, as the seeds of its paragraphs, with the upper half of each chunk's hash. */
@@ -38,6 +39,10 @@ final class PageContent {
 
     long getChunkHash(int chunkIndex) {
         return chunkHashes[chunkIndex];
+    }
+
+    long countChunksMissingFrom(PageContent other) {
+        return Arrays.stream(chunkHashes).filter(hash -> Arrays.stream(other.chunkHashes).noneMatch(otherHash -> otherHash == hash)).count();
     }
 
     String renderText() {

@@ -4,6 +4,7 @@ import com.worthwise.client.model.Freshness;
 import com.worthwise.client.model.SearchResponse;
 import com.worthwise.client.model.SearchResponse.Hit;
 import com.worthwise.embedder.fake.FakeEmbedding;
+import com.worthwise.testkit.workload.BruteForceSearch;
 import com.worthwise.protocol.ChunkHash;
 import com.worthwise.testkit.history.HistoryChecker.Origin;
 import com.worthwise.testkit.history.HistoryChecker.ReadStart;
@@ -54,6 +55,9 @@ final class SearchCheck {
                 || versionsByDocumentId.computeIfAbsent(hit.documentId(), _ -> hit.version()) != hit.version()) {
             report(Promise.NO_DUPLICATE_HIT, hit.documentId() + " appears twice, at version " + hit.version());
         }
+        if (hit.documentId().startsWith(HistoryChecker.UNTRACKED_ID_PREFIX)) {
+            return;
+        }
         int index = hit.documentId().matches("page-\\d{1,9}")
                 ? Integer.parseInt(hit.documentId().substring("page-".length()))
                 : -1;
@@ -88,11 +92,7 @@ final class SearchCheck {
         float[] query = FakeEmbedding.embedText(probe.query(), dimensions);
         double previousScore = Double.POSITIVE_INFINITY;
         for (Hit hit : response.hits()) {
-            float[] vector = FakeEmbedding.embedText(hit.text(), dimensions);
-            double cosine = 0;
-            for (int dimension = 0; dimension < dimensions; dimension++) {
-                cosine += query[dimension] * vector[dimension];
-            }
+            double cosine = BruteForceSearch.computeDotProduct(query, FakeEmbedding.embedText(hit.text(), dimensions));
             if (hit.score() > previousScore || Math.abs(hit.score() - cosine) > SCORE_TOLERANCE) {
                 report(
                         Promise.SCORES_ARE_CORRECT,

@@ -44,7 +44,7 @@ public final class BruteForceSearch {
                 .toList();
     }
 
-    static float computeDotProduct(float[] left, float[] right) {
+    public static float computeDotProduct(float[] left, float[] right) {
         FloatVector sums = FloatVector.zero(SPECIES);
         int i = 0;
         for (; i < SPECIES.loopBound(left.length); i += SPECIES.length()) {

@@ -1,0 +1,91 @@
+package com.worthwise.testkit.scenario;
+
+import com.worthwise.client.Json;
+import com.worthwise.launcher.LaunchException;
+import com.worthwise.testkit.bench.ClusterAccess;
+import com.worthwise.testkit.bench.ClusterOptions;
+import com.worthwise.testkit.fault.ClusterOperator.WaitTimeoutException;
+import com.worthwise.testkit.fault.ProcessCluster;
+import com.worthwise.testkit.history.Promise;
+import com.worthwise.testkit.history.Violations;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code worthwise scenario}. */
+@Command(name = "scenario", description = "Run a failure scenario under checked load. Exits with 1 on any violation.")
+public final class ScenarioCommand implements Callable<Integer> {
+    private static final Map<String, Scenario> SCENARIOS = new TreeMap<>(Map.of(
+            "delete-during-backlog", new DeleteDuringBacklog(),
+            "pause-and-replay", new PauseAndReplay(),
+            "random-faults", new RandomFaultsScenario(),
+            "hot-split", new HotSplit(),
+            "fair-import", new FairImport()));
+
+    @Parameters(paramLabel = "NAME", description = "delete-during-backlog, pause-and-replay, random-faults, hot-split or fair-import.")
+    private String name = "";
+
+    @Option(names = "--json", description = "Print the result as one JSON object, on the last line.")
+    private boolean json;
+
+    @Mixin
+    private ScenarioOptions options = new ScenarioOptions();
+
+    @Mixin
+    private ClusterOptions clusterOptions = new ClusterOptions();
+
+    @Spec
+    private CommandSpec command = CommandSpec.create();
+
+    @Override
+    public Integer call() {
+        Scenario scenario = SCENARIOS.get(name);
+        if (scenario == null) {
+            throw new IllegalArgumentException("unknown scenario \"" + name + "\": expected one of " + SCENARIOS.keySet());
+        }
+        double scale = Objects.requireNonNullElse(options.scale, scenario.getDefaultScale());
+        if (!(scale > 0 && scale <= 10)) {
+            throw new IllegalArgumentException("--scale is " + scale + ": expected a number above 0 and at most 10");
+        }
+        Violations violations = new Violations();
+        try (ProcessCluster cluster = new ProcessCluster(violations, clusterOptions.getDimensions())) {
+            ClusterAccess access = clusterOptions.findRunningCluster();
+            if (access == null) {
+                cluster.startCluster(clusterOptions.createSpec(scenario.getDefaultNodes(), scenario.getSettings(scale)), scenario.needsNetworkFaults());
+            } else {
+                cluster.attachCluster(access, clusterOptions.findLocalCluster());
+            }
+            ScenarioRun run = new ScenarioRun(cluster, violations, options, scale, command.commandLine().getErr());
+            try {
+                scenario.runScenario(run);
+                run.auditCluster();
+            } catch (WaitTimeoutException | LaunchException e) {
+                violations.addViolation(Promise.STORES_CONVERGE, String.valueOf(e.getMessage()));
+            }
+            cluster.checkProcesses();
+            if (options.logDirectory != null) {
+                cluster.saveLogs(options.logDirectory);
+            }
+            printReport(run.createReport(name));
+        }
+        return violations.getTotalCount() == 0 ? 0 : 1;
+    }
+
+    private void printReport(Map<String, Object> report) {
+        PrintWriter output = command.commandLine().getOut();
+        if (json) {
+            output.println(new String(Json.encodeValue(report), StandardCharsets.UTF_8));
+        } else {
+            report.forEach((key, value) -> output.printf("%-32s %s%n", key, value));
+        }
+    }
+}
