@@ -62,7 +62,7 @@ import picocli.CommandLine.ScopeType;
             BenchCommand.class,
             CertificatesCommand.class,
             RecoverCommand.class,
- ScenarioCommand.class
+            ScenarioCommand.class
         })
 public final class WorthwiseMain {
     @Option(

@@ -90,7 +90,8 @@ public final class ClusterOptions {
             throw new IllegalArgumentException(
                     "give --dimensions instead of --set " + EmbedderSettings.DIMENSIONS.key());
         }
-        return ClusterSpec.parseNodes(Objects.requireNonNullElse(nodes, defaultNodes)).withSettings(defaultSettings)
+        return ClusterSpec.parseNodes(Objects.requireNonNullElse(nodes, defaultNodes))
+                .withSettings(defaultSettings)
                 .withSettings(settings)
                 .withSetting(EmbedderSettings.DIMENSIONS.key(), Integer.toString(dimensions));
     }

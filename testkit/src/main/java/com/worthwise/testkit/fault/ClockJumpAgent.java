@@ -50,7 +50,8 @@ public final class ClockJumpAgent {
     static void shiftClock(Path directory, String nodeName, Duration offset) {
         Path file = directory.resolve(nodeName);
         try {
-            Path temporaryFile = Files.writeString(directory.resolve("next"), String.valueOf(readOffset(file) + offset.toMillis()));
+            Path temporaryFile =
+                    Files.writeString(directory.resolve("next"), String.valueOf(readOffset(file) + offset.toMillis()));
             Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
         } catch (IOException e) {
             throw new UncheckedIOException("cannot write " + file, e);
@@ -62,10 +63,12 @@ public final class ClockJumpAgent {
         Path file = Path.of(directory, arguments.get(arguments.indexOf("--name") + 1));
         offsetMillis = readOffset(file);
         Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().factory())
-                .scheduleWithFixedDelay(() -> offsetMillis = readOffset(file), 0, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+                .scheduleWithFixedDelay(
+                        () -> offsetMillis = readOffset(file), 0, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         instrumentation.addTransformer(new ClassFileTransformer() {
             @Override
-            public byte @Nullable [] transform(ClassLoader loader, String name, Class<?> redefined, ProtectionDomain domain, byte[] bytes) {
+            public byte @Nullable [] transform(
+                    ClassLoader loader, String name, Class<?> redefined, ProtectionDomain domain, byte[] bytes) {
                 return CLOCK_CLASS.equals(name) ? redirectClockCall(bytes) : null;
             }
         });
@@ -76,13 +79,19 @@ public final class ClockJumpAgent {
     }
 
     private static byte[] redirectClockCall(byte[] classBytes) {
-        return ClassFile.of().transformClass(ClassFile.of().parse(classBytes), ClassTransform.transformingMethodBodies((code, element) -> {
-            if (element instanceof InvokeInstruction call && call.name().equalsString("currentTimeMillis")) {
-                code.invokestatic(ClockJumpAgent.class.describeConstable().orElseThrow(), "getWallClockMillis", call.typeSymbol());
-            } else {
-                code.with(element);
-            }
-        }));
+        return ClassFile.of()
+                .transformClass(
+                        ClassFile.of().parse(classBytes), ClassTransform.transformingMethodBodies((code, element) -> {
+                            if (element instanceof InvokeInstruction call
+                                    && call.name().equalsString("currentTimeMillis")) {
+                                code.invokestatic(
+                                        ClockJumpAgent.class.describeConstable().orElseThrow(),
+                                        "getWallClockMillis",
+                                        call.typeSymbol());
+                            } else {
+                                code.with(element);
+                            }
+                        }));
     }
 
     private static long readOffset(Path file) {

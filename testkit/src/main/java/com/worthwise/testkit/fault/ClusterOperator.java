@@ -69,9 +69,14 @@ public final class ClusterOperator {
 
     /** Waits until every replica serves and no operation runs. A node may be down if it has been replaced. */
     public void waitUntilStable() {
-        waitForValue("serving replicas and no running operation", RECOVERY_TIMEOUT.multipliedBy(3), () -> findStatus("")
-                .filter(status -> status.operations().isEmpty()
-                        && status.shards().stream().flatMap(shard -> shard.replicas().stream()).allMatch(ClusterStatus.Replica::isServing)));
+        waitForValue(
+                "serving replicas and no running operation",
+                RECOVERY_TIMEOUT.multipliedBy(3),
+                () -> findStatus("")
+                        .filter(status -> status.operations().isEmpty()
+                                && status.shards().stream()
+                                        .flatMap(shard -> shard.replicas().stream())
+                                        .allMatch(ClusterStatus.Replica::isServing)));
     }
 
     /** Starts an operation, such as one of {@code splits}, and returns its ID, or empty if the request failed. */
@@ -105,7 +110,8 @@ public final class ClusterOperator {
 
     public long getEmbeddedChunkCount() {
         return callEmbedders("GET", "/stats", null).stream()
-                .mapToLong(reply -> reply.parseTree().path("documents").path("input_count").asLong())
+                .mapToLong(reply ->
+                        reply.parseTree().path("documents").path("input_count").asLong())
                 .sum();
     }
 
@@ -114,8 +120,11 @@ public final class ClusterOperator {
             throw new IllegalArgumentException("this scenario controls the fake embedders: give --embedder-url");
         }
         return embedders.stream()
-                .map(embedder -> waitForValue(method + " " + uri + " of a fake embedder", RECOVERY_TIMEOUT,
-                        () -> Optional.of(cluster.runOnLoop(embedder.getLoop(), () -> embedder.sendRequest(method, uri, body)))
+                .map(embedder -> waitForValue(
+                        method + " " + uri + " of a fake embedder",
+                        RECOVERY_TIMEOUT,
+                        () -> Optional.of(cluster.runOnLoop(
+                                        embedder.getLoop(), () -> embedder.sendRequest(method, uri, body)))
                                 .filter(reply -> reply.status() == 200)))
                 .toList();
     }

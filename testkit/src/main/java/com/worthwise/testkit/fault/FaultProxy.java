@@ -36,8 +36,10 @@ final class FaultProxy {
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        channel.pipeline().addLast(
-                                new FrameDecoder(Transport.MAX_MESSAGE_BYTES), new ProxyConnection(FaultProxy.this, threads, channel, name, target));
+                        channel.pipeline()
+                                .addLast(
+                                        new FrameDecoder(Transport.MAX_MESSAGE_BYTES),
+                                        new ProxyConnection(FaultProxy.this, threads, channel, name, target));
                     }
                 })
                 .bind(Addresses.resolveAddress(advertisedAddress))
@@ -68,7 +70,8 @@ final class FaultProxy {
         return feedReplays.compute(name, (_, _) -> new FeedReplay());
     }
 
-    @Nullable FeedReplay findFeedReplay(String name) {
+    @Nullable
+    FeedReplay findFeedReplay(String name) {
         return feedReplays.get(name);
     }
 

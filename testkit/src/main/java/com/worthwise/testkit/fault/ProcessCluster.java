@@ -44,7 +44,8 @@ public final class ProcessCluster implements TestCluster, AutoCloseable {
     private static final int LOG_TAIL_LINE_COUNT = 25;
 
     private final Clock clock = new SystemClock();
-    private final NetworkThreads threads = new NetworkThreads(Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 6));
+    private final NetworkThreads threads =
+            new NetworkThreads(Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 6));
     private final ConcurrentLinkedDeque<Runnable> cleanups = new ConcurrentLinkedDeque<>();
     private final Set<String> stoppedNodes = new HashSet<>();
     private final Violations violations;
@@ -66,7 +67,8 @@ public final class ProcessCluster implements TestCluster, AutoCloseable {
         if (networkFaults) {
             javaOptions.add(ClockJumpAgent.createJavaOption(getScratchDirectory()));
         }
-        TemporaryCluster temporary = TemporaryCluster.createCluster(Path.of(System.getProperty("java.io.tmpdir")), spec.withJavaOptions(javaOptions));
+        TemporaryCluster temporary = TemporaryCluster.createCluster(
+                Path.of(System.getProperty("java.io.tmpdir")), spec.withJavaOptions(javaOptions));
         cleanups.push(temporary::close);
         LocalCluster cluster = temporary.getCluster();
         if (networkFaults) {
@@ -113,7 +115,8 @@ public final class ProcessCluster implements TestCluster, AutoCloseable {
     /** Returns a connection to the node that advertises {@code address}. */
     public ApiConnection connectToNode(String name, String address) {
         String scheme = URI.create(access.gatewayUrls().getFirst()).getScheme();
-        return connectTo(List.of(scheme + "://" + (localCluster == null ? address : localCluster.getListenAddress(name))));
+        return connectTo(
+                List.of(scheme + "://" + (localCluster == null ? address : localCluster.getListenAddress(name))));
     }
 
     /** Records a violation for each node that has exited although no fault ended it. */
@@ -140,12 +143,16 @@ public final class ProcessCluster implements TestCluster, AutoCloseable {
 
     @Override
     public List<ApiConnection> createEmbedderConnections() {
-        return access.embedderUrls().stream().map(url -> connectTo(List.of(url))).toList();
+        return access.embedderUrls().stream()
+                .map(url -> connectTo(List.of(url)))
+                .toList();
     }
 
     @Override
     public <T> T runOnLoop(EventLoop loop, Supplier<CompletableFuture<T>> action) {
-        return CompletableFuture.supplyAsync(action, loop).thenCompose(result -> result).join();
+        return CompletableFuture.supplyAsync(action, loop)
+                .thenCompose(result -> result)
+                .join();
     }
 
     @Override
@@ -160,7 +167,10 @@ public final class ProcessCluster implements TestCluster, AutoCloseable {
     public List<String> listNodes(String role) {
         return localCluster == null
                 ? List.of()
-                : localCluster.readClusterFile().nodes().stream().filter(node -> node.roles().contains(role)).map(ClusterFile.Node::name).toList();
+                : localCluster.readClusterFile().nodes().stream()
+                        .filter(node -> node.roles().contains(role))
+                        .map(ClusterFile.Node::name)
+                        .toList();
     }
 
     @Override
@@ -226,7 +236,8 @@ public final class ProcessCluster implements TestCluster, AutoCloseable {
     public void saveLogs(Path directory) {
         if (localCluster != null) {
             StateFiles.deleteRecursively(directory.resolve("logs"));
-            copyTree(localCluster.getLogFile(LocalCluster.EMBEDDER_NAME).resolveSibling("."), directory.resolve("logs"));
+            copyTree(
+                    localCluster.getLogFile(LocalCluster.EMBEDDER_NAME).resolveSibling("."), directory.resolve("logs"));
         }
     }
 
@@ -240,7 +251,8 @@ public final class ProcessCluster implements TestCluster, AutoCloseable {
         if (!stoppedNodes.contains(name) && !getLocalCluster().isRunning(name)) {
             try {
                 List<String> lines = Files.readAllLines(getLocalCluster().getLogFile(name));
-                String tail = String.join("\n", lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINE_COUNT), lines.size()));
+                String tail =
+                        String.join("\n", lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINE_COUNT), lines.size()));
                 violations.addViolation(Promise.SCENARIO_REQUIREMENT, name + " exited by itself:\n" + tail);
             } catch (IOException e) {
                 throw new UncheckedIOException("cannot read the log of " + name, e);
@@ -249,8 +261,14 @@ public final class ProcessCluster implements TestCluster, AutoCloseable {
     }
 
     private ApiConnection connectTo(List<String> urls) {
-        List<HttpClient> clients = urls.stream().<HttpClient>map(url -> new NettyHttpClient(URI.create(url), threads, MAX_CONNECTION_COUNT, access.caFile())).toList();
-        EventLoop loop = new ThreadEventLoop("client", failure -> violations.addViolation(Promise.SCENARIO_REQUIREMENT, "a client failed: " + Futures.unwrapFailure(failure)));
+        List<HttpClient> clients = urls.stream()
+                .<HttpClient>map(
+                        url -> new NettyHttpClient(URI.create(url), threads, MAX_CONNECTION_COUNT, access.caFile()))
+                .toList();
+        EventLoop loop = new ThreadEventLoop(
+                "client",
+                failure -> violations.addViolation(
+                        Promise.SCENARIO_REQUIREMENT, "a client failed: " + Futures.unwrapFailure(failure)));
         cleanups.push(loop::close);
         return new ApiConnection(loop, clients, access.apiKey());
     }
@@ -263,7 +281,11 @@ public final class ProcessCluster implements TestCluster, AutoCloseable {
     }
 
     private Path getDataDirectory(String name) {
-        return getLocalCluster().readClusterFile().nodes().stream().filter(node -> node.name().equals(name)).map(node -> Path.of(node.dataDir())).findFirst().orElseThrow();
+        return getLocalCluster().readClusterFile().nodes().stream()
+                .filter(node -> node.name().equals(name))
+                .map(node -> Path.of(node.dataDir()))
+                .findFirst()
+                .orElseThrow();
     }
 
     private Path getScratchDirectory() {

@@ -36,7 +36,6 @@ final class ProxyConnection extends SimpleChannelInboundHandler<Frame> {
     private final FaultProxy proxy;
     private final NetworkThreads threads;
     private final Channel client;
-    private final String serverName;
     private final InetSocketAddress serverAddress;
     private final Map<Long, Long> clientCallIds = new HashMap<>();
     private final Direction requests;
@@ -46,14 +45,21 @@ final class ProxyConnection extends SimpleChannelInboundHandler<Frame> {
     private boolean connecting;
     private long lastCallId;
 
-    ProxyConnection(FaultProxy proxy, NetworkThreads threads, Channel client, String serverName, InetSocketAddress serverAddress) {
+    ProxyConnection(
+            FaultProxy proxy,
+            NetworkThreads threads,
+            Channel client,
+            String serverName,
+            InetSocketAddress serverAddress) {
         this.proxy = proxy;
         this.threads = threads;
         this.client = client;
-        this.serverName = serverName;
         this.serverAddress = serverAddress;
-        requests = new Direction(() -> connecting || proxy.isBlocked(clientName, serverName) || (server != null && server.isActive() && !server.isWritable()));
-        responses = new Direction(() -> proxy.isBlocked(serverName, clientName) || (client.isActive() && !client.isWritable()));
+        requests = new Direction(() -> connecting
+                || proxy.isBlocked(clientName, serverName)
+                || (server != null && server.isActive() && !server.isWritable()));
+        responses = new Direction(
+                () -> proxy.isBlocked(serverName, clientName) || (client.isActive() && !client.isWritable()));
     }
 
     @Override
@@ -85,7 +91,8 @@ final class ProxyConnection extends SimpleChannelInboundHandler<Frame> {
                     @Override
                     protected void initChannel(Channel channel) {
                         server = channel;
-                        channel.pipeline().addLast(new FrameDecoder(Transport.MAX_MESSAGE_BYTES), new ResponseHandler());
+                        channel.pipeline()
+                                .addLast(new FrameDecoder(Transport.MAX_MESSAGE_BYTES), new ResponseHandler());
                     }
                 })
                 .addListener(result -> {
@@ -125,7 +132,10 @@ final class ProxyConnection extends SimpleChannelInboundHandler<Frame> {
             Long callId = clientCallIds.remove(frame.callId());
             Frame response = new Frame(frame.type(), frame.code(), callId == null ? 0 : callId, frame.payload());
             FeedReplay replay = proxy.findFeedReplay(clientName);
-            responses.relayFrame(context.channel(), replay == null ? response : replay.filterResponse(response), relayed -> client.writeAndFlush(relayed.encodeFrame()));
+            responses.relayFrame(
+                    context.channel(),
+                    replay == null ? response : replay.filterResponse(response),
+                    relayed -> client.writeAndFlush(relayed.encodeFrame()));
         }
 
         @Override
@@ -183,7 +193,8 @@ final class ProxyConnection extends SimpleChannelInboundHandler<Frame> {
         }
 
         private void delayDelivery(Runnable delivery) {
-            client.eventLoop().schedule(delivery, ThreadLocalRandom.current().nextInt(MAX_DELAY_MILLIS), TimeUnit.MILLISECONDS);
+            client.eventLoop()
+                    .schedule(delivery, ThreadLocalRandom.current().nextInt(MAX_DELAY_MILLIS), TimeUnit.MILLISECONDS);
         }
     }
 }

@@ -113,8 +113,10 @@ public final class CheckedClient {
         ReadStart start = checker.beginRead(workspace);
         return handleReply(
                 connection.sendRequest("POST", getPath(workspace) + "/search", probe.createBody()), reply -> {
-                    if (latencyRecording && probe.minVersion() == 0) { searchLatencyMillis.recordValue(checker.getElapsedMillis(start)); }
-if (reply.status() != 200) {
+                    if (latencyRecording && probe.minVersion() == 0) {
+                        searchLatencyMillis.recordValue(checker.getElapsedMillis(start));
+                    }
+                    if (reply.status() != 200) {
                         checkFailedRead(reply);
                         countOutcome("search", reply.status());
                         return Optional.empty();

@@ -41,8 +41,16 @@ public final class CheckedTraffic {
      * @param workspaceDeletionRate the share of writes that delete and reopen a workspace other than the first
      */
     public record Shape(
-            double writesPerSecond, double searchesPerSecond, int medianParagraphCount, double workspaceDeletionRate, boolean exactSearches) {
-        public Shape(double writesPerSecond, double searchesPerSecond, int medianParagraphCount, double workspaceDeletionRate) {
+            double writesPerSecond,
+            double searchesPerSecond,
+            int medianParagraphCount,
+            double workspaceDeletionRate,
+            boolean exactSearches) {
+        public Shape(
+                double writesPerSecond,
+                double searchesPerSecond,
+                int medianParagraphCount,
+                double workspaceDeletionRate) {
             this(writesPerSecond, searchesPerSecond, medianParagraphCount, workspaceDeletionRate, true);
         }
 
@@ -163,7 +171,8 @@ public final class CheckedTraffic {
     private CompletableFuture<?> sendSearch(DocumentHistory document) {
         Probe probe = Probe.createExactProbe(document, random.nextInt(), random.nextInt(10) < 7 ? 10 : 50)
                 // An exact search scans the whole workspace.
-                .withExact(shape.exactSearches && random.nextInt(2 + document.workspace.getDocuments().size() / 500) == 0)
+                .withExact(shape.exactSearches
+                        && random.nextInt(2 + document.workspace.getDocuments().size() / 500) == 0)
                 .withAccess(
                         random.nextBoolean() ? 0 : 1 + random.nextInt(USER_COUNT),
                         random.nextInt(5) == 0 ? random.nextInt(GROUP_COUNT) : null);

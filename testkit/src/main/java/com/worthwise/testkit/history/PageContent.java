@@ -42,7 +42,9 @@ final class PageContent {
     }
 
     long countChunksMissingFrom(PageContent other) {
-        return Arrays.stream(chunkHashes).filter(hash -> Arrays.stream(other.chunkHashes).noneMatch(otherHash -> otherHash == hash)).count();
+        return Arrays.stream(chunkHashes)
+                .filter(hash -> Arrays.stream(other.chunkHashes).noneMatch(otherHash -> otherHash == hash))
+                .count();
     }
 
     String renderText() {

@@ -42,7 +42,9 @@ final class BulkPages {
     BulkPages(ScenarioRun run, String workspaceId, int parallelism) {
         this.run = run;
         this.workspaceId = workspaceId;
-        connections = Stream.generate(run.cluster::createConnection).limit(parallelism).toList();
+        connections = Stream.generate(run.cluster::createConnection)
+                .limit(parallelism)
+                .toList();
     }
 
     /** Returns the number of chunks in all pages sent, each revision counted whole. */
@@ -57,14 +59,18 @@ final class BulkPages {
 
     /** Returns the number of pages that have about {@code totalChunkCount} chunks. */
     int countPagesFor(double totalChunkCount) {
-        double chunksPerPage = IntStream.range(0, 2000).map(number -> splitPage(number, 0).size()).average().orElseThrow();
+        double chunksPerPage = IntStream.range(0, 2000)
+                .map(number -> splitPage(number, 0).size())
+                .average()
+                .orElseThrow();
         return (int) Math.ceil(1.005 * totalChunkCount / chunksPerPage);
     }
 
     /** A later revision has another first paragraph. */
     String renderPage(int number, int revision) {
         return IntStream.range(0, PARAGRAPHS_PER_PAGE)
-                .mapToObj(index -> TextGenerator.createParagraph(number, index == 0 ? revision * PARAGRAPHS_PER_PAGE : index, run.options.paragraphBytes))
+                .mapToObj(index -> TextGenerator.createParagraph(
+                        number, index == 0 ? revision * PARAGRAPHS_PER_PAGE : index, run.options.paragraphBytes))
                 .map(paragraph -> new String(paragraph, StandardCharsets.US_ASCII))
                 .collect(Collectors.joining("\n\n"));
     }
@@ -73,7 +79,8 @@ final class BulkPages {
         String text = renderPage(number, revision);
         ChunkList chunks = Chunker.splitText(text.getBytes(StandardCharsets.US_ASCII));
         return IntStream.range(0, chunks.getChunkCount())
-                .mapToObj(index -> text.substring(chunks.getStartByte(index), chunks.getStartByte(index) + chunks.getLengthBytes(index)))
+                .mapToObj(index -> text.substring(
+                        chunks.getStartByte(index), chunks.getStartByte(index) + chunks.getLengthBytes(index)))
                 .toList();
     }
 
@@ -81,8 +88,17 @@ final class BulkPages {
     CompletableFuture<?> putPages(int start, int end, int revision) {
         return sendOperations(start, end, number -> {
             String text = renderPage(number, revision);
-            chunkCount.add(Chunker.splitText(text.getBytes(StandardCharsets.US_ASCII)).getChunkCount());
-            return Map.of("op", "put", "text", text, "source_version", revision, "attributes", Map.of(NUMBER_ATTRIBUTE, number, "group", number % GROUP_COUNT));
+            chunkCount.add(
+                    Chunker.splitText(text.getBytes(StandardCharsets.US_ASCII)).getChunkCount());
+            return Map.of(
+                    "op",
+                    "put",
+                    "text",
+                    text,
+                    "source_version",
+                    revision,
+                    "attributes",
+                    Map.of(NUMBER_ATTRIBUTE, number, "group", number % GROUP_COUNT));
         });
     }
 
@@ -98,29 +114,46 @@ final class BulkPages {
     /** Blocks until every change that was acknowledged before the call is searchable. */
     void waitUntilSearchable() {
         String uri = "/v1/workspaces/" + workspaceId;
-        long version = run.operator.waitForValue("the state of " + workspaceId, ScenarioRun.LONG_TIMEOUT,
+        long version = run.operator.waitForValue(
+                "the state of " + workspaceId,
+                ScenarioRun.LONG_TIMEOUT,
                 () -> findVersion(run.operator.sendRequest("GET", uri, null), "committed_version"));
-        run.operator.waitForValue("the embedding of " + workspaceId, ScenarioRun.LONG_TIMEOUT,
-                () -> findVersion(run.operator.sendRequest("GET", uri, null), "searchable_version").filter(searchable -> searchable >= version));
+        run.operator.waitForValue(
+                "the embedding of " + workspaceId,
+                ScenarioRun.LONG_TIMEOUT,
+                () -> findVersion(run.operator.sendRequest("GET", uri, null), "searchable_version")
+                        .filter(searchable -> searchable >= version));
     }
 
     private static Optional<Long> findVersion(Reply reply, String field) {
-        return reply.status() == 200 ? Optional.of(reply.parseTree().path("freshness").path(field).asLong()) : Optional.empty();
+        return reply.status() == 200
+                ? Optional.of(reply.parseTree().path("freshness").path(field).asLong())
+                : Optional.empty();
     }
 
     private CompletableFuture<?> sendOperations(int start, int end, IntFunction<Map<String, Object>> createFields) {
         AtomicInteger nextNumber = new AtomicInteger(start);
         return CompletableFuture.allOf(connections.stream()
-                .map(connection -> CompletableFuture.runAsync(() -> {
-                    for (int first = nextNumber.getAndAdd(BATCH_SIZE); first < end; first = nextNumber.getAndAdd(BATCH_SIZE)) {
-                        sendBatch(connection, IntStream.range(first, Math.min(end, first + BATCH_SIZE)).mapToObj(number -> {
-                            Map<String, Object> operation = new HashMap<>(createFields.apply(number));
-                            operation.put("workspace_id", workspaceId);
-                            operation.put("document_id", HistoryChecker.UNTRACKED_ID_PREFIX + number);
-                            return operation;
-                        }).toList());
-                    }
-                }, task -> Thread.ofPlatform().daemon().start(task)))
+                .map(connection -> CompletableFuture.runAsync(
+                        () -> {
+                            for (int first = nextNumber.getAndAdd(BATCH_SIZE);
+                                    first < end;
+                                    first = nextNumber.getAndAdd(BATCH_SIZE)) {
+                                sendBatch(
+                                        connection,
+                                        IntStream.range(first, Math.min(end, first + BATCH_SIZE))
+                                                .mapToObj(number -> {
+                                                    Map<String, Object> operation =
+                                                            new HashMap<>(createFields.apply(number));
+                                                    operation.put("workspace_id", workspaceId);
+                                                    operation.put(
+                                                            "document_id", HistoryChecker.UNTRACKED_ID_PREFIX + number);
+                                                    return operation;
+                                                })
+                                                .toList());
+                            }
+                        },
+                        task -> Thread.ofPlatform().daemon().start(task)))
                 .toArray(CompletableFuture<?>[]::new));
     }
 
@@ -128,11 +161,14 @@ final class BulkPages {
         List<Map<String, Object>> remaining = operations;
         while (!remaining.isEmpty()) {
             Map<String, Object> body = Map.of("operations", remaining);
-            Reply reply = run.cluster.runOnLoop(connection.getLoop(), () -> connection.sendRequest("POST", "/v1/batch", body));
+            Reply reply = run.cluster.runOnLoop(
+                    connection.getLoop(), () -> connection.sendRequest("POST", "/v1/batch", body));
             JsonNode results = reply.parseTree().path("results");
             List<Map<String, Object>> failed = new ArrayList<>();
             for (int index = 0; index < remaining.size(); index++) {
-                int status = reply.status() == 200 ? results.path(index).path("status").asInt() : reply.status();
+                int status = reply.status() == 200
+                        ? results.path(index).path("status").asInt()
+                        : reply.status();
                 if (status >= 400 && status < 429) {
                     run.violations.addViolation(Promise.RESPONSE_FOLLOWS_API, "a bulk write got status " + status);
                 } else if (status != 200) {

@@ -2,9 +2,9 @@ package com.worthwise.testkit.scenario;
 
 import com.worthwise.client.model.SearchResponse;
 import com.worthwise.embedder.fake.FakeEmbedding;
-import com.worthwise.testkit.workload.BruteForceSearch;
 import com.worthwise.testkit.fault.ClusterOperator;
 import com.worthwise.testkit.history.HistoryChecker;
+import com.worthwise.testkit.workload.BruteForceSearch;
 import it.unimi.dsi.fastutil.doubles.DoubleHeapPriorityQueue;
 import java.util.List;
 import java.util.Map;
@@ -28,13 +28,20 @@ final class BulkRecall {
     BulkRecall(ScenarioRun run, BulkPages pages, int pageCount) {
         this.run = run;
         this.pages = pages;
-        queries = Stream.generate(() -> pages.splitPage(run.random.nextInt(pageCount), 0).getLast())
+        queries = Stream.generate(
+                        () -> pages.splitPage(run.random.nextInt(pageCount), 0).getLast())
                 .map(chunk -> chunk.substring(0, Math.min(chunk.length(), QUERY_LENGTH)))
                 .limit(QUERY_COUNT)
                 .toList();
         queryVectors = queries.stream().map(this::embedText).toList();
-        bestScores = IntStream.range(0, pageCount).parallel().collect(
-                () -> Stream.generate(DoubleHeapPriorityQueue::new).limit(QUERY_COUNT).toList(), this::scorePage, BulkRecall::mergeScores);
+        bestScores = IntStream.range(0, pageCount)
+                .parallel()
+                .collect(
+                        () -> Stream.generate(DoubleHeapPriorityQueue::new)
+                                .limit(QUERY_COUNT)
+                                .toList(),
+                        this::scorePage,
+                        BulkRecall::mergeScores);
     }
 
     /** Hits from other pages of the workspace have displaced as many bulk chunks, so they lower k. */
@@ -43,17 +50,24 @@ final class BulkRecall {
         long expectedCount = 0;
         for (int index = 0; index < QUERY_COUNT; index++) {
             Map<String, Object> request = Map.of("query", queries.get(index), "top_k", topK, "timeout_ms", 10_000);
-            List<SearchResponse.Hit> hits = run.operator.waitForValue("a search", ClusterOperator.RECOVERY_TIMEOUT,
+            List<SearchResponse.Hit> hits = run.operator
+                    .waitForValue(
+                            "a search",
+                            ClusterOperator.RECOVERY_TIMEOUT,
                             () -> Optional.of(pages.searchPages(request)).filter(reply -> reply.status() == 200))
                     .parseBody(SearchResponse.class)
                     .hits();
-            List<SearchResponse.Hit> bulkHits = hits.stream().filter(hit -> hit.documentId().startsWith(HistoryChecker.UNTRACKED_ID_PREFIX)).toList();
+            List<SearchResponse.Hit> bulkHits = hits.stream()
+                    .filter(hit -> hit.documentId().startsWith(HistoryChecker.UNTRACKED_ID_PREFIX))
+                    .toList();
             int bulkTopK = topK - (hits.size() - bulkHits.size());
             if (bulkTopK > 0) {
                 double[] scores = sortScores(bestScores.get(index));
                 double threshold = scores[Math.max(0, scores.length - bulkTopK)];
                 float[] query = queryVectors.get(index);
-                foundCount += bulkHits.stream().filter(hit -> BruteForceSearch.computeDotProduct(query, embedText(hit.text())) >= threshold).count();
+                foundCount += bulkHits.stream()
+                        .filter(hit -> BruteForceSearch.computeDotProduct(query, embedText(hit.text())) >= threshold)
+                        .count();
                 expectedCount += bulkTopK;
             }
         }
@@ -92,7 +106,9 @@ final class BulkRecall {
 
     /** Returns the scores in ascending order. {@code heap} keeps them. */
     private static double[] sortScores(DoubleHeapPriorityQueue heap) {
-        double[] scores = IntStream.range(0, heap.size()).mapToDouble(_ -> heap.dequeueDouble()).toArray();
+        double[] scores = IntStream.range(0, heap.size())
+                .mapToDouble(_ -> heap.dequeueDouble())
+                .toArray();
         for (double score : scores) {
             heap.enqueue(score);
         }

@@ -35,7 +35,8 @@ final class DeleteDuringBacklog implements Scenario {
         int pageCount = pages.countPagesFor(CHUNK_COUNT * run.scale);
         int editedPageCount = pageCount / 10;
         List<String> otherIds = run.createWorkspaceIds("team", 10);
-        CheckedLoad otherLoad = run.createLoad(otherIds, ScenarioRun.createReferenceShape(run.getWriteRate(50), 0), 100);
+        CheckedLoad otherLoad =
+                run.createLoad(otherIds, ScenarioRun.createReferenceShape(run.getWriteRate(50), 0), 100);
         long emptyBytes = sumReplicaBytes(run.getStatus(""));
         pages.putPages(0, pageCount / 2, 0).join();
         pages.waitUntilSearchable();
@@ -50,7 +51,13 @@ final class DeleteDuringBacklog implements Scenario {
         pages.putPages(1, editedPageCount, 1).join();
         pages.patchTitles(0, editedPageCount, PATCHED_TITLE).join();
         pages.putPages(pageCount / 2, pageCount, 0).join();
-        run.recordFigure("chunk_count", run.operator.sendRequest("GET", "/v1/workspaces/" + workspaceId, null).parseTree().path("chunk_count").asLong());
+        run.recordFigure(
+                "chunk_count",
+                run.operator
+                        .sendRequest("GET", "/v1/workspaces/" + workspaceId, null)
+                        .parseTree()
+                        .path("chunk_count")
+                        .asLong());
         do {
             probeEditedPage(run, pages, run.random.nextInt(editedPageCount), stallStart, firstAck);
             run.cluster.waitFor(PROBE_INTERVAL);
@@ -61,12 +68,17 @@ final class DeleteDuringBacklog implements Scenario {
         long fullBytes = sumReplicaBytes(run.getStatus(""));
         run.recordFigure("disk_bytes_before_deletion", run.sumMetric(DISK_BYTES));
         Duration deletionStart = run.getElapsed();
-        run.operator.waitForValue("the deletion", ClusterOperator.RECOVERY_TIMEOUT,
-                () -> Optional.of(run.operator.sendRequest("DELETE", "/v1/workspaces/" + workspaceId, null)).filter(reply -> reply.status() == 200));
+        run.operator.waitForValue(
+                "the deletion",
+                ClusterOperator.RECOVERY_TIMEOUT,
+                () -> Optional.of(run.operator.sendRequest("DELETE", "/v1/workspaces/" + workspaceId, null))
+                        .filter(reply -> reply.status() == 200));
         run.recordLatency("deletion_ms", run.getElapsed().minus(deletionStart).toMillis(), 1000);
         do {
-            Reply reply = pages.searchPages(Map.of("query", pages.splitPage(run.random.nextInt(pageCount), 0).getLast()));
-            if (reply.status() == 200 && !reply.parseBody(SearchResponse.class).hits().isEmpty()) {
+            Reply reply = pages.searchPages(Map.of(
+                    "query", pages.splitPage(run.random.nextInt(pageCount), 0).getLast()));
+            if (reply.status() == 200
+                    && !reply.parseBody(SearchResponse.class).hits().isEmpty()) {
                 run.violations.addViolation(Promise.NO_DELETED_HIT, "the deleted workspace has hits");
             }
             run.cluster.waitFor(PROBE_INTERVAL.dividedBy(4));
@@ -78,29 +90,44 @@ final class DeleteDuringBacklog implements Scenario {
     }
 
     /** The unchanged last chunk of an edited and patched page must be found with the new title, and the lag be true. */
-    private static void probeEditedPage(ScenarioRun run, BulkPages pages, int number, Duration stallStart, Duration firstAck) {
+    private static void probeEditedPage(
+            ScenarioRun run, BulkPages pages, int number, Duration stallStart, Duration firstAck) {
         List<String> oldChunks = pages.splitPage(number, 0);
         List<String> newChunks = pages.splitPage(number, 1);
         Duration start = run.getElapsed();
-        Reply reply = pages.searchPages(Map.of("query", oldChunks.getFirst(), "filter", Map.of(BulkPages.NUMBER_ATTRIBUTE, number), "top_k", 50, "timeout_ms", 10_000));
+        Reply reply = pages.searchPages(Map.of(
+                "query",
+                oldChunks.getFirst(),
+                "filter",
+                Map.of(BulkPages.NUMBER_ATTRIBUTE, number),
+                "top_k",
+                50,
+                "timeout_ms",
+                10_000));
         if (reply.status() != 200) {
             return;
         }
         SearchResponse response = reply.parseBody(SearchResponse.class);
-        if (!response.hits().stream().allMatch(hit -> newChunks.contains(hit.text()) && hit.title().equals(PATCHED_TITLE))) {
-            run.violations.addViolation(Promise.NO_STALE_HIT, "page " + number + " has a hit from before its edit or patch");
+        if (!response.hits().stream()
+                .allMatch(hit -> newChunks.contains(hit.text()) && hit.title().equals(PATCHED_TITLE))) {
+            run.violations.addViolation(
+                    Promise.NO_STALE_HIT, "page " + number + " has a hit from before its edit or patch");
         }
         if (response.partial()) {
             return;
         }
-        if (response.hits().size() < oldChunks.stream().filter(newChunks::contains).count()) {
-            run.violations.addViolation(Promise.SEARCH_IS_COMPLETE, "unchanged chunks of page " + number + " are missing");
+        if (response.hits().size()
+                < oldChunks.stream().filter(newChunks::contains).count()) {
+            run.violations.addViolation(
+                    Promise.SEARCH_IS_COMPLETE, "unchanged chunks of page " + number + " are missing");
         }
         long lagMillis = response.freshness().lagMs();
         long minLagMillis = start.minus(firstAck).toMillis();
         long maxLagMillis = run.getElapsed().minus(stallStart).toMillis() + MAX_LAG_EXCESS_MILLIS;
         if (lagMillis < minLagMillis || lagMillis > maxLagMillis) {
-            run.violations.addViolation(Promise.FRESHNESS_IS_TRUTHFUL, "lag_ms is " + lagMillis + ": expected " + minLagMillis + " to " + maxLagMillis);
+            run.violations.addViolation(
+                    Promise.FRESHNESS_IS_TRUTHFUL,
+                    "lag_ms is " + lagMillis + ": expected " + minLagMillis + " to " + maxLagMillis);
         }
     }
 
@@ -110,14 +137,18 @@ final class DeleteDuringBacklog implements Scenario {
         long embeddedBefore = run.operator.getEmbeddedChunkCount();
         run.logProgress("releasing the embedder");
         run.operator.configureEmbedder(Collections.singletonMap("max_inputs_per_second", null));
-        run.operator.waitForValue("an empty backlog", ScenarioRun.LONG_TIMEOUT, () -> run.operator.findStatus("").filter(status -> sumPendingChunks(status) == 0));
+        run.operator.waitForValue(
+                "an empty backlog",
+                ScenarioRun.LONG_TIMEOUT,
+                () -> run.operator.findStatus("").filter(status -> sumPendingChunks(status) == 0));
         long embeddedCount = run.operator.getEmbeddedChunkCount() - embeddedBefore;
         run.recordFigure("backlog_at_deletion", deletedBacklog);
         run.recordFigure("other_workspaces_new_chunk_count", liveBacklog);
         run.recordFigure("embedded_after_stall_count", embeddedCount);
         // Requests that the stalled embedder had received before the deletion cannot be recalled.
         long inFlightLimit = Math.min(10_000, deletedBacklog / 4);
-        run.requireCondition(embeddedCount <= liveBacklog + inFlightLimit, "chunks of the deleted workspace were embedded");
+        run.requireCondition(
+                embeddedCount <= liveBacklog + inFlightLimit, "chunks of the deleted workspace were embedded");
     }
 
     /** At least nine tenths of the deleted workspace's bytes must come back without a request for compaction. */
@@ -128,7 +159,9 @@ final class DeleteDuringBacklog implements Scenario {
                 .sum();
         // The other workspaces have grown meanwhile, and their files also hold overwritten pages.
         long limitBytes = emptyBytes + (fullBytes - emptyBytes) / 10 + 4 * otherChunkCount * (fullBytes / chunkCount);
-        ClusterStatus status = run.operator.waitForValue("replica files of at most " + limitBytes + " bytes", ClusterOperator.RECOVERY_TIMEOUT,
+        ClusterStatus status = run.operator.waitForValue(
+                "replica files of at most " + limitBytes + " bytes",
+                ClusterOperator.RECOVERY_TIMEOUT,
                 () -> run.operator.findStatus("").filter(current -> sumReplicaBytes(current) <= limitBytes));
         run.recordFigure("replica_bytes_before_deletion", fullBytes);
         run.recordFigure("replica_bytes_after_deletion", sumReplicaBytes(status));
@@ -136,10 +169,18 @@ final class DeleteDuringBacklog implements Scenario {
     }
 
     private static long sumReplicaBytes(ClusterStatus status) {
-        return status.shards().stream().flatMap(shard -> shard.replicas().stream()).mapToLong(ClusterStatus.Replica::sizeBytes).sum();
+        return status.shards().stream()
+                .flatMap(shard -> shard.replicas().stream())
+                .mapToLong(ClusterStatus.Replica::sizeBytes)
+                .sum();
     }
 
     private static long sumPendingChunks(ClusterStatus status) {
-        return status.shards().stream().mapToLong(shard -> shard.replicas().stream().mapToLong(ClusterStatus.Replica::pendingCount).max().orElse(0)).sum();
+        return status.shards().stream()
+                .mapToLong(shard -> shard.replicas().stream()
+                        .mapToLong(ClusterStatus.Replica::pendingCount)
+                        .max()
+                        .orElse(0))
+                .sum();
     }
 }

@@ -1,7 +1,7 @@
 package com.worthwise.testkit.scenario;
 
-import com.worthwise.testkit.history.CheckedClient;
 import com.worthwise.testkit.history.Access;
+import com.worthwise.testkit.history.CheckedClient;
 import com.worthwise.testkit.history.DocumentHistory;
 import com.worthwise.testkit.history.Probe;
 import com.worthwise.testkit.history.WorkspaceHistory;
@@ -26,12 +26,14 @@ final class FairImport implements Scenario {
 
     @Override
     public void runScenario(ScenarioRun run) {
-        CheckedLoad load = run.createLoad(run.createWorkspaceIds("team", 100), ScenarioRun.createReferenceShape(run.getWriteRate(300), 0), 300);
+        CheckedLoad load = run.createLoad(
+                run.createWorkspaceIds("team", 100), ScenarioRun.createReferenceShape(run.getWriteRate(300), 0), 300);
         BulkPages pages = new BulkPages(run, run.createWorkspaceId("import"), 4);
         run.operator.configureEmbedder(Map.of("max_inputs_per_second", EMBEDDER_INPUTS_PER_SECOND));
         load.startTraffic();
         Duration start = run.getElapsed();
-        CompletableFuture<?> imported = pages.putPages(0, pages.countPagesFor(CHUNK_COUNT * run.scale), 0).thenRunAsync(pages::waitUntilSearchable);
+        CompletableFuture<?> imported = pages.putPages(0, pages.countPagesFor(CHUNK_COUNT * run.scale), 0)
+                .thenRunAsync(pages::waitUntilSearchable);
         Histogram freshnessMillis = new Histogram(3);
         do {
             freshnessMillis.recordValue(measureFreshness(run, load).toMillis());
@@ -48,15 +50,24 @@ final class FairImport implements Scenario {
     /** Writes a new page and returns the time from its ack until a search, which the checker requires to find it. */
     private static Duration measureFreshness(ScenarioRun run, CheckedLoad load) {
         CheckedClient client = load.getClient();
-        WorkspaceHistory workspace = load.getWorkspaces().get(run.random.nextInt(load.getWorkspaces().size()));
+        WorkspaceHistory workspace =
+                load.getWorkspaces().get(run.random.nextInt(load.getWorkspaces().size()));
         DocumentHistory document = load.readOnLoop(workspace::addDocument);
-        long version = run.operator.waitForValue("an ack", ScenarioRun.LONG_TIMEOUT, () -> load.runOnLoop(() -> {
-            Write put = client.getChecker().beginPut(document, new int[] {0, 1}, Access.PUBLIC, 0);
-            return client.sendWrite(put).thenApply(status -> status == 200 ? Optional.of(put.getVersion()) : Optional.<Long>empty());
-        }));
+        long version = run.operator.waitForValue(
+                "an ack",
+                ScenarioRun.LONG_TIMEOUT,
+                () -> load.runOnLoop(() -> {
+                    Write put = client.getChecker().beginPut(document, new int[] {0, 1}, Access.PUBLIC, 0);
+                    return client.sendWrite(put)
+                            .thenApply(
+                                    status -> status == 200 ? Optional.of(put.getVersion()) : Optional.<Long>empty());
+                }));
         Duration ack = run.getElapsed();
-        run.operator.waitForValue("a searchable page", ScenarioRun.LONG_TIMEOUT,
-                () -> load.runOnLoop(() -> client.runSearch(Probe.createExactProbe(document, 0, 10).withMinVersion(version))));
+        run.operator.waitForValue(
+                "a searchable page",
+                ScenarioRun.LONG_TIMEOUT,
+                () -> load.runOnLoop(() ->
+                        client.runSearch(Probe.createExactProbe(document, 0, 10).withMinVersion(version))));
         return run.getElapsed().minus(ack);
     }
 }

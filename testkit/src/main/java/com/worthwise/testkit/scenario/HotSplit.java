@@ -40,18 +40,24 @@ final class HotSplit implements Scenario {
         int pageCount = Math.max(ROUND_COUNT * REFERENCE_PAGE_COUNT, pages.countPagesFor(CHUNK_COUNT * run.scale));
         double writeRate = run.getWriteRate(2000);
         long embeddedAtStart = run.operator.getEmbeddedChunkCount();
-        CheckedLoad load = run.createLoad(List.of(workspaceId), ScenarioRun.createShape(writeRate, writeRate / 20, 0).withoutExactSearches(), 2000);
+        CheckedLoad load = run.createLoad(
+                List.of(workspaceId),
+                ScenarioRun.createShape(writeRate, writeRate / 20, 0).withoutExactSearches(),
+                2000);
         pages.putPages(0, REFERENCE_PAGE_COUNT, 0).join();
         pages.waitUntilSearchable();
         Set<String> referenceHits = searchReferencePages(run, pages);
-        run.requireCondition(referenceHits.size() == pages.getChunkCount(), "an exact search found " + referenceHits.size() + " of " + pages.getChunkCount() + " chunks");
+        run.requireCondition(
+                referenceHits.size() == pages.getChunkCount(),
+                "an exact search found " + referenceHits.size() + " of " + pages.getChunkCount() + " chunks");
         load.startTraffic();
         Duration trafficStart = run.getElapsed();
 
         int comparisonCount = 0;
         for (int round = 0; round < ROUND_COUNT; round++) {
             int start = Math.max(REFERENCE_PAGE_COUNT, pageCount / ROUND_COUNT * round);
-            pages.putPages(start, round == ROUND_COUNT - 1 ? pageCount : pageCount / ROUND_COUNT * (round + 1), 0).join();
+            pages.putPages(start, round == ROUND_COUNT - 1 ? pageCount : pageCount / ROUND_COUNT * (round + 1), 0)
+                    .join();
             run.logProgress("splitting at " + pages.getChunkCount() + " chunks");
             load.getClient().setLatencyRecording(true);
             CompletableFuture<?> splits = CompletableFuture.runAsync(() -> splitStores(run, workspaceId, STORES));
@@ -66,12 +72,25 @@ final class HotSplit implements Scenario {
         load.stopTraffic();
         checkTraffic(run, load, pages, run.getElapsed().minus(trafficStart));
         pages.waitUntilSearchable();
-        checkEmbeddedChunks(run, workspaceId, embeddedAtStart + pages.getChunkCount(), load.readOnLoop(load.getClient().getChecker()::getNewChunkCount));
+        checkEmbeddedChunks(
+                run,
+                workspaceId,
+                embeddedAtStart + pages.getChunkCount(),
+                load.readOnLoop(load.getClient().getChecker()::getNewChunkCount));
         compareReferenceHits(run, pages, referenceHits);
 
         run.recordFigure("exact_comparison_count", comparisonCount + 1);
-        run.recordFigure("chunk_count", run.operator.sendRequest("GET", "/v1/workspaces/" + workspaceId, null).parseTree().path("chunk_count").asLong());
-        run.recordFigure("shard_counts", run.getStatus(workspaceId).shards().stream().collect(Collectors.groupingBy(shard -> shard.store(), Collectors.counting())));
+        run.recordFigure(
+                "chunk_count",
+                run.operator
+                        .sendRequest("GET", "/v1/workspaces/" + workspaceId, null)
+                        .parseTree()
+                        .path("chunk_count")
+                        .asLong());
+        run.recordFigure(
+                "shard_counts",
+                run.getStatus(workspaceId).shards().stream()
+                        .collect(Collectors.groupingBy(shard -> shard.store(), Collectors.counting())));
         BulkRecall recall = new BulkRecall(run, pages, pageCount);
         for (int topK : List.of(10, 100)) {
             double value = recall.measureRecall(topK);
@@ -82,7 +101,8 @@ final class HotSplit implements Scenario {
 
     private static void splitStores(ScenarioRun run, String workspaceId, List<String> stores) {
         List<String> operationIds = stores.stream()
-                .map(store -> run.operator.startOperation("splits", Map.of("store", store, "workspace_id", workspaceId)))
+                .map(store ->
+                        run.operator.startOperation("splits", Map.of("store", store, "workspace_id", workspaceId)))
                 .toList();
         for (String operationId : operationIds) {
             Operation operation = run.operator.waitForOperation(operationId, ScenarioRun.LONG_TIMEOUT);
@@ -103,16 +123,23 @@ final class HotSplit implements Scenario {
         }
         run.recordFigure("writes_per_second", answeredCount * 1000 / duration.toMillis());
         run.recordFigure("failed_write_count", failedCount);
-        run.requireCondition(failedCount == 0 || run.options.externalFaults, failedCount + " writes were refused or failed");
-        run.recordLatency("search_p99_during_splits_ms", load.readOnLoop(() -> load.getClient().getSearchLatencyMillis(99)), 200);
+        run.requireCondition(
+                failedCount == 0 || run.options.externalFaults, failedCount + " writes were refused or failed");
+        run.recordLatency(
+                "search_p99_during_splits_ms",
+                load.readOnLoop(() -> load.getClient().getSearchLatencyMillis(99)),
+                200);
     }
 
     /** Under load the count has a margin for reordered edits, so one more split, without writes, checks it exactly. */
-    private static void checkEmbeddedChunks(ScenarioRun run, String workspaceId, long bulkChunkCount, long editedChunkCount) {
+    private static void checkEmbeddedChunks(
+            ScenarioRun run, String workspaceId, long bulkChunkCount, long editedChunkCount) {
         long embeddedCount = run.operator.getEmbeddedChunkCount();
         run.recordFigure("written_chunk_count", bulkChunkCount + editedChunkCount);
         run.recordFigure("embedded_chunk_count", embeddedCount);
-        run.requireCondition(embeddedCount <= bulkChunkCount + editedChunkCount * 1.05 || run.options.externalFaults, "more chunks were embedded than written");
+        run.requireCondition(
+                embeddedCount <= bulkChunkCount + editedChunkCount * 1.05 || run.options.externalFaults,
+                "more chunks were embedded than written");
         splitStores(run, workspaceId, List.of("vector"));
         long repeatedCount = run.operator.getEmbeddedChunkCount() - embeddedCount;
         run.requireCondition(repeatedCount == 0, "a split embedded " + repeatedCount + " chunks again");
@@ -121,22 +148,38 @@ final class HotSplit implements Scenario {
     private static void compareReferenceHits(ScenarioRun run, BulkPages pages, Set<String> expectedHits) {
         Set<String> hits = searchReferencePages(run, pages);
         if (!hits.equals(expectedHits)) {
-            run.violations.addViolation(Promise.SEARCH_IS_COMPLETE, "an exact search of untouched pages has " + hits.size() + " hits that differ from the first " + expectedHits.size());
+            run.violations.addViolation(
+                    Promise.SEARCH_IS_COMPLETE,
+                    "an exact search of untouched pages has " + hits.size() + " hits that differ from the first "
+                            + expectedHits.size());
         }
     }
 
     /** Returns every chunk of the reference pages, which are spread over all shards by the hashes of their IDs. */
     private static Set<String> searchReferencePages(ScenarioRun run, BulkPages pages) {
         Map<String, Object> request = Map.of(
-                "query", "reference pages", "exact", true, "top_k", 1000, "timeout_ms", 14_000,
-                "filter", Map.of(BulkPages.NUMBER_ATTRIBUTE, Map.of("lt", REFERENCE_PAGE_COUNT)));
-        List<SearchResponse.Hit> hits = run.operator.waitForValue("a complete exact search", ClusterOperator.RECOVERY_TIMEOUT,
+                "query",
+                "reference pages",
+                "exact",
+                true,
+                "top_k",
+                1000,
+                "timeout_ms",
+                14_000,
+                "filter",
+                Map.of(BulkPages.NUMBER_ATTRIBUTE, Map.of("lt", REFERENCE_PAGE_COUNT)));
+        List<SearchResponse.Hit> hits = run.operator
+                .waitForValue(
+                        "a complete exact search",
+                        ClusterOperator.RECOVERY_TIMEOUT,
                         () -> Optional.of(pages.searchPages(request))
                                 .filter(reply -> reply.status() == 200)
                                 .map(reply -> reply.parseBody(SearchResponse.class))
                                 .filter(response -> !response.partial()))
                 .hits();
-        Set<String> distinctHits = hits.stream().map(hit -> hit.documentId() + " " + hit.version() + " " + hit.chunkHash()).collect(Collectors.toSet());
+        Set<String> distinctHits = hits.stream()
+                .map(hit -> hit.documentId() + " " + hit.version() + " " + hit.chunkHash())
+                .collect(Collectors.toSet());
         if (distinctHits.size() != hits.size()) {
             run.violations.addViolation(Promise.NO_DUPLICATE_HIT, "an exact search of untouched pages has a duplicate");
         }

@@ -34,22 +34,30 @@ final class PauseAndReplay implements Scenario {
     @Override
     public void runScenario(ScenarioRun run) {
         List<String> workspaceIds = run.createWorkspaceIds("team", 20);
-        run.createLoad(workspaceIds, ScenarioRun.createReferenceShape(run.getWriteRate(300), 0.001), 300).startTraffic();
+        run.createLoad(workspaceIds, ScenarioRun.createReferenceShape(run.getWriteRate(300), 0.001), 300)
+                .startTraffic();
         for (String store : List.of("text", "metadata", "vector")) {
             ClusterStatus.Shard shard = run.getStatus(workspaceIds.getFirst()).shards().stream()
                     .filter(candidate -> candidate.store().equals(store))
                     .findFirst()
                     .orElseThrow();
-            pauseNode(run, store, Objects.requireNonNullElse(shard.leader(), shard.replicas().getFirst().node()));
+            pauseNode(
+                    run,
+                    store,
+                    Objects.requireNonNullElse(
+                            shard.leader(), shard.replicas().getFirst().node()));
         }
     }
 
     private static void pauseNode(ScenarioRun run, String store, String node) {
         // Without the proxy of a cluster that the scenario started, only the data in socket buffers arrives late.
-        Optional<FeedReplay> replay = run.cluster.supportsFault(FaultKind.MESSAGE_FAULTS) ? Optional.of(run.cluster.startRecordingFeed(node)) : Optional.empty();
+        Optional<FeedReplay> replay = run.cluster.supportsFault(FaultKind.MESSAGE_FAULTS)
+                ? Optional.of(run.cluster.startRecordingFeed(node))
+                : Optional.empty();
         long fencedBefore = run.sumMetric(FENCED_BATCHES);
         long discardedBefore = run.sumMetric(DISCARDED_RESULTS);
-        run.operator.configureEmbedder(Map.of("latency_ms", store.equals("vector") ? SLOW_EMBEDDER_MILLIS : NORMAL_EMBEDDER_MILLIS));
+        run.operator.configureEmbedder(
+                Map.of("latency_ms", store.equals("vector") ? SLOW_EMBEDDER_MILLIS : NORMAL_EMBEDDER_MILLIS));
         run.cluster.waitFor(Duration.ofSeconds(2));
 
         run.logProgress("pausing " + node);
@@ -66,7 +74,10 @@ final class PauseAndReplay implements Scenario {
 
         replay.ifPresent(feed -> {
             feed.startReplaying();
-            run.operator.waitForValue("the replay", ClusterOperator.RECOVERY_TIMEOUT, () -> Optional.of(feed.countRemainingBatches()).filter(count -> count == 0));
+            run.operator.waitForValue(
+                    "the replay",
+                    ClusterOperator.RECOVERY_TIMEOUT,
+                    () -> Optional.of(feed.countRemainingBatches()).filter(count -> count == 0));
             run.cluster.waitFor(Duration.ofSeconds(1));
             long fencedCount = run.sumMetric(FENCED_BATCHES) - fencedBefore;
             run.recordFigure(store + "_replayed_batch_count", feed.getReplayedCount());

@@ -47,8 +47,11 @@ final class RandomFaultsScenario implements Scenario {
             loads.add(run.createLoad(ids, ScenarioRun.createReferenceShape(writeRate / loadCount, 0.0005), 500));
         }
         loads.forEach(CheckedLoad::startTraffic);
-        List<FaultKind> kinds = Arrays.stream(FaultKind.values()).filter(run.cluster::supportsFault).toList();
-        RandomFaults faults = new RandomFaults(run.cluster, run.random.split(), kinds, workspaceIds, MAX_FAULT_DURATION, run::logProgress);
+        List<FaultKind> kinds = Arrays.stream(FaultKind.values())
+                .filter(run.cluster::supportsFault)
+                .toList();
+        RandomFaults faults = new RandomFaults(
+                run.cluster, run.random.split(), kinds, workspaceIds, MAX_FAULT_DURATION, run::logProgress);
         faults.injectFaults(run.options.duration);
         run.recordFigure("fault_counts", faults.getFaultCounts());
     }

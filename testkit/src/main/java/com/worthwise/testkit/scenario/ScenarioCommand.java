@@ -31,7 +31,9 @@ public final class ScenarioCommand implements Callable<Integer> {
             "hot-split", new HotSplit(),
             "fair-import", new FairImport()));
 
-    @Parameters(paramLabel = "NAME", description = "delete-during-backlog, pause-and-replay, random-faults, hot-split or fair-import.")
+    @Parameters(
+            paramLabel = "NAME",
+            description = "delete-during-backlog, pause-and-replay, random-faults, hot-split or fair-import.")
     private String name = "";
 
     @Option(names = "--json", description = "Print the result as one JSON object, on the last line.")
@@ -50,7 +52,8 @@ public final class ScenarioCommand implements Callable<Integer> {
     public Integer call() {
         Scenario scenario = SCENARIOS.get(name);
         if (scenario == null) {
-            throw new IllegalArgumentException("unknown scenario \"" + name + "\": expected one of " + SCENARIOS.keySet());
+            throw new IllegalArgumentException(
+                    "unknown scenario \"" + name + "\": expected one of " + SCENARIOS.keySet());
         }
         double scale = Objects.requireNonNullElse(options.scale, scenario.getDefaultScale());
         if (!(scale > 0 && scale <= 10)) {
@@ -60,11 +63,14 @@ public final class ScenarioCommand implements Callable<Integer> {
         try (ProcessCluster cluster = new ProcessCluster(violations, clusterOptions.getDimensions())) {
             ClusterAccess access = clusterOptions.findRunningCluster();
             if (access == null) {
-                cluster.startCluster(clusterOptions.createSpec(scenario.getDefaultNodes(), scenario.getSettings(scale)), scenario.needsNetworkFaults());
+                cluster.startCluster(
+                        clusterOptions.createSpec(scenario.getDefaultNodes(), scenario.getSettings(scale)),
+                        scenario.needsNetworkFaults());
             } else {
                 cluster.attachCluster(access, clusterOptions.findLocalCluster());
             }
-            ScenarioRun run = new ScenarioRun(cluster, violations, options, scale, command.commandLine().getErr());
+            ScenarioRun run = new ScenarioRun(
+                    cluster, violations, options, scale, command.commandLine().getErr());
             try {
                 scenario.runScenario(run);
                 run.auditCluster();

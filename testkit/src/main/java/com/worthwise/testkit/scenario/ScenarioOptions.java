@@ -7,27 +7,50 @@ import picocli.CommandLine.Option;
 
 /** The options that shape a scenario's load. */
 final class ScenarioOptions {
-    @Option(names = "--scale", paramLabel = "F", description = "1 is the full size. The default fits one machine and a few minutes.")
-    @Nullable Double scale;
+    @Option(
+            names = "--scale",
+            paramLabel = "F",
+            description = "1 is the full size. The default fits one machine and a few minutes.")
+    @Nullable
+    Double scale;
 
-    @Option(names = "--duration", paramLabel = "TIME", description = "Duration of the faults of random-faults, such as 30m. Default: 2m.")
+    @Option(
+            names = "--duration",
+            paramLabel = "TIME",
+            description = "Duration of the faults of random-faults, such as 30m. Default: 2m.")
     Duration duration = Duration.ofMinutes(2);
 
-    @Option(names = "--write-rate", paramLabel = "N", description = "Checked writes per second, instead of the scenario's rate.")
-    @Nullable Double writesPerSecond;
+    @Option(
+            names = "--write-rate",
+            paramLabel = "N",
+            description = "Checked writes per second, instead of the scenario's rate.")
+    @Nullable
+    Double writesPerSecond;
 
-    @Option(names = "--paragraph-bytes", paramLabel = "N", description = "Size of a paragraph, which is about one chunk. Default: 800.")
+    @Option(
+            names = "--paragraph-bytes",
+            paramLabel = "N",
+            description = "Size of a paragraph, which is about one chunk. Default: 800.")
     int paragraphBytes = 800;
 
     @Option(names = "--seed", description = "Seed of the traffic and the faults. Default: 1.")
     long seed = 1;
 
-    @Option(names = "--no-latency-limits", description = "Report latencies without failing on them, for a slow or busy machine.")
+    @Option(
+            names = "--no-latency-limits",
+            description = "Report latencies without failing on them, for a slow or busy machine.")
     boolean latencyLimitsIgnored;
 
-    @Option(names = "--external-faults", description = "Something else fails machines during the run, so writes may fail and lost vectors may be embedded again.")
+    @Option(
+            names = "--external-faults",
+            description =
+                    "Something else fails machines during the run, so writes may fail and lost vectors may be embedded again.")
     boolean externalFaults;
 
-    @Option(names = "--save-logs", paramLabel = "DIR", description = "Copy the logs of the nodes to DIR/logs at the end.")
-    @Nullable Path logDirectory;
+    @Option(
+            names = "--save-logs",
+            paramLabel = "DIR",
+            description = "Copy the logs of the nodes to DIR/logs at the end.")
+    @Nullable
+    Path logDirectory;
 }

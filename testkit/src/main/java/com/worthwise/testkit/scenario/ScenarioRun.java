@@ -44,7 +44,12 @@ final class ScenarioRun {
     private final Map<String, Object> figures = new LinkedHashMap<>();
     private final Map<String, ApiConnection> nodeConnections = new HashMap<>();
 
-    ScenarioRun(ProcessCluster cluster, Violations violations, ScenarioOptions options, double scale, PrintWriter progress) {
+    ScenarioRun(
+            ProcessCluster cluster,
+            Violations violations,
+            ScenarioOptions options,
+            double scale,
+            PrintWriter progress) {
         this.cluster = cluster;
         this.violations = violations;
         this.options = options;
@@ -62,7 +67,9 @@ final class ScenarioRun {
     }
 
     List<String> createWorkspaceIds(String name, int count) {
-        return IntStream.range(0, count).mapToObj(index -> createWorkspaceId(name + index)).toList();
+        return IntStream.range(0, count)
+                .mapToObj(index -> createWorkspaceId(name + index))
+                .toList();
     }
 
     double getWriteRate(double defaultWritesPerSecond) {
@@ -74,13 +81,16 @@ final class ScenarioRun {
         return createShape(writesPerSecond, writesPerSecond * 6 / 25, workspaceDeletionRate);
     }
 
-    static CheckedTraffic.Shape createShape(double writesPerSecond, double searchesPerSecond, double workspaceDeletionRate) {
-        return new CheckedTraffic.Shape(writesPerSecond, searchesPerSecond, MEDIAN_PARAGRAPH_COUNT, workspaceDeletionRate);
+    static CheckedTraffic.Shape createShape(
+            double writesPerSecond, double searchesPerSecond, double workspaceDeletionRate) {
+        return new CheckedTraffic.Shape(
+                writesPerSecond, searchesPerSecond, MEDIAN_PARAGRAPH_COUNT, workspaceDeletionRate);
     }
 
     /** Creates a load whose first workspace has {@code pageCount} pages, the n-th 1/n as many. It is not started. */
     CheckedLoad createLoad(List<String> workspaceIds, CheckedTraffic.Shape shape, int pageCount) {
-        CheckedLoad load = new CheckedLoad(cluster, violations, random.split(), workspaceIds, shape, options.paragraphBytes);
+        CheckedLoad load =
+                new CheckedLoad(cluster, violations, random.split(), workspaceIds, shape, options.paragraphBytes);
         loads.add(load);
         for (int index = 0; index < workspaceIds.size(); index++) {
             load.addPages(load.getWorkspaces().get(index), Math.max(1, pageCount / (index + 1)));
@@ -96,7 +106,9 @@ final class ScenarioRun {
 
     void recordLatency(String name, long millis, long limitMillis) {
         recordFigure(name, millis);
-        requireCondition(options.latencyLimitsIgnored || millis <= limitMillis, name + " is " + millis + ": the limit is " + limitMillis);
+        requireCondition(
+                options.latencyLimitsIgnored || millis <= limitMillis,
+                name + " is " + millis + ": the limit is " + limitMillis);
     }
 
     void recordFigure(String name, Object value) {
@@ -113,15 +125,19 @@ final class ScenarioRun {
     }
 
     ClusterStatus getStatus(String workspaceId) {
-        return operator.waitForValue("the cluster's status", ClusterOperator.RECOVERY_TIMEOUT, () -> operator.findStatus(workspaceId));
+        return operator.waitForValue(
+                "the cluster's status", ClusterOperator.RECOVERY_TIMEOUT, () -> operator.findStatus(workspaceId));
     }
 
     /** Returns the sum of all series of {@code metricName} on the nodes that answer. */
     long sumMetric(String metricName) {
         double sum = 0;
         for (ClusterStatus.Node node : getStatus("").nodes()) {
-            ApiConnection connection = nodeConnections.computeIfAbsent(node.name(), name -> cluster.connectToNode(name, String.valueOf(node.address())));
-            byte[] body = cluster.runOnLoop(connection.getLoop(), () -> connection.sendRequest("GET", "/metrics", null)).response().body();
+            ApiConnection connection = nodeConnections.computeIfAbsent(
+                    node.name(), name -> cluster.connectToNode(name, String.valueOf(node.address())));
+            byte[] body = cluster.runOnLoop(connection.getLoop(), () -> connection.sendRequest("GET", "/metrics", null))
+                    .response()
+                    .body();
             sum += new String(body, StandardCharsets.UTF_8)
                     .lines()
                     .filter(line -> line.startsWith(metricName + " ") || line.startsWith(metricName + "{"))
@@ -143,7 +159,8 @@ final class ScenarioRun {
 
     Map<String, Object> createReport(String scenarioName) {
         Map<String, Long> outcomeCounts = new TreeMap<>();
-        loads.forEach(load -> load.getOutcomeCounts().forEach((outcome, count) -> outcomeCounts.merge(outcome, count, Long::sum)));
+        loads.forEach(load ->
+                load.getOutcomeCounts().forEach((outcome, count) -> outcomeCounts.merge(outcome, count, Long::sum)));
         Map<String, Object> report = new LinkedHashMap<>();
         report.put("scenario", scenarioName);
         report.put("scale", scale);
@@ -151,7 +168,12 @@ final class ScenarioRun {
         report.put("duration_seconds", getElapsed().toSeconds());
         report.putAll(figures);
         report.put("outcome_counts", outcomeCounts);
-        report.put("operation_count", bulkOperationCount.sum() + outcomeCounts.values().stream().mapToLong(Long::longValue).sum());
+        report.put(
+                "operation_count",
+                bulkOperationCount.sum()
+                        + outcomeCounts.values().stream()
+                                .mapToLong(Long::longValue)
+                                .sum());
         report.put("violation_count", violations.getTotalCount());
         report.put("violations", violations.getExamples());
         return report;
