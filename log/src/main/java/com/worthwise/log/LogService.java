@@ -40,6 +40,7 @@ public final class LogService implements RoleService {
     private final RaftHost raftHost;
     private final LogContext context;
     private volatile @Nullable LocalReplicas<PartitionReplica> replicas;
+    private volatile @Nullable ReplicaReconciler reconciler;
 
     public LogService(NodeContext nodeContext, RaftHost raftHost) {
         this.nodeContext = nodeContext;
@@ -68,13 +69,16 @@ public final class LogService implements RoleService {
             }
         });
         registerHandlers();
-        nodeContext.controllerLink().addParticipant(new ReplicaReconciler(nodeContext, getReplicas()));
+        reconciler = new ReplicaReconciler(nodeContext, getReplicas());
+        nodeContext.controllerLink().addParticipant(reconciler);
     }
 
     @Override
     public boolean isReady() {
-        LocalReplicas<PartitionReplica> current = replicas;
-        return current != null && current.listStatuses().stream().allMatch(ReplicaStatus::serving);
+        ReplicaReconciler current = reconciler;
+        return current != null
+                && current.hasAssignedReplicas()
+                && getReplicas().listStatuses().stream().allMatch(ReplicaStatus::serving);
     }
 
     @Override

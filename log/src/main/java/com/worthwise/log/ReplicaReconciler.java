@@ -39,9 +39,16 @@ final class ReplicaReconciler implements ControllerLink.Participant {
 
     private Map<Long, Long> removalCheckMillisByReplica = new HashMap<>();
 
+    private volatile boolean assignedReplicasPresent;
+
     ReplicaReconciler(NodeContext context, LocalReplicas<PartitionReplica> replicas) {
         this.context = context;
         this.replicas = replicas;
+    }
+
+    /** Returns true if the controller has answered, and the node has every replica that it was last assigned. */
+    boolean hasAssignedReplicas() {
+        return assignedReplicasPresent;
     }
 
     @Override
@@ -87,6 +94,7 @@ final class ReplicaReconciler implements ControllerLink.Participant {
             nextMillis.put(partitionId, dueMillis);
         }
         recoveryMillisByPartition = nextMillis;
+        assignedReplicasPresent = nextMillis.isEmpty();
     }
 
     private boolean hasUnsplitParent(PartitionLocation child, List<ReplicaStatus> statuses) {

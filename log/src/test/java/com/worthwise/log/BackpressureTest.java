@@ -12,9 +12,12 @@ import static com.worthwise.protocol.message.WriteResult.Outcome.BACKLOG_FULL;
 import static com.worthwise.protocol.message.WriteResult.Outcome.DISK_FULL;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.LogMethods;
 import com.worthwise.protocol.message.ReportBacklogRequest;
 import com.worthwise.protocol.message.Role;
+import com.worthwise.protocol.message.ShardTransition;
 import com.worthwise.protocol.message.WriteOperation;
 import com.worthwise.protocol.message.WriteResult;
 import com.worthwise.protocol.message.WriteResult.Outcome;
@@ -113,6 +116,37 @@ final class BackpressureTest {
     }
 
     @Test
+    void shardSplitDoesNotResetTheBacklog() {
+        startCluster(LogSettings.MAX_CHUNKS_PER_WORKSPACE, "20");
+        countAcceptedPages(0, 20);
+        report(Role.VECTOR, 0, 20, 20);
+        reportShard(Operations.getShardId(Role.VECTOR, Operations.UPPER_RANGE), 0, 20, 0);
+        ShardTransition split = ShardTransition.newBuilder()
+                .setTransitionId(7)
+                .setSourceShardId(Operations.getShardId(Role.VECTOR, LOWER_RANGE))
+                .addTargets(Operations.createShard(
+                        Role.VECTOR, 100, KeyRanges.createRange(ByteString.EMPTY, WORKSPACES.get(1))))
+                .addTargets(Operations.createShard(
+                        Role.VECTOR, 101, KeyRanges.createRange(WORKSPACES.get(1), Operations.SPLIT_KEY)))
+                .build();
+        cluster.callLeader(
+                PARTITION_ID,
+                LogMethods.CHANGE_PARTITION,
+                Operations.createChange(1).setPrepareTransition(split).build());
+        cluster.callLeader(
+                PARTITION_ID,
+                LogMethods.CHANGE_PARTITION,
+                Operations.createChange(2).setCommitTransitionId(7).build());
+
+        CompletableFuture<List<WriteResult>> write = cluster.startWrite(PARTITION_ID, List.of(createNewPage(0)));
+        cluster.simulation.runFor(Duration.ofMillis(100));
+        reportShard(100, 0, 20, 20);
+
+        assertThat(cluster.simulation.waitForResult(write).getFirst().getOutcome())
+                .isEqualTo(BACKLOG_FULL);
+    }
+
+    @Test
     void partitionBoundRefusesTheHeaviestWorkspaceFirst() {
         startCluster(LogSettings.MAX_CHUNKS_PER_PARTITION, "100");
 
@@ -194,7 +228,10 @@ final class BackpressureTest {
 
     /** Reports that all {@code pendingCount} chunks of the lower shard of {@code store} are in the first workspace. */
     private void report(Role store, int replicaIndex, long appliedVersion, long pendingCount) {
-        long shardId = Operations.getShardId(store, LOWER_RANGE);
+        reportShard(Operations.getShardId(store, LOWER_RANGE), replicaIndex, appliedVersion, pendingCount);
+    }
+
+    private void reportShard(long shardId, int replicaIndex, long appliedVersion, long pendingCount) {
         ReportBacklogRequest.Builder report = ReportBacklogRequest.newBuilder()
                 .setPartitionId(PARTITION_ID)
                 .setShardId(shardId)

@@ -71,9 +71,8 @@ public final class LeaderWriter {
         tracker = new BacklogTracker(state.getApplied());
         admission = new BacklogAdmission(context.limits(), state, tracker);
         lastProposalNanos = clock.getMonotonicNanos() - MIN_TICK_INTERVAL_NANOS;
-        collectingReports = state.getApplied().position().getNearBacklogBound() && !tracker.hasAllReports();
-        if (collectingReports) {
-            group.getEventLoop().schedule(REPORT_TIMEOUT, this::finishCollectingReports);
+        if (state.getApplied().position().getNearBacklogBound()) {
+            collectMissingReports();
         }
     }
 
@@ -126,7 +125,12 @@ public final class LeaderWriter {
 
     /** Accounts for a partition change that has just been applied. */
     public void recordChange() {
+        // The shards that a split creates inherit a backlog that only their first reports show.
+        boolean backlogMatters = tracker.getChunkCount() > 0 && tracker.hasAllReports() && admission.isNearBound();
         tracker.updateShards(state.getApplied());
+        if (backlogMatters) {
+            collectMissingReports();
+        }
     }
 
     /** Advances the statistics and, on an idle partition, the log time. Call it once a second. */
@@ -141,6 +145,13 @@ public final class LeaderWriter {
     /** Refuses the requests that have not been proposed. The group decides the outcome of the others. */
     public void close() {
         queue.close(group.createNotLeaderException());
+    }
+
+    private void collectMissingReports() {
+        if (!tracker.hasAllReports()) {
+            collectingReports = true;
+            group.getEventLoop().schedule(REPORT_TIMEOUT, this::finishCollectingReports);
+        }
     }
 
     private void finishCollectingReports() {
