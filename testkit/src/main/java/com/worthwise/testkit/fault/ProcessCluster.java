@@ -23,6 +23,7 @@ import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -235,7 +236,6 @@ public final class ProcessCluster implements TestCluster, AutoCloseable {
     /** Copies the log files of the nodes into {@code directory}. */
     public void saveLogs(Path directory) {
         if (localCluster != null) {
-            StateFiles.deleteRecursively(directory.resolve("logs"));
             copyTree(
                     localCluster.getLogFile(LocalCluster.EMBEDDER_NAME).resolveSibling("."), directory.resolve("logs"));
         }
@@ -303,9 +303,13 @@ public final class ProcessCluster implements TestCluster, AutoCloseable {
 
     private static void copyTree(Path source, Path target) {
         try (Stream<Path> paths = Files.walk(source)) {
-            Files.createDirectories(target.resolveSibling("."));
             for (Path path : paths.toList()) {
-                Files.copy(path, target.resolve(source.relativize(path)));
+                Path copy = target.resolve(source.relativize(path));
+                if (Files.isDirectory(path)) {
+                    Files.createDirectories(copy);
+                } else {
+                    Files.copy(path, copy, StandardCopyOption.REPLACE_EXISTING);
+                }
             }
         } catch (IOException e) {
             throw new UncheckedIOException("cannot copy " + source + " to " + target, e);
