@@ -10,6 +10,8 @@ import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.disk.DiskException;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -25,6 +27,7 @@ public final class ControllerLink {
     private static final Logger LOGGER = LoggerFactory.getLogger(ControllerLink.class);
     private static final Duration ATTEMPT_TIMEOUT = Duration.ofMillis(700);
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration FAILURE_LOG_INTERVAL = Duration.ofSeconds(30);
     private static final String ADDRESSES_PATH = "controller-addresses";
 
     private final NodeEnvironment environment;
@@ -34,6 +37,7 @@ public final class ControllerLink {
     private final ReplicaGroupClient controller;
     private final List<Participant> participants = new ArrayList<>();
     private List<String> controllerAddresses;
+    private long nextFailureLogMillis = Long.MIN_VALUE;
 
     /** A role that reports to the controller. It is called on the link's loop and must not block. */
     public interface Participant {
@@ -91,7 +95,23 @@ public final class ControllerLink {
                     participants.forEach(participant -> participant.handleHeartbeatResponse(response));
                     loop.schedule(HEARTBEAT_INTERVAL, this::sendHeartbeat);
                 },
-                _ -> loop.schedule(HEARTBEAT_INTERVAL, this::sendHeartbeat));
+                failure -> {
+                    reportFailure(RpcException.fromFailure(failure));
+                    loop.schedule(HEARTBEAT_INTERVAL, this::sendHeartbeat);
+                });
+    }
+
+    private void reportFailure(RpcException failure) {
+        long nowMillis = environment.getClock().getMonotonicMillis();
+        if (nowMillis < nextFailureLogMillis) {
+            return;
+        }
+        nextFailureLogMillis = nowMillis + FAILURE_LOG_INTERVAL.toMillis();
+        if (failure.getStatus() == RpcStatus.REJECTED) {
+            LOGGER.error("the controller refuses this node: {}", failure.getMessage());
+        } else {
+            LOGGER.warn("no controller answers at {}: {}", controller.getMemberAddresses(), failure.getMessage());
+        }
     }
 
     private void updateControllerAddresses(List<String> addresses) {
