@@ -5,51 +5,59 @@ import com.worthwise.control.message.OperationRecord;
 import com.worthwise.control.planner.ClusterView.Health;
 import com.worthwise.control.planner.PlannerLimits;
 import com.worthwise.protocol.ShardTables;
+import com.worthwise.protocol.message.NodeDescriptor;
 import com.worthwise.protocol.message.OperationStatus;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /** Waits until the planner has moved every replica off a node, and then removes the node from the registry. */
 final class DrainOperation extends Operation {
     private final String address;
+    private final Supplier<Set<String>> drainingAddresses;
     private int remainingCount;
 
-    DrainOperation(ClusterObserver cluster, OperationRecord record) {
+    DrainOperation(ClusterObserver cluster, OperationRecord record, Supplier<Set<String>> drainingAddresses) {
         super(cluster, record);
+        this.drainingAddresses = drainingAddresses;
         address = record.getDrainedAddress();
     }
 
     /** Returns the address of {@code nodeName}. Throws REJECTED if it is unknown or its replicas have nowhere to go. */
     static String validateDrain(ClusterObserver cluster, String nodeName, Set<String> drainingAddresses) {
-        NodeRegistry registry = cluster.registry();
-        TrackedNode drained = registry.findNodeByName(nodeName);
+        TrackedNode drained = cluster.registry().findNodeByName(nodeName);
         if (drained == null) {
             throw new RpcException(RpcStatus.REJECTED, "no node is named \"" + nodeName + "\"");
         }
         String address = drained.descriptor.getAddress();
-        boolean described =
-                cluster.partitions().getPartitions().stream().allMatch(partition -> partition.descriptor != null);
-        for (Role role : drained.descriptor.getRolesList()) {
+        if (cluster.countReplicas(address) > 0
+                || cluster.partitions().getPartitions().stream().anyMatch(partition -> partition.descriptor == null)) {
+            requireRemainingNodes(cluster.registry(), drained.descriptor, drainingAddresses);
+        }
+        return address;
+    }
+
+    private static void requireRemainingNodes(
+            NodeRegistry registry, NodeDescriptor drained, Set<String> drainingAddresses) {
+        for (Role role : drained.getRolesList()) {
             long remainingCount = registry.getNodes().stream()
                     .map(node -> node.descriptor)
                     .filter(node -> node.getRolesList().contains(role)
-                            && !node.getAddress().equals(address)
+                            && !node.getAddress().equals(drained.getAddress())
                             && !drainingAddresses.contains(node.getAddress())
                             && registry.getHealth(node.getAddress()) != Health.LOST)
                     .count();
             int replicaCount = PlannerLimits.getReplicationFactor(role);
-            if (role != Role.GATEWAY
-                    && remainingCount < replicaCount
-                    && (!described || cluster.countReplicas(address) > 0)) {
+            if (role != Role.GATEWAY && remainingCount < replicaCount) {
                 throw new RpcException(
                         RpcStatus.REJECTED,
-                        "draining \"" + nodeName + "\" would leave " + remainingCount + " of the " + replicaCount
-                                + " nodes that the " + ShardTables.formatRole(role) + " role needs: add a node first");
+                        "draining \"" + drained.getName() + "\" would leave " + remainingCount + " of the "
+                                + replicaCount + " nodes that the " + ShardTables.formatRole(role)
+                                + " role needs: add a node first");
             }
         }
-        return address;
     }
 
     @Override
@@ -67,6 +75,10 @@ final class DrainOperation extends Operation {
             record.getStatusBuilder().setProgress(1 - (1 - progress) * replicaCount / remainingCount);
         }
         remainingCount = replicaCount;
+        TrackedNode node = cluster.registry().findNode(address);
+        if (node != null) {
+            requireRemainingNodes(cluster.registry(), node.descriptor, drainingAddresses.get());
+        }
         setDetail("moving " + replicaCount + " replicas off node " + name);
     }
 

@@ -172,7 +172,7 @@ final class OperationManager {
             case SPLIT -> new SplitOperation(cluster, record, splitBackoff);
             case VERIFICATION -> new VerificationOperation(cluster, record);
             case COMPACTION -> new CompactionOperation(cluster, record);
-            case DRAINED_ADDRESS -> new DrainOperation(cluster, record);
+            case DRAINED_ADDRESS -> new DrainOperation(cluster, record, this::listDrainingAddresses);
             case KIND_NOT_SET ->
                 throw new IllegalStateException(
                         "operation " + record.getStatus().getOperationId() + " has no kind");

@@ -208,6 +208,18 @@ class ControllerServiceTest {
                 .isEmpty();
     }
 
+    @Test
+    void explainsADrainThatLostItsDestinationAndFinishesItWhenANodeJoins() {
+        FakeCluster cluster = FakeCluster.startCluster(4, SETTINGS);
+        cluster.nodes.get(FakeCluster.getAddress(3)).crash();
+        String operationId = cluster.startOperation(createDrain("node2"));
+        cluster.waitUntil(
+                "the drain is blocked",
+                () -> cluster.getOperation(operationId).getDetail().contains("add a node first"));
+        cluster.startNode(4);
+        assertThat(cluster.waitForOperation(operationId).getState()).isEqualTo(OperationStatus.State.SUCCEEDED);
+    }
+
     /** Each of 256 keys is one document, and each replica reports one orphan for every document that it compares. */
     @Test
     void comparesEveryKeyOnceOnEveryReplicaAcrossSplitsAndTheLossOfTheLeader() {
