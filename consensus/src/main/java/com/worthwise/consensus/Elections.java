@@ -79,8 +79,10 @@ final class Elections {
             List<Member> rivals = context.getContent().getLatestMembership().getVotersList().stream()
                     .filter(voter -> !MicroRaftModels.toEndpoint(voter).equals(formerLeader))
                     .toList();
+            // The order rotates with the group, so that one node does not win every election.
+            long rank = Math.floorMod(rivals.indexOf(context.self()) + context.groupId(), Math.max(1, rivals.size()));
             long delayMillis = state.term() == lastTermWithLeader
-                    ? FIRST_CAMPAIGN_DELAY_MILLIS + STAGGER_MILLIS * Math.max(0, rivals.indexOf(context.self()))
+                    ? FIRST_CAMPAIGN_DELAY_MILLIS + STAGGER_MILLIS * rank
                     : drawRetryDelayMillis();
             scheduleCampaign(delayMillis);
         }

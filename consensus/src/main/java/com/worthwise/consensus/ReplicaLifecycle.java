@@ -48,8 +48,6 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
     private static final long OVERLOAD_HANDOVER_INTERVAL_MILLIS = 10_000;
     /** How long a new learner is kept although the leader does not know it. */
     private static final long LEARNER_GRACE_MILLIS = 30_000;
-    /** Puts a forced recovery after every term that the unreachable voters may have used. */
-    private static final int FORCED_TERM_INCREMENT = 10_000;
 
     private final ReplicaContext context;
     private final LogContent content;
@@ -162,6 +160,7 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
         contacts.recordLoopProgress();
         long nowMillis = context.getNowMillis();
         if (engine != null) {
+            nextWarningMillis = nowMillis + WAIT_WARNING_INTERVAL_MILLIS;
             maintainEngine(engine, nowMillis);
         } else if (nowMillis >= nextWarningMillis) {
             nextWarningMillis = nowMillis + WAIT_WARNING_INTERVAL_MILLIS;
@@ -229,24 +228,9 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
             throw rejectRecovery("the group has the leader " + leadership.getLeaderAddress());
         }
         int reportedTerm = restartRule == null ? 0 : restartRule.getHighestTerm();
-        int term = Math.max(content.getTerm(), reportedTerm) + FORCED_TERM_INCREMENT;
         LOGGER.warn("forcing recovery: {} lastIndex={}", context.describeReplica(), content.getLastIndex());
         stopAllPhases("recovery was forced");
-        context.log().storeTerm(term, context.self().getReplicaId());
-        extendLogOverState();
-        long index = content.getLastIndex() + 1;
-        MembershipRecord membership = MembershipRecord.newBuilder()
-                .setPosition(Positions.createPosition(term, index))
-                .addVoters(context.self())
-                .build();
-        context.log()
-                .appendEntry(Entry.newBuilder()
-                        .setTerm(term)
-                        .setIndex(index)
-                        .setMembership(membership)
-                        .build());
-        context.log().storeCommitIndex(index);
-        context.log().syncNow();
+        ForcedRecovery.makeSoleVoter(context, state, Math.max(content.getTerm(), reportedTerm));
         markTrusted();
         resumeRaft();
     }
@@ -313,7 +297,7 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
         Runnable onCopied = () -> {
             content.raiseCommitIndex(Math.min(reports.getHighestCommitIndex(), content.getLastIndex()));
             if (Memberships.isSoleVoter(content.getLatestMembership(), context.self())) {
-                extendLogOverState();
+                ForcedRecovery.extendLogOverState(context, state);
             }
             markTrusted();
             resumeRaft();
@@ -382,20 +366,6 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
                 content.getTerm(),
                 content.getLastIndex());
         setServing(true);
-    }
-
-    /** Without other voters, nothing can supply the entries that the state has and the log has lost. */
-    private void extendLogOverState() {
-        long stateIndex = state.machine.getAppliedIndex();
-        if (stateIndex > content.getLastIndex()) {
-            state.database.flush();
-            context.log()
-                    .installSnapshot(SnapshotManifest.newBuilder()
-                            .setPosition(Positions.createPosition(content.getTerm(), stateIndex))
-                            .setMembership(content.getLatestMembership())
-                            .setStateIndex(stateIndex)
-                            .build());
-        }
     }
 
     private boolean deleteIfNotMember(MemberReports reports) {

@@ -1,0 +1,46 @@
+package com.worthwise.consensus;
+
+import com.worthwise.consensus.message.Entry;
+import com.worthwise.consensus.message.MembershipRecord;
+import com.worthwise.consensus.message.SnapshotManifest;
+
+/** Rewrites the log of a replica that continues without the other voters. The replica must take no part in Raft. */
+final class ForcedRecovery {
+    /** Puts a forced recovery after every term that the unreachable voters may have used. */
+    private static final int TERM_INCREMENT = 10_000;
+
+    private ForcedRecovery() {}
+
+    /** Durably commits the whole log, followed by a membership of this replica alone. */
+    static void makeSoleVoter(ReplicaContext context, ReplicaState state, int highestKnownTerm) {
+        ReplicaLog log = context.log();
+        int term = highestKnownTerm + TERM_INCREMENT;
+        log.storeTerm(term, context.self().getReplicaId());
+        extendLogOverState(context, state);
+        long index = context.getContent().getLastIndex() + 1;
+        log.appendEntry(Entry.newBuilder()
+                .setTerm(term)
+                .setIndex(index)
+                .setMembership(MembershipRecord.newBuilder()
+                        .setPosition(Positions.createPosition(term, index))
+                        .addVoters(context.self()))
+                .build());
+        log.storeCommitIndex(index);
+        log.syncNow();
+    }
+
+    /** Without other voters, nothing can supply the entries that the state has and the log has lost. */
+    static void extendLogOverState(ReplicaContext context, ReplicaState state) {
+        LogContent content = context.getContent();
+        long stateIndex = state.machine.getAppliedIndex();
+        if (stateIndex > content.getLastIndex()) {
+            state.database.flush();
+            context.log()
+                    .installSnapshot(SnapshotManifest.newBuilder()
+                            .setPosition(Positions.createPosition(content.getTerm(), stateIndex))
+                            .setMembership(content.getLatestMembership())
+                            .setStateIndex(stateIndex)
+                            .build());
+        }
+    }
+}
