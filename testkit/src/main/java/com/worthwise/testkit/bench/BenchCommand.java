@@ -65,6 +65,7 @@ public final class BenchCommand implements Callable<Integer> {
 
     @Option(
             names = "--merge",
+            showDefaultValue = CommandLine.Help.Visibility.NEVER,
             arity = "1..*",
             paramLabel = "FILE",
             description = "Print the combined report of each worker's --output file.")

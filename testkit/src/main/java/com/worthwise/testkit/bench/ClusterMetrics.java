@@ -1,6 +1,7 @@
 package com.worthwise.testkit.bench;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.worthwise.launcher.ClusterSpec;
 import com.worthwise.runtime.http.HttpClient;
 import com.worthwise.runtime.http.HttpRequest;
 import com.worthwise.runtime.http.HttpResponse;
@@ -25,6 +26,8 @@ import java.util.stream.Stream;
  */
 final class ClusterMetrics implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
+    private static final int ROLE_COUNT = ClusterSpec.parseRoles("all").size();
+    private static final String ALL_ROLES = "all";
     private static final String CPU_SECONDS = "process_cpu_seconds_total";
     private static final String RESIDENT_BYTES = "process_resident_memory_bytes";
     private static final String DISK_BYTES = "worthwise_disk_used_bytes";
@@ -90,7 +93,9 @@ final class ClusterMetrics implements AutoCloseable {
                     node.path("roles").valueStream().map(JsonNode::asText).collect(Collectors.joining("+"));
             nodesByAddress.computeIfAbsent(
                     node.path("address").asText(),
-                    address -> new ProcessMetrics(URI.create(scheme + "://" + address), roles));
+                    address -> new ProcessMetrics(
+                            URI.create(scheme + "://" + address),
+                            node.path("roles").size() == ROLE_COUNT ? ALL_ROLES : roles));
         }
     }
 
@@ -138,7 +143,7 @@ final class ClusterMetrics implements AutoCloseable {
             if (!embedders.contains(this)) {
                 residentBytes = (long) requireValue(text, RESIDENT_BYTES);
                 diskBytes = (long) requireValue(text, DISK_BYTES);
-                if (roles.contains("vector")) {
+                if (roles.equals(ALL_ROLES) || roles.contains("vector")) {
                     embeddedChunks.updateValue(requireValue(text, EMBEDDED_CHUNKS));
                 }
             }

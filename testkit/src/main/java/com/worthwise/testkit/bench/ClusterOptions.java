@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 
 /** The options that name a running cluster, or describe a temporary one. */
@@ -20,6 +21,7 @@ public final class ClusterOptions {
 
     @Option(
             names = "--url",
+            showDefaultValue = Visibility.NEVER,
             split = ",",
             paramLabel = "URL",
             description = "Gateways of a running cluster, with the administrator key in WORTHWISE_API_KEY.")
@@ -30,6 +32,7 @@ public final class ClusterOptions {
 
     @Option(
             names = "--embedder-url",
+            showDefaultValue = Visibility.NEVER,
             split = ",",
             paramLabel = "URL",
             description = "With --url: origins of the fake embedders, to report their CPU.")
@@ -41,7 +44,11 @@ public final class ClusterOptions {
             description = "Nodes of the temporary cluster; by default, those of cluster start.")
     private @Nullable String nodes;
 
-    @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting of the temporary cluster.")
+    @Option(
+            names = "--set",
+            showDefaultValue = Visibility.NEVER,
+            paramLabel = "KEY=VALUE",
+            description = "A setting of the temporary cluster.")
     private Map<String, String> settings = new LinkedHashMap<>();
 
     @Option(names = "--dimensions", paramLabel = "N", description = "Dimensions of the cluster's vectors.")

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The resources of all server processes. CPU times and the embedded chunk count are cumulative.
  *
- * @param cpuSecondsByRole by the roles of a process, joined by {@code +}
+ * @param cpuSecondsByRole by the roles of a process, joined by {@code +}, or {@code all}
  * @param embedderCpuSeconds null if the embedder's address is unknown
  * @param unreachableNodeCount the nodes that did not answer, whose last known values are included
  */

@@ -131,6 +131,10 @@ final class PageHistory {
         }
         Revision floor = revisions.get(floorIndex);
         if (hit.version() < floor.version) {
+            if (floor.knownNanos >= search.startNanos) {
+                // The client was suspended for so long that the revisions at the search's start have expired.
+                return null;
+            }
             return floor.isLive && floor.page.getId().equals(id) ? Kind.STALE : Kind.DELETED;
         }
         int index = revisions.size() - 1;
