@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * scheduled time. Requests are created on scheduler threads, and responses are checked on the driver's threads.
  */
 final class OpenLoopTraffic implements AutoCloseable {
-    private static final double REQUESTS_PER_SECOND_PER_THREAD = 12_000;
+    private static final double REQUESTS_PER_SECOND_PER_THREAD = 8000;
     private static final long WINDOW_NANOS = Series.WINDOW_MILLIS * 1_000_000L;
     private static final long DEGRADED_SEARCH_NANOS = 200_000_000;
     private static final long DEGRADED_WRITE_NANOS = 1_000_000_000;
