@@ -30,6 +30,7 @@ import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -37,11 +38,9 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
 
 /** The entry point of {@code bin/worthwise}. */
-@Command(
-        name = "worthwise",
-        description = "Ingestion and search for team notes.",
-        synopsisSubcommandLabel = "COMMAND",
-        subcommands = {
+@Command(name = "worthwise", description = "Ingestion and search for team notes.", synopsisSubcommandLabel = "COMMAND")
+public final class WorthwiseMain {
+    private static final List<Class<?>> COMMANDS = List.of(
             DemoCommand.class,
             ClusterCommand.class,
             NodeCommand.class,
@@ -63,8 +62,8 @@ import picocli.CommandLine.ScopeType;
             CertificatesCommand.class,
             RecoverCommand.class,
             ScenarioCommand.class
-        })
-public final class WorthwiseMain {
+        );
+
     @Option(
             names = {"-h", "--help"},
             usageHelp = true,
@@ -83,7 +82,7 @@ public final class WorthwiseMain {
 
     /** Runs one command and returns its exit code. */
     public static int runCommand(PrintWriter output, PrintWriter errors, String... arguments) {
-        CommandLine commandLine = new CommandLine(new WorthwiseMain())
+        CommandLine commandLine = createCommandLine(arguments)
                 .setOut(output)
                 .setErr(errors)
                 // "@ann" is a query or an ID, not a file of arguments.
@@ -104,6 +103,17 @@ public final class WorthwiseMain {
         }
         errors.flush();
         return exitCode;
+    }
+
+    /** Registers only the named command, if there is one, because inspecting all of them slows every start. */
+    private static CommandLine createCommandLine(String[] arguments) {
+        List<Class<?>> named = COMMANDS.stream()
+                .filter(type -> arguments.length > 0
+                        && type.getAnnotation(Command.class).name().equals(arguments[0]))
+                .toList();
+        CommandLine commandLine = new CommandLine(new WorthwiseMain());
+        (named.isEmpty() ? COMMANDS : named).forEach(commandLine::addSubcommand);
+        return commandLine;
     }
 
     private static int reportUsageError(ParameterException error) {
