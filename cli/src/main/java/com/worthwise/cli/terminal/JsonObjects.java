@@ -29,8 +29,8 @@ public final class JsonObjects {
                     ? ""
                     : " at column " + e.getLocation().getColumnNr();
             // The rest of Jackson's message describes its own configuration.
-            String reason =
-                    e.getOriginalMessage().replaceFirst("(?s) \\((start marker|bound as|for \\w+ starting).*", "");
+            String reason = e.getOriginalMessage()
+                    .replaceFirst("(?s)(: enable `| \\((start marker|bound as|for \\w+ starting)).*", "");
             throw new IllegalArgumentException(subject + " has invalid JSON" + column + ": " + reason, e);
         }
     }

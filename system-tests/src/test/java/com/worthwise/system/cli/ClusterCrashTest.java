@@ -25,6 +25,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -37,6 +38,7 @@ final class ClusterCrashTest {
     private static final int DOCUMENTS_PER_WRITER = 100;
     private static final int ROUND_COUNT = 2;
     private static final int ACKS_PER_ROUND = 3000;
+    private static final String LEADER_REFUSAL = "the group has the leader";
     private static final Duration TIMEOUT = Duration.ofMinutes(3);
 
     /** Writes to its own workspace, one request at a time, until a request fails. */
@@ -148,22 +150,14 @@ final class ClusterCrashTest {
                     .filter(shard -> shard.store().equals("log"))
                     .map(ClusterStatus.Shard::shardId)
                     .toList();
+            assertThat(runRecovery(cluster, survivor, "--controller").errors()).contains(LEADER_REFUSAL);
             Stream.of("log-1", "log-2", "log-3")
                     .filter(name -> !name.equals(survivor))
                     .forEach(cluster::killNode);
 
-            CommandResult.runOnCluster(cluster, "recover", "--node", survivor, "--controller", "--accept-data-loss")
-                    .requireOutput();
+            recoverOnceLeaderless(cluster, survivor, "--controller");
             for (String partitionId : partitionIds) {
-                CommandResult.runOnCluster(
-                                cluster,
-                                "recover",
-                                "--node",
-                                survivor,
-                                "--partition",
-                                partitionId,
-                                "--accept-data-loss")
-                        .requireOutput();
+                recoverOnceLeaderless(cluster, survivor, "--partition=" + partitionId);
             }
             long version = client.putDocument(
                             "w", "after", DocumentWrite.ofText("written after").withSourceVersion(1))
@@ -177,6 +171,20 @@ final class ClusterCrashTest {
                     .extracting(SearchResponse.Hit::documentId)
                     .containsExactlyInAnyOrder("before", "after");
         }
+    }
+
+    /** Recovery is refused until the survivor has noticed that its group lost the quorum. */
+    private static void recoverOnceLeaderless(LocalCluster cluster, String node, String groupOption) {
+        AtomicReference<CommandResult> result = new AtomicReference<>();
+        Polling.waitUntil(TIMEOUT, () -> {
+            result.set(runRecovery(cluster, node, groupOption));
+            return !result.get().errors().contains(LEADER_REFUSAL);
+        });
+        result.get().requireOutput();
+    }
+
+    private static CommandResult runRecovery(LocalCluster cluster, String node, String groupOption) {
+        return CommandResult.runOnCluster(cluster, "recover", "--node", node, groupOption, "--accept-data-loss");
     }
 
     private static void killUnderLoad(LocalCluster cluster, List<WorkspaceWriter> writers) throws Exception {
