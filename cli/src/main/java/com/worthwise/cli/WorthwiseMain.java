@@ -61,8 +61,7 @@ public final class WorthwiseMain {
             BenchCommand.class,
             CertificatesCommand.class,
             RecoverCommand.class,
-            ScenarioCommand.class
-        );
+            ScenarioCommand.class);
 
     @Option(
             names = {"-h", "--help"},
