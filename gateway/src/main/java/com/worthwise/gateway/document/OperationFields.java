@@ -30,6 +30,8 @@ final class OperationFields {
     private static final int MAX_TEXT_BYTES = 4 << 20;
     private static final int MAX_TITLE_BYTES = 4 << 10;
     private static final int MAX_READER_COUNT = 1000;
+    private static final StringList DEFAULT_READERS =
+            StringList.newBuilder().addValues("*").build();
 
     private byte @Nullable [] text;
     private @Nullable ByteString title;
@@ -109,7 +111,11 @@ final class OperationFields {
             operation.setIfVersion(ifVersion);
         }
         if (sourceVersion != null) {
-            operation.setSourceVersion(sourceVersion).setOperationDigest(computeDigest());
+            HashStream128 content = hashContent();
+            operation.setSourceVersion(sourceVersion).setOperationDigest(computeDigest(content, readers));
+            if (text != null && (readers == null || readers.equals(DEFAULT_READERS))) {
+                operation.setEquivalentDigest(computeDigest(content, readers == null ? DEFAULT_READERS : null));
+            }
         }
         return operation;
     }
@@ -118,13 +124,13 @@ final class OperationFields {
      * Hashes what the client sent, after defaults, and not the chunks or the compressed page, which a later release can
      * compute differently. The order of attributes and the notation of numbers do not matter.
      */
-    private ByteString computeDigest() {
+    private HashStream128 hashContent() {
         HashStream128 stream = Hashing.xxh3_128().hashStream().putBoolean(text != null);
         if (text != null) {
             stream.putByteArray(text);
         }
         stream.putByteArray(title == null ? new byte[0] : title.toByteArray());
-        stream.putBoolean(readers != null).putByteArray(readers == null ? new byte[0] : readers.toByteArray());
+
         List<Attribute> sorted = new ArrayList<>(attributes == null ? List.of() : attributes);
         sorted.sort(Comparator.comparing(Attribute::getName));
         for (Attribute attribute : sorted) {
@@ -137,6 +143,13 @@ final class OperationFields {
             }
             stream.putString(attribute.getName()).putByteArray(value.toByteArray());
         }
+        return stream.putInt(sorted.size());
+    }
+
+    private static ByteString computeDigest(HashStream128 content, @Nullable StringList readers) {
+        HashStream128 stream = content.copy()
+                .putByteArray(readers == null ? new byte[0] : readers.toByteArray())
+                .putBoolean(readers != null);
         return UnsafeByteOperations.unsafeWrap(stream.get().toByteArray());
     }
 

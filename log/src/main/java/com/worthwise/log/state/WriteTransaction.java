@@ -217,7 +217,10 @@ final class WriteTransaction {
                 return createResult(Outcome.STALE_SOURCE_VERSION, 0);
             }
             if (operation.getSourceVersion() == source.getSourceVersion()) {
-                return operation.getOperationDigest().equals(source.getOperationDigest())
+                boolean equivalent = !operation.getEquivalentDigest().isEmpty()
+                        && operation.getEquivalentDigest().equals(source.getOperationDigest())
+                        && previous.getReaders().equals(DEFAULT_READERS);
+                return equivalent || operation.getOperationDigest().equals(source.getOperationDigest())
                         ? createResult(Outcome.APPLIED, source.getFirstVersion())
                         : createResult(Outcome.SOURCE_VERSION_CONFLICT, 0);
             }
