@@ -1,5 +1,6 @@
 package com.worthwise.gateway;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.worthwise.gateway.auth.Authenticator;
 import com.worthwise.protocol.message.ApiKey;
@@ -11,9 +12,11 @@ import com.worthwise.routing.ControllerLink;
 import com.worthwise.routing.NodeContext;
 import com.worthwise.runtime.disk.DiskException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,6 +38,7 @@ final class DirectoryCache implements ControllerLink.Participant {
     private final Map<Long, PartitionLocation> locationsById = new TreeMap<>();
     private List<ApiKey> keys = List.of();
     private boolean keysInstalled;
+    private boolean coversAllKeys;
 
     /** 0 until the controller has answered, so that its first answer is complete. */
     private long version;
@@ -66,7 +70,7 @@ final class DirectoryCache implements ControllerLink.Participant {
 
     /** Returns true if requests can be routed and authenticated. */
     synchronized boolean isLoaded() {
-        return keysInstalled && !locationsById.isEmpty();
+        return keysInstalled && coversAllKeys;
     }
 
     @Override
@@ -93,6 +97,19 @@ final class DirectoryCache implements ControllerLink.Participant {
         // A partition is never removed, so a complete directory merges as an incremental one does.
         directory.getPartitionsList().forEach(location -> locationsById.put(location.getPartitionId(), location));
         keys = directory.getApiKeysList();
+        coversAllKeys = coversAllKeys || isEveryKeyCovered();
+    }
+
+    /** The first partitions enter the directory one by one. An empty end key is followed by the empty start key. */
+    private boolean isEveryKeyCovered() {
+        Set<ByteString> startKeys = new HashSet<>();
+        locationsById
+                .values()
+                .forEach(location -> startKeys.add(location.getRange().getStartKey()));
+        return !startKeys.isEmpty()
+                && locationsById.values().stream()
+                        .allMatch(location ->
+                                startKeys.contains(location.getRange().getEndKey()));
     }
 
     private synchronized void installKeys() {

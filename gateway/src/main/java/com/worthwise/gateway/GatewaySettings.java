@@ -13,7 +13,8 @@ public final class GatewaySettings {
     public static final Setting<Duration> WRITE_TIMEOUT = Setting.ofDuration(
             "gateway.write_timeout",
             "10s",
-            "How long a write may wait for a leader, and then for the leader's answer, before it gets 503 or 504.");
+            "How long a write may wait for a leader, and then for the leader's answer, before it gets 503 or 504."
+                    + " A write with a source_version is then sent again for as long.");
     public static final Setting<Duration> QUERY_LINGER = Setting.ofDuration(
             "gateway.query_linger",
             "2ms",

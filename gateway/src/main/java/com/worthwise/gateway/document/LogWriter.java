@@ -68,7 +68,7 @@ public final class LogWriter {
     void handleFailure(PendingWrite write, RpcException failure) {
         RpcStatus status = failure.getStatus();
         if (!status.isDefiniteRefusal()) {
-            write.recordUnknownOutcome(failure);
+            write.recordUnknownOutcome(failure, getNowMillis() + timeout.toMillis());
         }
         boolean resendable = status.isDefiniteRefusal()
                 ? status != RpcStatus.OVERLOADED && status != RpcStatus.REJECTED

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class PendingWrite {
     private final List<WriteOperation> operations;
     private final int sizeBytes;
-    private final long deadlineMillis;
+    private long deadlineMillis;
     private final CompletableFuture<List<WriteOutcome>> outcomes = new CompletableFuture<>();
     private int retryCount;
 
@@ -59,7 +59,11 @@ final class PendingWrite {
         return retryCount++;
     }
 
-    void recordUnknownOutcome(RpcException failure) {
+    /** The first unknown outcome renews the deadline, because waiting for the lost answer may have used all of it. */
+    void recordUnknownOutcome(RpcException failure, long renewedDeadlineMillis) {
+        if (unknownOutcomeCause == null) {
+            deadlineMillis = renewedDeadlineMillis;
+        }
         unknownOutcomeCause = String.valueOf(failure.getMessage());
     }
 

@@ -14,6 +14,8 @@ import com.worthwise.protocol.message.MetadataRow;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.ShardDescriptor;
 import com.worthwise.protocol.message.WorkspaceState;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -44,6 +46,7 @@ final class CandidateJoin {
     private final SearchContext context;
     private final DocumentMatcher matcher;
     private final long deadlineMillis;
+    private final boolean hasSeveralShards;
     private final Map<ByteString, DocumentState> documentsByKey = new HashMap<>();
     private final Set<Long> missingShardIds = new HashSet<>();
     private final List<Hit> hits = new ArrayList<>();
@@ -101,6 +104,8 @@ final class CandidateJoin {
         this.matcher = matcher;
         this.deadlineMillis = deadlineMillis;
         context = plan.context();
+        hasSeveralShards = plan.listShards(Role.METADATA).size() > 1
+                || plan.listShards(Role.TEXT).size() > 1;
     }
 
     /** Returns the hits of all rounds, in no particular order. */
@@ -129,7 +134,7 @@ final class CandidateJoin {
         return Objects.requireNonNull(latestCheck).getLogTimeMillis() + context.getNowMillis() - latestCheckMillis;
     }
 
-    /** Adds the hits among {@code candidates}. It fails if the version map cannot be read, or with MOVED. */
+    /** Adds the hits among {@code candidates}. It fails without the version map, or with MOVED or OVERLOADED. */
     CompletableFuture<?> joinCandidates(List<Candidate> candidates) {
         List<DocumentState> newDocuments = new ArrayList<>();
         List<ChunkState> chunks = new ArrayList<>(candidates.size());
@@ -255,6 +260,10 @@ final class CandidateJoin {
                 onResponse.accept(response);
                 return;
             }
+            RpcException failure = answer.failure();
+            if (failure != null && failure.getStatus() == RpcStatus.OVERLOADED) {
+                throw failure;
+            }
             synchronized (this) {
                 missingShardIds.add(shard.getShardId());
                 freshnessLimits.add(answer.freshness());
@@ -302,10 +311,13 @@ final class CandidateJoin {
                                 : GatewayMetrics.Event.STALE_CANDIDATE);
     }
 
-    /** Leaves a quarter of the remaining time for replacing the candidates of a shard that does not answer. */
+    /** Where another shard could replace the candidates of one that does not answer, leaves a quarter of the time. */
     private long getReadDeadlineMillis(long maxWaitMillis) {
         long nowMillis = context.getNowMillis();
-        return nowMillis + Math.clamp((deadlineMillis - nowMillis) * 3 / 4, MIN_READ_MILLIS, maxWaitMillis);
+        long remainingMillis = deadlineMillis - nowMillis;
+        return nowMillis
+                + Math.clamp(
+                        hasSeveralShards ? remainingMillis * 3 / 4 : remainingMillis, MIN_READ_MILLIS, maxWaitMillis);
     }
 
     private static List<ByteString> listKeys(List<DocumentState> documents) {

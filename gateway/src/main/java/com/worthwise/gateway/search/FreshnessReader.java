@@ -2,6 +2,7 @@ package com.worthwise.gateway.search;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import com.worthwise.protocol.ShardTables;
 import com.worthwise.protocol.message.CheckVersionsResponse;
 import com.worthwise.protocol.message.Freshness;
 import com.worthwise.protocol.message.Role;
@@ -27,9 +28,9 @@ public final class FreshnessReader {
         long committedVersion = check.getWorkspace().getLatestVersion();
         return ShardPlan.runWithPlan(context, workspaceKey, startMillis + 2 * TIMEOUT_MILLIS, plan -> {
                     List<CompletableFuture<Freshness>> limits = new ArrayList<>();
-                    readStore(plan, Role.VECTOR, ShardRequest.forVectorFreshness(workspaceKey, TIMEOUT_MILLIS), limits);
-                    readStore(plan, Role.METADATA, ShardRequest.forMetadata(List.of()), limits);
-                    readStore(plan, Role.TEXT, ShardRequest.forTexts(List.of()), limits);
+                    for (Role store : ShardTables.STORE_ROLES) {
+                        readStore(plan, store, ShardRequest.forFreshness(store, workspaceKey, TIMEOUT_MILLIS), limits);
+                    }
                     return Futures.collectResults(limits);
                 })
                 .thenApply(limits -> FreshnessReport.combineLimits(

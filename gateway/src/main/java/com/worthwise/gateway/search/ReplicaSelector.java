@@ -15,13 +15,13 @@ import java.util.function.Supplier;
 /**
  * Orders the replicas of a shard for a read. Thread-safe.
  *
- * <p>A workspace keeps to one replica, so that each replica caches its share of the workspaces only. A replica is
- * avoided for a while after it refused or lagged, and so is a node that went silent, until it answers again. Once per
+ * <p>A workspace keeps to one replica, so that each replica caches its share of the workspaces only. A replica that
+ * refused or lagged is avoided until a probe finds it current, and a silent node until it answers again. Once per
  * {@link #PROBE_INTERVAL_MILLIS}, one read tries a silent node, and hedging protects that read.
  */
 final class ReplicaSelector {
     private static final long PROBE_INTERVAL_MILLIS = 500;
-    private static final long AVOIDANCE_MILLIS = 3000;
+    private static final long AVOIDANCE_MILLIS = 60_000;
 
     /** Replicas and shards are replaced over time. The state is a hint, so a full map is simply cleared. */
     private static final int MAX_ENTRY_COUNT = 65_536;
@@ -62,7 +62,7 @@ final class ReplicaSelector {
         int healthyCount = 0;
         for (int offset = 0; offset < replicaCount; offset++) {
             Replica replica = shard.getReplicas(Math.floorMod(hash + shard.getShardId() + offset, replicaCount));
-            if (isAvoided(replica, nowMillis, healthyCount == 0)) {
+            if (isReplicaAvoided(replica, nowMillis) || isNodeAvoided(replica, nowMillis, healthyCount == 0)) {
                 ordered.add(replica);
             } else {
                 ordered.add(healthyCount++, replica);
@@ -92,6 +92,20 @@ final class ReplicaSelector {
         avoidanceEndMillisByReplicaId.put(replica.getReplicaId(), clock.getMonotonicMillis() + AVOIDANCE_MILLIS);
     }
 
+    void restoreReplica(Replica replica) {
+        avoidanceEndMillisByReplicaId.remove(replica.getReplicaId());
+    }
+
+    boolean hasAvoidedReplica(ShardDescriptor shard) {
+        long nowMillis = clock.getMonotonicMillis();
+        for (Replica replica : shard.getReplicasList()) {
+            if (isReplicaAvoided(replica, nowMillis)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Limits the hedges against slow but responsive nodes to a small share of reads, which an overload survives. */
     boolean tryAcquireHedge() {
         return hedgeCredit.getAndUpdate(credit -> credit >= READS_PER_HEDGE ? credit - READS_PER_HEDGE : credit)
@@ -117,11 +131,12 @@ final class ReplicaSelector {
         return getShard(shard).lastFreshness;
     }
 
-    private boolean isAvoided(Replica replica, long nowMillis, boolean mayProbe) {
+    private boolean isReplicaAvoided(Replica replica, long nowMillis) {
         Long avoidanceEndMillis = avoidanceEndMillisByReplicaId.get(replica.getReplicaId());
-        if (avoidanceEndMillis != null && nowMillis < avoidanceEndMillis) {
-            return true;
-        }
+        return avoidanceEndMillis != null && nowMillis < avoidanceEndMillis;
+    }
+
+    private boolean isNodeAvoided(Replica replica, long nowMillis, boolean mayProbe) {
         NodeState node = getNode(replica.getAddress());
         if (node.silent && mayProbe && nowMillis >= node.nextProbeMillis) {
             node.nextProbeMillis = nowMillis + PROBE_INTERVAL_MILLIS;

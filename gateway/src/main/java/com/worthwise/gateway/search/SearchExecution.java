@@ -29,8 +29,6 @@ final class SearchExecution {
     /** A vector replica that is this far behind is compared with its peers in the background. */
     private static final long SUSPICIOUS_LAG_MILLIS = 500;
 
-    private static final int LAG_PROBE_TIMEOUT_MILLIS = 500;
-
     private final ShardPlan plan;
     private final SearchContext context;
     private final SearchQuery query;
@@ -176,7 +174,7 @@ final class SearchExecution {
             limits.add(scan.freshness());
             if (scan.freshness().getVersion() < committedVersion
                     && logTimeMillis - scan.freshness().getLogTimeMillis() > SUSPICIOUS_LAG_MILLIS) {
-                probeReplicaLag(scan);
+                plan.probeReplicas(scan.shard(), scan.freshness().getVersion() + 1);
             }
         }
         boolean candidatesRemain =
@@ -186,17 +184,6 @@ final class SearchExecution {
                 || join.hasMissingShard()
                 || (hits.size() < query.getTopK() && candidatesRemain);
         return new SearchResult(hits, FreshnessReport.combineLimits(committedVersion, logTimeMillis, limits), partial);
-    }
-
-    /** Asks every replica for the next version. If only a peer has it, {@link ShardRead} has this replica avoided. */
-    private void probeReplicaLag(ShardAnswer<SearchVectorsResponse> scan) {
-        if (scan.shard().getReplicasCount() > 1 && context.selector().tryAcquireLagProbe(scan.shard())) {
-            plan.readShard(
-                    scan.shard(),
-                    ShardRequest.forVectorFreshness(plan.workspaceKey(), LAG_PROBE_TIMEOUT_MILLIS),
-                    scan.freshness().getVersion() + 1,
-                    context.getNowMillis() + LAG_PROBE_TIMEOUT_MILLIS);
-        }
     }
 
     private long getRemainingMillis() {

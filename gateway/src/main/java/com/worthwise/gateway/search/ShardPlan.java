@@ -6,6 +6,7 @@ import com.worthwise.gateway.metrics.GatewayMetrics;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.ShardTables;
+import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.PartitionDescriptor;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.ShardDescriptor;
@@ -16,6 +17,7 @@ import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -23,8 +25,14 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The shards that cover one workspace exactly once, taken from one descriptor of its partition. */
-record ShardPlan(SearchContext context, ByteString workspaceKey, PartitionRoute route, PartitionDescriptor descriptor) {
+record ShardPlan(
+        SearchContext context,
+        ByteString workspaceKey,
+        PartitionRoute route,
+        PartitionDescriptor descriptor,
+        Map<Role, List<ShardDescriptor>> shardsByStore) {
     private static final Duration REPLAN_DELAY = Duration.ofMillis(10);
+    private static final int PROBE_TIMEOUT_MILLIS = 500;
 
     /** Runs {@code action} on the current plan, and on a new one after each MOVED failure before the deadline. */
     static <T> CompletableFuture<T> runWithPlan(
@@ -44,7 +52,7 @@ record ShardPlan(SearchContext context, ByteString workspaceKey, PartitionRoute 
     }
 
     List<ShardDescriptor> listShards(Role store) {
-        return ShardTables.findShards(descriptor, store, Keys.getPrefixRange(workspaceKey));
+        return shardsByStore.getOrDefault(store, List.of());
     }
 
     /** Groups {@code items} by the shard of {@code store} that holds their document key. */
@@ -86,6 +94,15 @@ record ShardPlan(SearchContext context, ByteString workspaceKey, PartitionRoute 
         return new ShardRead<>(this, shard, request, minVersion, deadlineMillis).start();
     }
 
+    /** Finds out in the background, at a limited rate, which replicas of {@code shard} have {@code version}. */
+    void probeReplicas(ShardDescriptor shard, long version) {
+        if (shard.getReplicasCount() > 1 && context.selector().tryAcquireLagProbe(shard)) {
+            ShardRequest<?, ?> request =
+                    ShardRequest.forFreshness(shard.getStore(), workspaceKey, PROBE_TIMEOUT_MILLIS);
+            new ShardRead<>(this, shard, request, version, context.getNowMillis() + PROBE_TIMEOUT_MILLIS).startProbe();
+        }
+    }
+
     static RpcException createMovedFailure() {
         return new RpcException(RpcStatus.MOVED, "the workspace's shards changed during the request");
     }
@@ -95,12 +112,23 @@ record ShardPlan(SearchContext context, ByteString workspaceKey, PartitionRoute 
         PartitionRouter router = context.router();
         CompletableFuture<ShardPlan> plan = router.resolveRoute(workspaceKey)
                 .thenCompose(route -> router.resolveDescriptor(route)
-                        .thenApply(descriptor -> new ShardPlan(context, workspaceKey, route, descriptor)));
+                        .thenApply(descriptor -> new ShardPlan(
+                                context, workspaceKey, route, descriptor, findShards(descriptor, workspaceKey))));
         return Futures.failAfterTimeout(
                 plan,
                 context.environment().getTimer(),
                 Duration.ofMillis(Math.max(1, deadlineMillis - context.getNowMillis())),
                 () -> new RpcException(RpcStatus.TIMEOUT, "the workspace's log partition did not return its shards"));
+    }
+
+    private static Map<Role, List<ShardDescriptor>> findShards(
+            PartitionDescriptor descriptor, ByteString workspaceKey) {
+        KeyRange range = Keys.getPrefixRange(workspaceKey);
+        Map<Role, List<ShardDescriptor>> shardsByStore = new EnumMap<>(Role.class);
+        for (Role store : ShardTables.STORE_ROLES) {
+            shardsByStore.put(store, ShardTables.findShards(descriptor, store, range));
+        }
+        return shardsByStore;
     }
 
     private <T> CompletableFuture<T> runAction(Function<ShardPlan, CompletableFuture<T>> action) {

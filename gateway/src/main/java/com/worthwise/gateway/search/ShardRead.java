@@ -42,6 +42,7 @@ final class ShardRead<Q extends MessageLite, R extends MessageLite> {
     private final CompletableFuture<ShardAnswer<R>> result = new CompletableFuture<>();
 
     private volatile EventLoop.@Nullable ScheduledTask nextCheck;
+    private volatile boolean probing;
     private long nextRefreshMillis;
     private @Nullable R freshestResponse;
     private @Nullable RpcException lastFailure;
@@ -81,6 +82,14 @@ final class ShardRead<Q extends MessageLite, R extends MessageLite> {
         return result;
     }
 
+    /** Asks every replica once, only to update the selector. */
+    void startProbe() {
+        probing = true;
+        for (Attempts attempts = claimReplica(false); attempts != null; attempts = claimReplica(false)) {
+            callReplica(attempts);
+        }
+    }
+
     /** Returns the first replica that was not tried, or with {@code mayRepeat} the one that has been idle longest. */
     private synchronized @Nullable Attempts claimReplica(boolean mayRepeat) {
         Attempts chosen = null;
@@ -102,9 +111,12 @@ final class ShardRead<Q extends MessageLite, R extends MessageLite> {
     }
 
     private void sendAttempt(@Nullable Attempts attempts) {
-        if (attempts == null || result.isDone()) {
-            return;
+        if (attempts != null && !result.isDone()) {
+            callReplica(attempts);
         }
+    }
+
+    private void callReplica(Attempts attempts) {
         long remainingMillis = Math.max(1, deadlineMillis - context.getNowMillis());
         ReadTarget target = ReadTarget.newBuilder()
                 .setReplicaId(attempts.replica.getReplicaId())
@@ -139,7 +151,9 @@ final class ShardRead<Q extends MessageLite, R extends MessageLite> {
             }
             avoidOvertakenReplicas(getVersion(freshestResponse));
         }
-        if (sufficient) {
+        if (sufficient && probing) {
+            selector.restoreReplica(attempts.replica);
+        } else if (sufficient) {
             finishRead();
         } else {
             sendAttempt(claimReplica(false));
@@ -260,7 +274,9 @@ final class ShardRead<Q extends MessageLite, R extends MessageLite> {
             }
         }
         cancelCheck();
-        result.complete(answer);
+        if (result.complete(answer) && answer.response() != null && !probing && selector.hasAvoidedReplica(shard)) {
+            plan.probeReplicas(shard, answer.freshness().getVersion());
+        }
     }
 
     private void failRead(RpcException failure) {

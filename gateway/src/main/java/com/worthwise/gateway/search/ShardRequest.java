@@ -10,6 +10,7 @@ import com.worthwise.protocol.message.GetChunkTextsResponse;
 import com.worthwise.protocol.message.GetMetadataRequest;
 import com.worthwise.protocol.message.GetMetadataResponse;
 import com.worthwise.protocol.message.ReadTarget;
+import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.SearchVectorsRequest;
 import com.worthwise.protocol.message.SearchVectorsResponse;
 import com.worthwise.runtime.rpc.RpcMethod;
@@ -27,12 +28,18 @@ record ShardRequest<Q extends MessageLite, R extends MessageLite>(
                 SearchVectorsResponse::getFreshness);
     }
 
-    static ShardRequest<SearchVectorsRequest, SearchVectorsResponse> forVectorFreshness(
-            ByteString workspaceKey, int timeoutMillis) {
-        return forVectors(SearchVectorsRequest.newBuilder()
-                .setWorkspaceKey(workspaceKey)
-                .setTimeoutMillis(timeoutMillis)
-                .build());
+    /** Returns a read that asks a shard of {@code store} for nothing but its freshness. */
+    static ShardRequest<?, ?> forFreshness(Role store, ByteString workspaceKey, int timeoutMillis) {
+        return switch (store) {
+            case VECTOR ->
+                forVectors(SearchVectorsRequest.newBuilder()
+                        .setWorkspaceKey(workspaceKey)
+                        .setTimeoutMillis(timeoutMillis)
+                        .build());
+            case METADATA -> forMetadata(List.of());
+            case TEXT -> forTexts(List.of());
+            default -> throw new IllegalArgumentException("role " + store + " is not a store");
+        };
     }
 
     static ShardRequest<GetMetadataRequest, GetMetadataResponse> forMetadata(List<ByteString> documentKeys) {
