@@ -34,7 +34,7 @@ import java.util.function.Supplier;
 public final class SimulatedCluster implements TestCluster {
     public static final String SEPARATE_ROLES = "log=3,text=2,metadata=2,vector=2,gateway=2";
 
-    private static final String API_KEY = "simulated-administrator-key";
+    public static final String API_KEY = "simulated-administrator-key";
     private static final int DIMENSIONS = 64;
     private static final List<Role> ALL_ROLES = List.of(Role.LOG, Role.TEXT, Role.METADATA, Role.VECTOR, Role.GATEWAY);
     private static final SimulatedNetwork.Faults MESSAGE_FAULTS =

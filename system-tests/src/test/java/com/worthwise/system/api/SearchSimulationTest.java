@@ -1,0 +1,202 @@
+package com.worthwise.system.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.LogMethods;
+import com.worthwise.protocol.StoreMethods;
+import com.worthwise.protocol.message.SearchVectorsResponse;
+import com.worthwise.runtime.rpc.RpcMethod;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Searches while stores lag or nodes fail. All times are virtual. */
+class SearchSimulationTest {
+    private final SimulatedApi api = new SimulatedApi(1, Map.of());
+    private final TestWorkspace workspace = api.workspace;
+
+    @ParameterizedTest
+    @ValueSource(strings = {"delete", "put", "patch"})
+    void refillsPast1000StaleCandidates(String kind) {
+        workspace.writeOperations(
+                1000, index -> workspace.createOperation("put", "near" + index, "text", "apple banana cherry"));
+        workspace.writeOperations(
+                12,
+                index -> workspace.createOperation(
+                        "put", "far" + index, "text", "other words" + index, "attributes", Map.of("index", index)));
+        api.waitUntilSettled();
+        api.stallFeed("vector");
+        Object[] fields = switch (kind) {
+            case "put" -> new Object[] {"text", "replaced"};
+            case "patch" -> new Object[] {"readers", List.of("ann")};
+            default -> new Object[0];
+        };
+        workspace.writeOperations(1000, index -> workspace.createOperation(kind, "near" + index, fields));
+
+        Reply reply = workspace.searchDocuments("{'query': 'apple banana cherry'}");
+        assertThat(reply.listHitValues("document_id")).hasSize(10).allMatch(id -> id.startsWith("far"));
+        assertThat(reply.isPartial()).isFalse();
+        assertThat(reply.getFreshness("searchable_version")).isLessThan(reply.getFreshness("committed_version"));
+        assertThat(api.readCounter("search.stale.candidates")).isEqualTo(1000);
+
+        Reply all = workspace.searchDocuments("{'query': 'apple banana cherry', 'top_k': 50}");
+        assertThat(all.listHitValues("document_id")).hasSize(12);
+        assertThat(all.isPartial()).isFalse();
+        assertThat(workspace
+                        .searchDocuments("{'query': 'apple', 'filter': {'index': 7}}")
+                        .listHitValues("document_id"))
+                .containsExactly("far7");
+    }
+
+    @Test
+    void documentKeepsOneVersionAcrossRefillRounds() {
+        String page = "apple banana ".repeat(55) + "\n\n" + "apple other words ".repeat(40);
+        long version = workspace
+                .putDocument("page", Map.of("text", page, "title", "first"))
+                .getVersion();
+        workspace.putText("stale", "apple banana apple banana cherry");
+        api.waitUntilSettled();
+        api.stallFeed("vector");
+        workspace.deleteDocument("stale").requireSuccess();
+
+        // The first round takes the page's first chunk and the stale one. Hold its text response while the page
+        // changes.
+        List<Runnable> heldResponses = new ArrayList<>();
+        api.simulation.getNetwork().setInterceptor((message, deliver) -> {
+            if (message.response() && message.method().equals(StoreMethods.GET_CHUNK_TEXTS)) {
+                heldResponses.add(() -> deliver.accept(message.payload()));
+            } else if (!message.method().equals(LogMethods.FETCH_CHANGES)
+                    || !message.receiver().startsWith("vector")) {
+                deliver.accept(message.payload());
+            }
+        });
+        CompletableFuture<Reply> search =
+                workspace.startSearch("{'query': 'apple banana', 'top_k': 2, 'timeout_ms': 10000}");
+        api.simulation.runFor(Duration.ofMillis(200));
+        workspace.patchDocument("page", "{'title': 'second'}").requireSuccess();
+        api.simulation.runFor(Duration.ofMillis(500));
+        assertThat(search).isNotDone();
+        api.stallFeed("vector");
+        heldResponses.forEach(Runnable::run);
+
+        Reply reply = api.client.waitForReply(search);
+        assertThat(api.readCounter("search.stale.candidates")).isEqualTo(1);
+        assertThat(reply.listHitValues("chunk_index")).containsExactly("0", "1");
+        assertThat(reply.listHitValues("version")).containsOnly(String.valueOf(version));
+        assertThat(reply.listHitValues("title")).containsOnly("first");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"text", "metadata"})
+    void laggingStoreLowersFreshnessInsteadOfServingOldContent(String store) {
+        workspace.putText("kept", "apple kept");
+        workspace.putText("edited", "apple old");
+        api.waitUntilSettled();
+        api.stallFeed(store);
+        long version = workspace.putText("edited", "apple new");
+        api.simulation.runFor(Duration.ofSeconds(3));
+
+        Reply reply = workspace.searchDocuments("{'query': 'apple'}");
+        assertThat(reply.listHitValues("text")).containsExactly("apple kept");
+        assertThat(reply.isPartial()).isTrue();
+        assertThat(reply.getFreshness("searchable_version")).isLessThan(version);
+        assertThat(reply.getFreshness("lag_ms")).isBetween(3000L, 9000L);
+        assertThat(workspace.getWorkspace().getFreshness("searchable_version")).isLessThan(version);
+        workspace
+                .searchDocuments(Map.of("query", "apple", "min_version", version))
+                .requireProblem(503, "version_not_searchable");
+        api.simulation.getNetwork().removeInterceptor();
+        assertThat(workspace.searchAllChunks().listHitValues("text"))
+                .containsExactlyInAnyOrder("apple kept", "apple new");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"text-1", "text-2", "metadata-1", "metadata-2", "vector-1", "vector-2"})
+    void pausedOrKilledStoreNodeCostsOneHedgeDelay(String node) {
+        workspace.putText("page", "apple");
+        api.waitUntilSettled();
+        api.cluster.pauseNode(node);
+        checkSearchesWithin(100);
+        assertThat(api.readCounter("hedged.reads")).isLessThan(10);
+        api.cluster.killNode(node);
+        checkSearchesWithin(100);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"text-1", "text-2", "metadata-1", "metadata-2", "vector-1", "vector-2"})
+    void avoidsReplicaThatIsCutOffFromTheLog(String node) {
+        workspace.putText("page", "old");
+        api.waitUntilSettled();
+        api.stallFeed(node);
+        workspace.putText("page", "apple");
+        for (int index = 0; index < 100; index++) {
+            workspace.searchDocuments("{'query': 'apple'}").requireSuccess();
+            api.simulation.runFor(Duration.ofMillis(100));
+        }
+        checkSearchesWithin(100);
+        api.simulation.runFor(Duration.ofSeconds(2));
+        checkSearchesWithin(100);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void searchesThroughAnElection(boolean killed) {
+        workspace.putText("page", "apple");
+        api.waitUntilSettled();
+        if (killed) {
+            api.cluster.killNode(api.findLogLeader());
+        } else {
+            api.cluster.pauseNode(api.findLogLeader());
+        }
+        checkSearchesWithin(1000);
+    }
+
+    @Test
+    void missingShardIsPartialAndMissingVersionMapOrVectorStoreIsUnavailable() {
+        workspace.writeOperations(
+                40, index -> workspace.createOperation("put", "d" + index, "text", "apple number" + index));
+        api.waitUntilSettled();
+        api.splitShard("vector");
+        assertThat(workspace.searchAllChunks().listHitValues("text"))
+                .hasSize(40)
+                .doesNotHaveDuplicates();
+
+        ByteString documentKey = Keys.createDocumentKey(Keys.createWorkspaceKey(workspace.id()), "d0");
+        api.dropMessages(message -> message.payload() instanceof SearchVectorsResponse response
+                && response.getCandidatesList().stream()
+                        .anyMatch(candidate -> candidate.getDocumentKey().equals(documentKey)));
+        Reply reply = workspace.searchDocuments("{'query': 'apple', 'top_k': 100}");
+        assertThat(reply.isPartial()).isTrue();
+        assertThat(reply.listHitValues("document_id")).isNotEmpty().doesNotContain("d0");
+
+        for (RpcMethod<?, ?> method : List.of(StoreMethods.GET_METADATA, StoreMethods.GET_CHUNK_TEXTS)) {
+            api.dropMessages(message -> message.method().equals(method));
+            assertThat(workspace.searchDocuments("{'query': 'apple'}").isPartial())
+                    .isTrue();
+        }
+        for (RpcMethod<?, ?> method : List.of(StoreMethods.SEARCH_VECTORS, LogMethods.CHECK_VERSIONS)) {
+            api.dropMessages(message -> message.method().equals(method));
+            long startMillis = api.getNowMillis();
+            workspace.searchDocuments("{'query': 'apple', 'timeout_ms': 700}").requireProblem(503, "unavailable");
+            assertThat(api.getNowMillis() - startMillis).isLessThan(750);
+        }
+    }
+
+    private void checkSearchesWithin(long maxMillis) {
+        for (int index = 0; index < 50; index++) {
+            long startMillis = api.getNowMillis();
+            Reply reply = workspace.searchDocuments("{'query': 'apple'}");
+            assertThat(reply.listHitValues("text")).containsExactly("apple");
+            assertThat(reply.isPartial()).isFalse();
+            assertThat(api.getNowMillis() - startMillis).isLessThanOrEqualTo(maxMillis);
+            api.simulation.runFor(Duration.ofMillis(50));
+        }
+    }
+}

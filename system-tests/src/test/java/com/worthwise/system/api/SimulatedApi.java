@@ -1,0 +1,106 @@
+package com.worthwise.system.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.worthwise.gateway.GatewayService;
+import com.worthwise.protocol.LogMethods;
+import com.worthwise.runtime.http.HttpClient;
+import com.worthwise.runtime.settings.Settings;
+import com.worthwise.simulator.SimulatedNetwork;
+import com.worthwise.simulator.Simulation;
+import com.worthwise.system.simulation.SimulatedCluster;
+import java.net.URI;
+import java.time.Duration;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/** A simulated cluster with one process for each role, and a workspace that is reached through {@code gateway-1}. */
+final class SimulatedApi {
+    static final String GATEWAY = "gateway-1";
+
+    final SimulatedCluster cluster;
+    final Simulation simulation;
+    final ApiClient client;
+    final TestWorkspace workspace;
+
+    SimulatedApi(long seed, Map<String, String> settings) {
+        cluster = new SimulatedCluster(seed, SimulatedCluster.SEPARATE_ROLES, settings);
+        simulation = cluster.getSimulation();
+        HttpClient connection = simulation
+                .startNode("api-client:1", Settings.DEFAULTS)
+                .createHttpClient(URI.create("http://" + SimulatedCluster.getAddress(GATEWAY)));
+        client = ApiClient.createClient(
+                request -> connection.sendRequest(request, ApiClient.TIMEOUT),
+                simulation::waitForResult,
+                SimulatedCluster.API_KEY);
+        workspace = new TestWorkspace(client, "workspace-" + seed);
+    }
+
+    /** Drops the messages that {@code selector} accepts. It replaces any earlier interceptor. */
+    void dropMessages(Predicate<SimulatedNetwork.Message> selector) {
+        simulation.getNetwork().setInterceptor((message, deliver) -> {
+            if (!selector.test(message)) {
+                deliver.accept(message.payload());
+            }
+        });
+    }
+
+    /** Keeps further changes from the nodes whose name starts with {@code namePrefix}. They go on serving reads. */
+    void stallFeed(String namePrefix) {
+        dropMessages(message -> message.method().equals(LogMethods.FETCH_CHANGES)
+                && message.receiver().startsWith(namePrefix));
+    }
+
+    /** Lets the second replica of each shard catch up too. */
+    void waitUntilSettled() {
+        workspace.searchAllChunks();
+        simulation.runFor(Duration.ofSeconds(3));
+    }
+
+    void splitShard(String store) {
+        String uri = "/v1/admin/operations/"
+                + client.sendRequest("POST", "/v1/admin/splits", Map.of("store", store, "workspace_id", workspace.id()))
+                        .requireStatus(202)
+                        .path("operation_id")
+                        .asText();
+        for (int second = 0; second < 60 && getState(uri).equals("running"); second++) {
+            simulation.runFor(Duration.ofSeconds(1));
+        }
+        assertThat(getState(uri)).isEqualTo("succeeded");
+    }
+
+    String findLogLeader() {
+        return client.sendRequest("GET", "/v1/admin/cluster?workspace_id=" + workspace.id())
+                .requireSuccess()
+                .path("shards")
+                .valueStream()
+                .filter(shard -> shard.path("store").asText().equals("log"))
+                .findFirst()
+                .orElseThrow()
+                .path("leader")
+                .asText();
+    }
+
+    GatewayService getGateway() {
+        return (GatewayService) cluster.getNode(GATEWAY).getGateway();
+    }
+
+    long getNowMillis() {
+        return simulation.getNowNanos() / 1_000_000;
+    }
+
+    double readCounter(String name) {
+        return cluster.findProcess(GATEWAY)
+                .getMeterRegistry()
+                .get("worthwise.gateway." + name)
+                .counter()
+                .count();
+    }
+
+    private String getState(String operationUri) {
+        return client.sendRequest("GET", operationUri)
+                .requireSuccess()
+                .path("state")
+                .asText();
+    }
+}

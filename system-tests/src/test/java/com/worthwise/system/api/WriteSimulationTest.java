@@ -1,0 +1,182 @@
+package com.worthwise.system.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.worthwise.protocol.ControlMethods;
+import com.worthwise.protocol.message.WriteResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Writes with lost messages, failed leaders and overload. All times are virtual. */
+class WriteSimulationTest {
+    private final SimulatedApi api = new SimulatedApi(2, Map.of("gateway.max_concurrent_writes", "20"));
+    private final TestWorkspace workspace = api.workspace;
+
+    /** The write requests that a leader processed. A redirect by a follower has no effect and is not counted. */
+    private int acceptedRequestCount;
+
+    @Test
+    void lostResponseIsAnUnknownOutcomeAndIsNotResent() {
+        long version = workspace.putText("page", "first");
+        loseFirstWriteResponse();
+        Reply conditional = workspace.putDocument("page", "{'text': 'second'}", "If-Match", "\"" + version + "\"");
+        assertThat(conditional
+                        .requireProblem(504, "outcome_unknown")
+                        .path("retryable")
+                        .asBoolean())
+                .isTrue();
+        assertThat(acceptedRequestCount).isEqualTo(1);
+
+        loseFirstWriteResponse();
+        Reply plain = workspace.putDocument("page", "{'text': 'third'}");
+        assertThat(plain.requireProblem(504, "outcome_unknown")
+                        .path("retryable")
+                        .asBoolean())
+                .isFalse();
+        assertThat(acceptedRequestCount).isEqualTo(1);
+        assertThat(workspace.getDocument("page").requireSuccess().path("text").asText())
+                .isEqualTo("third");
+    }
+
+    @Test
+    void writeWithSourceVersionIsResentAndAppliedOnce() {
+        workspace.putText("page", "first");
+        loseFirstWriteResponse();
+        CompletableFuture<Reply> put = startPut("page", "{'text': 'second', 'source_version': 1}");
+        api.simulation.runFor(Duration.ofMillis(100));
+        long version = workspace.getDocument("page").getVersion();
+
+        assertThat(api.client.waitForReply(put).getVersion()).isEqualTo(version);
+        assertThat(acceptedRequestCount).isEqualTo(2);
+        assertThat(workspace.getWorkspace().getFreshness("committed_version")).isEqualTo(version);
+    }
+
+    @Test
+    void refusedResendIsAnUnknownOutcome() {
+        workspace.putText("page", "first");
+        loseFirstWriteResponse();
+        CompletableFuture<Reply> put = startPut("page", "{'text': 'second', 'source_version': 1}");
+        api.simulation.runFor(Duration.ofMillis(50));
+        workspace.putDocument("page", "{'text': 'third', 'source_version': 2}").requireSuccess();
+
+        assertThat(api.client
+                        .waitForReply(put)
+                        .requireProblem(504, "outcome_unknown")
+                        .path("retryable")
+                        .asBoolean())
+                .isTrue();
+        assertThat(acceptedRequestCount).isEqualTo(3);
+    }
+
+    @Test
+    void writesWaitForTheNewLeaderInsteadOfReachingThePausedOne() {
+        workspace.putText("page", "first");
+        api.waitUntilSettled();
+        api.cluster.pauseNode(api.findLogLeader());
+        long startMillis = api.getNowMillis();
+        CompletableFuture<Reply> stalled = startPut("stalled", "{'text': 'a'}");
+        CompletableFuture<Reply> idempotent = startPut("idempotent", "{'text': 'a', 'source_version': 1}");
+        api.simulation.runFor(Duration.ofMillis(200));
+
+        workspace.putText("page", "second");
+        assertThat(api.getNowMillis() - startMillis).isLessThan(1500);
+        api.client.waitForReply(stalled).requireProblem(504, "outcome_unknown");
+        api.client.waitForReply(idempotent).requireSuccess();
+        assertThat(api.getNowMillis() - startMillis).isLessThan(2500);
+    }
+
+    @Test
+    void writeWithoutLogIsRefusedAndNeverApplied() {
+        workspace.putText("page", "first");
+        api.cluster.listNodes("log").forEach(api.cluster::killNode);
+        api.simulation.runFor(Duration.ofSeconds(1));
+        // A machine without power refuses no connection, so the first write cannot know that it was not received.
+        assertThat(workspace.putDocument("other", "{'text': 'a'}").status()).isIn(503, 504);
+        workspace.putDocument("page", "{'text': 'second'}").requireProblem(503, "unavailable");
+        api.cluster.listNodes("log").forEach(api.cluster::startNode);
+        api.cluster.getOperator().waitUntilHealthy();
+
+        assertThat(workspace.getDocument("page").requireSuccess().path("text").asText())
+                .isEqualTo("first");
+        workspace.putText("page", "third");
+    }
+
+    @Test
+    void overloadRefusesPutsBeforeWritingAndAdmitsDeletesAndPatches() {
+        workspace.putText("page", "first");
+        double batchCountBefore = api.readCounter("write.batches");
+        List<CompletableFuture<Reply>> puts = IntStream.range(0, 60)
+                .mapToObj(index -> startPut("d" + index, "{'text': 'a'}"))
+                .toList();
+        CompletableFuture<Reply> patch =
+                api.client.startRequest("PATCH", workspace.getDocumentPath("page"), "{'title': 't'}");
+        CompletableFuture<Reply> delete = api.client.startRequest("DELETE", workspace.getDocumentPath("absent"), "");
+
+        api.client.waitForReply(patch).requireSuccess();
+        api.client.waitForReply(delete).requireSuccess();
+        List<Reply> replies = puts.stream().map(api.client::waitForReply).toList();
+        assertThat(replies)
+                .filteredOn(reply -> reply.status() != 200)
+                .hasSize(40)
+                .allSatisfy(reply -> reply.requireProblem(429, "overloaded"));
+        assertThat(workspace
+                        .getWorkspace()
+                        .requireSuccess()
+                        .path("document_count")
+                        .asInt())
+                .isEqualTo(21);
+        assertThat(api.readCounter("write.batches") - batchCountBefore).isLessThanOrEqualTo(2);
+    }
+
+    @Test
+    void restartedGatewayServesFromItsSavedDirectoryWithoutTheController() {
+        String key = api.client
+                .sendRequest("POST", "/v1/admin/keys", "{'scopes': ['read', 'write']}")
+                .requireStatus(201)
+                .path("key")
+                .asText();
+        api.dropMessages(message -> message.method().id() / 100 == ControlMethods.HEARTBEAT.id() / 100
+                && message.sender().startsWith("gateway"));
+        api.cluster.killNode(SimulatedApi.GATEWAY);
+        api.cluster.startNode(SimulatedApi.GATEWAY);
+        api.simulation.runUntil("the gateway is ready", Duration.ofSeconds(5), api.getGateway()::isReady);
+
+        TestWorkspace withKey = new TestWorkspace(api.client.withAuthorization("Bearer " + key), workspace.id());
+        withKey.putText("page", "apple");
+        assertThat(withKey.searchAllChunks().listHitValues("text")).containsExactly("apple");
+        api.client.sendRequest("GET", "/v1/admin/cluster").requireProblem(503, "unavailable");
+    }
+
+    @Test
+    void gracefulStopFinishesAcceptedWritesAndRefusesNewOnes() {
+        workspace.putText("page", "first");
+        CompletableFuture<Reply> accepted = startPut("page", "{'text': 'second'}");
+        api.simulation.runFor(Duration.ofNanos(600_000));
+        CompletableFuture<Void> stopped = api.getGateway().stopGracefully();
+        assertThat(stopped).isNotDone();
+
+        workspace.putDocument("page", "{'text': 'third'}").requireProblem(503, "unavailable", "stopping");
+        api.client.waitForReply(accepted).requireSuccess();
+        assertThat(stopped).isDone();
+    }
+
+    private CompletableFuture<Reply> startPut(String documentId, String body) {
+        return api.client.startRequest("PUT", workspace.getDocumentPath(documentId), body);
+    }
+
+    private void loseFirstWriteResponse() {
+        acceptedRequestCount = 0;
+        AtomicBoolean lost = new AtomicBoolean();
+        api.dropMessages(message -> {
+            if (message.payload() instanceof WriteResponse) {
+                acceptedRequestCount++;
+            }
+            return message.payload() instanceof WriteResponse && !lost.getAndSet(true);
+        });
+    }
+}
