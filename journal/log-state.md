@@ -33,3 +33,9 @@ operations (81% puts, 12% patches, 7% deletes), skewed keys, 512 MiB for RocksDB
 At 29 µs one apply thread would reach about 34,000 edits/s before Raft's own work (extrapolated). Three replicas with
 their background work take about half of the 330 µs that an edit may cost in the whole cluster. The version check is 26
 point reads of 7 to 11 µs each.
+
+## A test that could not fail
+
+The first test of an old disk that replays a split still passed when every child started trusted. Its disk was from before
+the split record, so the replica passed the split by a state copy and never replayed it. The test now restores the last
+state of the disk before the child exists. With the same mutation it loses an acknowledged write and fails.

@@ -27,6 +27,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -118,22 +119,30 @@ final class PartitionSplitTest {
         String leader = cluster.waitForLeader(PARTITION_ID);
         String restored = followers.get(0);
         String uninformed = followers.get(1);
-        SimulatedDisk oldDisk = cluster.simulation.getDisk(restored).createCopy();
-        cluster.split();
-        ADDRESSES.forEach(address -> cluster.waitUntil("the child serves", () -> cluster.isServing(address, CHILD_ID)));
+        // The last state of the disk before the child exists has the split record in its log.
+        SimulatedDisk disk = cluster.simulation.getDisk(restored);
+        AtomicReference<SimulatedDisk> oldDisk = new AtomicReference<>();
+        cluster.startCall(
+                leader, LogMethods.CHANGE_PARTITION, Operations.createSplit(1, Operations.SPLIT_KEY, ADDRESSES));
+        cluster.waitUntil("the child exists", () -> {
+            if (!hasChild(disk)) {
+                oldDisk.set(disk.createCopy());
+            }
+            return hasChild(disk);
+        });
+        cluster.simulation.runFor(Duration.ofMillis(5));
         cluster.simulation.getNetwork().isolateMachine(uninformed);
-        cluster.simulation.runFor(Duration.ofSeconds(3));
         cluster.checkVersion(CHILD_ID, UPPER_KEY);
         long version =
                 cluster.write(CHILD_ID, createPut(UPPER_KEY, "acknowledged")).getVersion();
 
-        // Only the isolated leader now has the write. The other two must not form a majority without it.
+        // Only one node now has the write. The other two must not form a majority without it.
         cluster.crashNode(restored);
-        cluster.simulation.replaceDisk(restored, oldDisk);
+        cluster.simulation.replaceDisk(restored, oldDisk.get());
         cluster.simulation.getNetwork().healPartitions();
         cluster.simulation.getNetwork().blockLink(leader, uninformed);
         cluster.startNode(restored);
-        cluster.waitUntil("the parent serves", () -> cluster.isServing(restored, PARTITION_ID));
+        cluster.waitUntil("the split is replayed", () -> hasChild(oldDisk.get()));
         cluster.simulation.getNetwork().isolateMachine(leader);
         cluster.simulation.runFor(Duration.ofSeconds(20));
         cluster.simulation.getNetwork().healPartitions();
@@ -188,6 +197,10 @@ final class PartitionSplitTest {
                 "the removed replica is deleted",
                 () -> cluster.isServing(removed.getAddress(), PARTITION_ID)
                         && cluster.findStatus(removed.getAddress(), CHILD_ID).isEmpty());
+    }
+
+    private static boolean hasChild(SimulatedDisk disk) {
+        return disk.listPaths().contains("raft/state/" + CHILD_ID);
     }
 
     private void assertHoldsBothPartitions(String address, String... childTexts) {
