@@ -60,9 +60,19 @@ MicroRaft's ReadIndex rides on append requests, one in flight for each follower,
 follower fsyncs. **Chosen:** a separate request that the follower's network thread answers from a volatile term. Not tried:
 asking only the faster follower, which would halve these messages.
 
+## Do the tests notice a missing rule?
+
+We removed eleven rules one at a time: the six counterexamples of the restart rule and the split, the nonces, the silent
+voter, both fsync waits and the pre-vote's term. Each made a test fail. The test of the leader's own fsync was not among
+those that failed: its leader halted before the acknowledgment arrived. It now stalls the WAL instead.
+
 ## Real processes (busy machine, one run)
 
 Ten nodes, 600 edits/s, load average above 60 on 32 cores, with 4 MiB of retained log so that every fault forced a copy.
 From the signal to the new leader's log line: `kill -9` 0.30 to 0.52 s, `SIGSTOP` 0.50 s. A handover took 2 to 130 ms.
 No election happened without a cause, and the benchmark found no violation. The kills were slower than in the simulator;
 we did not find out whether the kernel closed the sockets late or the timeout fired first.
+
+At 2,000 edits/s one log node used about 1.3 cores: 0.44 in the groups' loops (apply included), 0.35 in network threads
+and 0.13 in the WAL thread. No Java method had more than 4% of the samples, so we expect gains from fewer entries,
+messages and wake-ups rather than from faster code.

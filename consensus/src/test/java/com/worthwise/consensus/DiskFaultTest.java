@@ -97,16 +97,36 @@ final class DiskFaultTest {
 
     @Test
     void doesNotCountTheLeaderBeforeItsOwnFsync() {
-        cluster.simulation.allowHalts(DiskException.class::isInstance);
-        cluster.awaitConvergence(GROUP);
         cluster.network.isolateMachine(C);
-        cluster.simulation.getDisk(A).setSyncFailing(true);
-
+        cluster.setWalStalled(A, true);
         CompletableFuture<Long> proposal = cluster.proposeCommand(GROUP, A, 0);
         cluster.runFor(1000);
+        assertThat(proposal).isNotDone();
 
-        assertThat(proposal).isNotCompleted();
-        assertThat(cluster.getNode(A).isRunning()).isFalse();
+        cluster.setWalStalled(A, false);
+        assertThat(cluster.awaitStatus(proposal)).isNull();
+    }
+
+    @Test
+    void commitsOnBothFollowersWhileTheLeadersFsyncIsStalled() {
+        cluster.setWalStalled(A, true);
+        assertThat(cluster.awaitStatus(cluster.proposeCommand(GROUP, A, 0))).isNull();
+
+        cluster.restartNode(A);
+        assertThat(cluster.awaitConvergence(GROUP)).hasSize(101);
+    }
+
+    @Test
+    void confirmsReadsAndKeepsTheLeaderWhileTheFollowersFsyncsAreStalled() {
+        cluster.setWalStalled(B, true);
+        cluster.setWalStalled(C, true);
+        CompletableFuture<Long> proposal = cluster.proposeCommand(GROUP, A, 0);
+        cluster.runFor(3000);
+        assertThat(cluster.awaitStatus(cluster.getGroup(A).awaitReadBarrier())).isNull();
+        assertThat(proposal).isNotDone();
+
+        cluster.setWalStalled(B, false);
+        assertThat(cluster.awaitStatus(proposal)).isNull();
     }
 
     @Test

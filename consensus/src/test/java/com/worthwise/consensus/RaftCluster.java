@@ -44,7 +44,7 @@ final class RaftCluster {
             .with(ConsensusSettings.MAX_RETAINED_BYTES, "16KiB")
             .with(ConsensusSettings.WAL_CHECKPOINT_BYTES, "32KiB");
 
-    private record Host(SimulatedNode node, LocalReplicas<HistoryMachine> replicas) {}
+    private record Host(SimulatedNode node, StallableWal wal, LocalReplicas<HistoryMachine> replicas) {}
 
     private record Slot(long groupId, long position) {}
 
@@ -107,7 +107,9 @@ final class RaftCluster {
                 return new HistoryMachine(group, database, RaftCluster.this::recordApplied);
             }
         };
-        hostsByAddress.put(address, new Host(node, new RaftHost(node).openPartitionReplicas(factory)));
+        StallableWal wal = new StallableWal(node);
+        hostsByAddress.put(
+                address, new Host(node, wal, new RaftHost(wal.createEnvironment()).openPartitionReplicas(factory)));
     }
 
     void restartNode(String address) {
@@ -129,6 +131,10 @@ final class RaftCluster {
 
     SimulatedNode getNode(String address) {
         return hostsByAddress.get(address).node();
+    }
+
+    void setWalStalled(String address, boolean stalled) {
+        hostsByAddress.get(address).wal().setStalled(stalled);
     }
 
     LocalReplicas<HistoryMachine> getReplicas(String address) {
