@@ -2,8 +2,6 @@ package com.worthwise.index;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongComparators;
-import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -12,16 +10,23 @@ import java.util.function.IntPredicate;
 /**
  * The state of one search of a {@link CodeIndex}. It keeps every entry whose estimate is within a margin of the best
  * {@code resultCount}, as {@code distance << 32 | ordinal of the scanned list << 10 | position}.
+ *
+ * <p>The scan only appends to a buffer. From time to time the buffer is sorted, the filter is evaluated for the best
+ * entries alone, and the bound on the distance is tightened. So the filter, which costs cache misses, sees few entries
+ * unless it is selective.
  */
 final class CandidateCollector {
     /** In standard errors. It covers the rerank margin and the upward bias of the best estimates. */
-    private static final float COLLECTION_MARGIN = 3f;
+    private static final float COLLECTION_MARGIN = 3.25f;
 
     /** The fewest best entries by which convergence is judged, since a handful would be too small a sample. */
     private static final int MIN_SAMPLE_COUNT = 64;
 
-    /** A search has converged if its last round found at most this share of the best entries. */
-    private static final double CONVERGED_SHARE = 0.04;
+    /** A search has converged if the unscanned lists are expected to hold at most this share of the best entries. */
+    private static final double CONVERGED_SHARE = 0.03;
+
+    /** Above this share of the best entries in the recent lists, the data has too little structure to extrapolate. */
+    private static final double MAX_RECENT_SHARE = 0.065;
 
     private static final int BASE_SHORTLIST_SIZE = 2000;
     private static final int SHORTLIST_SIZE_PER_RESULT = 10;
@@ -32,65 +37,73 @@ final class CandidateCollector {
     private final int sampleCount;
     private final IntPredicate filter;
     private final int marginDistance;
-    private final long[] distances;
+    private final long[] distances = new long[1 << POSITION_BITS];
     private final List<CodeList> scannedLists = new ArrayList<>();
-    private final LongArrayList candidates = new LongArrayList();
-    private final LongHeapPriorityQueue bestResults;
-    private final LongHeapPriorityQueue bestSample;
-    private long maxCandidateDistance = Long.MAX_VALUE;
-    private long maxSampleDistance = Long.MAX_VALUE;
-    private int roundStartOrdinal;
-    private int roundStartCandidateIndex;
+
+    /** The best entries that pass the filter, at most {@link #sampleCount}, in ascending order. */
+    private LongArrayList best = new LongArrayList();
+
+    /** Entries that may be better than the last of {@link #best}. The filter has not seen them. */
+    private final LongArrayList contenders = new LongArrayList();
+
+    /** Entries that are worse than the last of {@link #best}, but were within the margin. */
+    private final LongArrayList reserve = new LongArrayList();
+
+    private long maxContenderDistance = Long.MAX_VALUE;
+    private long maxReserveDistance = Long.MAX_VALUE;
     private int scannedCount;
 
-    CandidateCollector(QueryVector query, int resultCount, IntPredicate filter, int maxListSize) {
+    CandidateCollector(QueryVector query, int resultCount, IntPredicate filter) {
         this.query = query;
         this.resultCount = resultCount;
         this.sampleCount = Math.max(resultCount, MIN_SAMPLE_COUNT);
         this.filter = filter;
         marginDistance = query.convertToDistance(COLLECTION_MARGIN * query.getStandardError());
-        distances = new long[Kernels.roundUpToGroup(2 * maxListSize)];
-        bestResults = new LongHeapPriorityQueue(LongComparators.OPPOSITE_COMPARATOR);
-        bestSample = new LongHeapPriorityQueue(LongComparators.OPPOSITE_COMPARATOR);
     }
 
+    /** {@code list} has at most 1,024 entries. */
     void scanList(CodeList list) {
         int size = list.getSize();
         Kernels.computeQueryDistances(list.getCodes(), size, query.getCoarseWords(), distances);
         int firstReference = scannedLists.size() << POSITION_BITS;
         scannedLists.add(list);
         scannedCount += size;
-        long maxDistance = Math.max(maxCandidateDistance, maxSampleDistance);
+        long maxDistance = Math.max(maxContenderDistance, maxReserveDistance);
         for (int position = 0; position < size; position++) {
-            if (distances[position] <= maxDistance && filter.test(list.getEntryId(position))) {
-                addCandidate(distances[position] << Integer.SIZE | (firstReference + position));
-                maxDistance = Math.max(maxCandidateDistance, maxSampleDistance);
+            long distance = distances[position];
+            if (distance <= maxDistance) {
+                (distance < maxContenderDistance ? contenders : reserve)
+                        .add(distance << Integer.SIZE | (firstReference + position));
             }
         }
-    }
-
-    void startRound() {
-        roundStartOrdinal = scannedLists.size();
-        roundStartCandidateIndex = candidates.size();
-    }
-
-    /** Returns true if the lists scanned since {@link #startRound} hold almost none of the best entries. */
-    boolean hasConverged() {
-        if (bestSample.size() < sampleCount || roundStartOrdinal == 0) {
-            return false;
+        if (contenders.size() >= sampleCount) {
+            mergeContenders();
         }
-        long worstSample = bestSample.firstLong();
+    }
+
+    /**
+     * Returns true if the unscanned lists, which are expected to hold {@code remainingRatio} times as many of the best
+     * entries as the last {@code listCount} scanned ones, would add almost none.
+     */
+    boolean hasConverged(int listCount, double remainingRatio) {
+        mergeContenders();
+        int firstReference = (scannedLists.size() - listCount) << POSITION_BITS;
         int foundCount = 0;
-        for (int index = roundStartCandidateIndex; index < candidates.size(); index++) {
-            foundCount += candidates.getLong(index) <= worstSample ? 1 : 0;
+        for (int index = 0; index < best.size(); index++) {
+            foundCount += (int) best.getLong(index) >= firstReference ? 1 : 0;
         }
-        return foundCount <= CONVERGED_SHARE * sampleCount;
+        // Half an entry is added because finding none is no proof of a rate of zero.
+        return best.size() == sampleCount
+                && foundCount <= MAX_RECENT_SHARE * sampleCount
+                && (foundCount + 0.5) * remainingRatio <= CONVERGED_SHARE * sampleCount;
     }
 
     Shortlist createShortlist(boolean allListsScanned) {
-        boolean complete = allListsScanned && candidates.size() <= resultCount && bestResults.size() < resultCount;
-        candidates.removeIf(candidate -> candidate >>> Integer.SIZE > maxCandidateDistance);
-        long[] sorted = candidates.toLongArray();
+        mergeContenders();
+        boolean complete = allListsScanned && best.size() < resultCount;
+        reserve.addAll(best);
+        reserve.removeIf(candidate -> candidate >>> Integer.SIZE > maxReserveDistance);
+        long[] sorted = reserve.toLongArray();
         Arrays.sort(sorted);
         int capacity = Math.min(sorted.length, BASE_SHORTLIST_SIZE + SHORTLIST_SIZE_PER_RESULT * resultCount);
         int[] entryIds = new int[capacity];
@@ -99,12 +112,12 @@ final class CandidateCollector {
         int size = 0;
         for (int index = 0; index < sorted.length && size < capacity; index++) {
             long distance = sorted[index] >>> Integer.SIZE;
-            CodeList list = scannedLists.get((int) sorted[index] >>> POSITION_BITS);
-            int position = (int) sorted[index] & ((1 << POSITION_BITS) - 1);
+            int entryId = getEntryId(sorted[index]);
             // Copies of one code beyond resultCount cannot be results, and would displace other candidates.
             boolean frequentDistance = index >= resultCount && sorted[index - resultCount] >>> Integer.SIZE == distance;
-            if (!frequentDistance || copyCounts.addTo(Arrays.hashCode(list.readCode(position)), 1) < resultCount) {
-                entryIds[size] = list.getEntryId(position);
+            if (filter.test(entryId)
+                    && (!frequentDistance || copyCounts.addTo(hashSignCode(sorted[index]), 1) < resultCount)) {
+                entryIds[size] = entryId;
                 estimates[size++] = query.estimateScore(distance);
             }
         }
@@ -112,25 +125,50 @@ final class CandidateCollector {
                 Arrays.copyOf(entryIds, size), estimates, query.getStandardError(), complete, scannedCount);
     }
 
-    private void addCandidate(long candidate) {
-        candidates.add(candidate);
-        if (offerCandidate(bestSample, sampleCount, candidate)) {
-            maxSampleDistance = bestSample.firstLong() >>> Integer.SIZE;
+    private void mergeContenders() {
+        if (contenders.isEmpty()) {
+            return;
         }
-        if (offerCandidate(bestResults, resultCount, candidate)) {
-            maxCandidateDistance = (bestResults.firstLong() >>> Integer.SIZE) + marginDistance;
+        Arrays.sort(contenders.elements(), 0, contenders.size());
+        LongArrayList merged = new LongArrayList(Math.min(sampleCount, best.size() + contenders.size()));
+        int bestIndex = 0;
+        int contenderIndex = 0;
+        while (merged.size() < sampleCount && (bestIndex < best.size() || contenderIndex < contenders.size())) {
+            long contender = contenderIndex < contenders.size() ? contenders.getLong(contenderIndex) : Long.MAX_VALUE;
+            if (bestIndex < best.size() && best.getLong(bestIndex) < contender) {
+                merged.add(best.getLong(bestIndex++));
+            } else {
+                contenderIndex++;
+                if (filter.test(getEntryId(contender))) {
+                    merged.add(contender);
+                }
+            }
+        }
+        reserve.addElements(reserve.size(), best.elements(), bestIndex, best.size() - bestIndex);
+        reserve.addElements(reserve.size(), contenders.elements(), contenderIndex, contenders.size() - contenderIndex);
+        contenders.clear();
+        best = merged;
+        if (best.size() >= resultCount) {
+            maxReserveDistance = (best.getLong(resultCount - 1) >>> Integer.SIZE) + marginDistance;
+        }
+        if (best.size() == sampleCount) {
+            maxContenderDistance = best.getLong(sampleCount - 1) >>> Integer.SIZE;
         }
     }
 
-    /** Keeps the {@code capacity} lowest values in {@code heap}, and returns true if it changed and is full. */
-    private static boolean offerCandidate(LongHeapPriorityQueue heap, int capacity, long candidate) {
-        if (heap.size() == capacity) {
-            if (candidate > heap.firstLong()) {
-                return false;
-            }
-            heap.dequeueLong();
-        }
-        heap.enqueue(candidate);
-        return heap.size() == capacity;
+    private int getEntryId(long candidate) {
+        return getList(candidate).getEntryId(getPosition(candidate));
+    }
+
+    private int hashSignCode(long candidate) {
+        return Arrays.hashCode(getList(candidate).readCode(getPosition(candidate)));
+    }
+
+    private CodeList getList(long candidate) {
+        return scannedLists.get((int) candidate >>> POSITION_BITS);
+    }
+
+    private static int getPosition(long candidate) {
+        return (int) candidate & ((1 << POSITION_BITS) - 1);
     }
 }

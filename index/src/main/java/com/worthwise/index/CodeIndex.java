@@ -2,7 +2,6 @@ package com.worthwise.index;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 
@@ -11,15 +10,14 @@ import java.util.function.IntPredicate;
  * is large. Searches may run concurrently with each other, but not with any other method.
  *
  * <p>A new entry goes to an unclustered list, which every search scans. {@link #runMaintenanceStep} moves entries from
- * there to their nearest cluster, splits a full cluster and dissolves a depleted one. So the index is searchable at
+ * there to their nearest cluster, splits a full cluster, refines the clusters in turn and dissolves a depleted one. So the index is searchable at
  * every stage of its construction, and follows the data without retraining.
  */
 public final class CodeIndex {
-    private static final int MAX_LIST_SIZE = 768;
+    private static final int MAX_LIST_SIZE = 512;
     private static final int MIN_CLUSTER_SIZE = 32;
     private static final int STEP_ENTRY_COUNT = 64;
-    private static final int MIN_PROBE_COUNT = 16;
-    private static final int INITIAL_PROBE_DIVISOR = 32;
+
     private static final int BOOKKEEPING_BYTES_PER_ENTRY = 12;
 
     private final int wordCount;
@@ -33,6 +31,11 @@ public final class CodeIndex {
     private final IntArrayList listIndexes = new IntArrayList();
 
     private int unclusteredCount;
+
+    /** How many entries are due to be reassigned: one for each that was clustered. */
+    private long refinementCredit;
+
+    private int refinementIndex;
 
     /** Creates an empty index that clusters its entries once it has {@code clusteringThreshold} of them. */
     public CodeIndex(VectorCodec codec, int clusteringThreshold) {
@@ -94,11 +97,17 @@ public final class CodeIndex {
 
     /** Returns true if {@link #runMaintenanceStep} has work to do. */
     public boolean needsMaintenance() {
-        return unclusteredCount >= STEP_ENTRY_COUNT && getEntryCount() >= clusteringThreshold;
+        return (unclusteredCount >= STEP_ENTRY_COUNT || (refinementCredit > 0 && !clusters.isEmpty()))
+                && getEntryCount() >= clusteringThreshold;
     }
 
     /** Clusters a few entries, which takes a few milliseconds at most. */
     public void runMaintenanceStep() {
+        if (unclusteredCount < STEP_ENTRY_COUNT && !clusters.isEmpty()) {
+            refinementIndex = (refinementIndex + 1) % clusters.size();
+            refineCluster(refinementIndex);
+            return;
+        }
         for (int step = 0; step < STEP_ENTRY_COUNT && unclusteredCount > 0; step++) {
             CodeList last = unclusteredLists.getLast();
             int entryId = last.getEntryId(last.getSize() - 1);
@@ -109,6 +118,7 @@ public final class CodeIndex {
             }
             int clusterIndex = centroids.findNearestCluster(signCode, -1);
             addClusteredEntry(clusterIndex, entryId, signCode);
+            refinementCredit++;
             if (clusters.get(clusterIndex).getSize() >= MAX_LIST_SIZE) {
                 splitCluster(clusterIndex);
                 return;
@@ -119,35 +129,25 @@ public final class CodeIndex {
     /**
      * Returns the entries that pass {@code filter} and may be among the {@code resultCount} nearest to {@code query}.
      *
-     * <p>Clusters are probed in the order of their centroids' scores, in rounds that double the number probed, until a
-     * round adds almost nothing to the best entries. Data without cluster structure and selective filters therefore
-     * lead to a longer scan instead of lower recall.
+     * <p>Clusters are probed in the order of their centroids' scores. The share of the best entries that lay in the
+     * second half of the probed clusters is extrapolated to the others, and probing ends when those are expected to
+     * hold almost none. Data without cluster structure and selective filters therefore lead to a longer scan instead of
+     * lower recall.
      */
     public Shortlist findCandidates(QueryVector query, int resultCount, IntPredicate filter) {
-        CandidateCollector collector = new CandidateCollector(query, resultCount, filter, MAX_LIST_SIZE);
+        CandidateCollector collector = new CandidateCollector(query, resultCount, filter);
         unclusteredLists.forEach(collector::scanList);
-        long[] order = new long[clusters.size()];
-        for (int clusterIndex = 0; clusterIndex < order.length; clusterIndex++) {
-            order[clusterIndex] = Centroids.packRanked(-centroids.scoreCentroid(clusterIndex, query), clusterIndex);
-        }
-        Arrays.sort(order);
-        int rank = 0;
+        ProbeOrder order = new ProbeOrder(query, centroids, clusters);
         int probeCount = 0;
-        int probeLimit = Math.max(MIN_PROBE_COUNT, order.length / INITIAL_PROBE_DIVISOR);
-        while (rank < order.length) {
-            collector.startRound();
-            for (; rank < order.length && probeCount < probeLimit; rank++) {
-                collector.scanList(clusters.get((int) order[rank]));
-                // Copies of one vector fill several clusters with equal centroids, which count as one probe.
-                boolean repeated = rank > 0 && order[rank] >> Integer.SIZE == order[rank - 1] >> Integer.SIZE;
-                probeCount += repeated ? 0 : 1;
+        for (int limit = order.getMinProbeCount(); probeCount < clusters.size(); limit += limit / 4) {
+            for (; probeCount < Math.min(limit, clusters.size()); probeCount++) {
+                collector.scanList(order.getCluster(probeCount));
             }
-            if (collector.hasConverged()) {
+            if (collector.hasConverged(probeCount / 2, order.computeRemainingRatio(probeCount, probeCount / 2))) {
                 break;
             }
-            probeLimit *= 2;
         }
-        return collector.createShortlist(rank == order.length);
+        return collector.createShortlist(probeCount == clusters.size());
     }
 
     private void addUnclusteredEntry(int entryId, long[] signCode) {
@@ -180,10 +180,7 @@ public final class CodeIndex {
         CodeList parent = clusters.set(firstIndex, new CodeList(wordCount));
         int secondIndex = clusters.size();
         clusters.add(new CodeList(wordCount));
-        List<long[]> members = new ArrayList<>(parent.getSize());
-        for (int position = 0; position < parent.getSize(); position++) {
-            members.add(parent.readCode(position));
-        }
+        List<long[]> members = parent.readCodes();
         boolean[] inSecond = centroids.divideMembers(members);
         List<long[]> first = new ArrayList<>();
         List<long[]> second = new ArrayList<>();
@@ -200,6 +197,26 @@ public final class CodeIndex {
             boolean sibling = nearestIndex == firstIndex || nearestIndex == secondIndex;
             int targetIndex = !sibling && hasCapacity ? nearestIndex : ownIndex;
             addClusteredEntry(targetIndex, parent.getEntryId(position), members.get(position));
+        }
+    }
+
+    /** One step of Lloyd's algorithm for one cluster: it moves the centroid, and then the members that prefer another. */
+    private void refineCluster(int clusterIndex) {
+        CodeList cluster = clusters.get(clusterIndex);
+        List<long[]> members = cluster.readCodes();
+        refinementCredit -= members.size();
+        if (!members.isEmpty()) {
+            centroids.setCentroid(clusterIndex, members);
+        }
+        for (int position = members.size() - 1; position >= 0; position--) {
+            int nearestIndex = centroids.findNearestCluster(members.get(position), clusterIndex);
+            if (nearestIndex != clusterIndex && clusters.get(nearestIndex).getSize() < MAX_LIST_SIZE - 1) {
+                addClusteredEntry(nearestIndex, cluster.getEntryId(position), members.get(position));
+                cluster.removeEntry(position);
+            }
+        }
+        if (cluster.getSize() < MIN_CLUSTER_SIZE) {
+            dissolveCluster(clusterIndex);
         }
     }
 

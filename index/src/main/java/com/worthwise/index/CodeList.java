@@ -1,6 +1,8 @@
 package com.worthwise.index;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /** Sign codes with their entry IDs, in no particular order, interleaved as {@link Kernels} reads them. */
 final class CodeList {
@@ -47,6 +49,14 @@ final class CodeList {
             signCode[wordIndex] = codes[offset + wordIndex * Kernels.GROUP_SIZE];
         }
         return signCode;
+    }
+
+    List<long[]> readCodes() {
+        List<long[]> signCodes = new ArrayList<>(size);
+        for (int position = 0; position < size; position++) {
+            signCodes.add(readCode(position));
+        }
+        return signCodes;
     }
 
     /** Returns the position of {@code entryId}, which must be in this list. */

@@ -9,7 +9,7 @@ package com.worthwise.index;
  */
 public record Shortlist(int[] entryIds, float[] estimates, float standardError, boolean complete, int scannedCount) {
     /** In standard errors. */
-    private static final float RERANK_MARGIN = 1.75f;
+    private static final float RERANK_MARGIN = 2.25f;
 
     /** Returns true if the entry at {@code rank} has a real chance of scoring above {@code minResultScore}. */
     public boolean isWorthScoring(int rank, float minResultScore) {

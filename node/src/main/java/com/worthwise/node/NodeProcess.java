@@ -1,12 +1,14 @@
 package com.worthwise.node;
 
 import com.worthwise.protocol.message.NodeDescriptor;
+import com.worthwise.protocol.message.Role;
 import com.worthwise.runtime.ClusterSecret;
 import com.worthwise.runtime.ProcessEnvironment;
 import com.worthwise.runtime.RuntimeSettings;
 import com.worthwise.runtime.network.Addresses;
 import com.worthwise.runtime.server.NodeServer;
 import com.worthwise.runtime.settings.Settings;
+import com.worthwise.vector.VectorStoreFactory;
 import java.lang.ref.Reference;
 import java.nio.channels.FileLock;
 import java.nio.file.Path;
@@ -49,6 +51,9 @@ public final class NodeProcess {
                 options.dataDirectory(),
                 nodeSecret.deriveClusterId(),
                 options.advertiseAddress());
+        if (options.roles().contains(Role.VECTOR)) {
+            environment.getBackgroundExecutor().execute(() -> VectorStoreFactory.warmUpKernels(settings));
+        }
         Node node = new Node(environment, descriptor, options.seedAddresses(), secret.deriveAdministratorKey());
         NodeServer server = environment.startServer(
                 Addresses.resolveAddress(options.listenAddress()), new NodeEndpoints(environment, node));

@@ -1,6 +1,8 @@
 package com.worthwise.vector;
 
 import com.worthwise.embedder.Embedder;
+import com.worthwise.embedder.EmbedderSettings;
+import com.worthwise.index.KernelWarmUp;
 import com.worthwise.index.VectorCodec;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
@@ -72,6 +74,11 @@ public final class VectorStoreFactory implements StoreFactory {
                 environment.getClock(),
                 metrics);
         openStores = new OpenStores(settings.get(VectorSettings.MAX_RESIDENT_CHUNKS));
+    }
+
+    /** Compiles the search kernels ahead of the first request. It takes about a second, so call it off the start path. */
+    public static void warmUpKernels(Settings settings) {
+        KernelWarmUp.runKernels(settings.get(EmbedderSettings.DIMENSIONS));
     }
 
     @Override
