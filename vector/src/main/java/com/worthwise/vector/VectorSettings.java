@@ -13,7 +13,7 @@ public final class VectorSettings {
             4096,
             "Most embedder calls that a node has in flight. It makes fewer while the embedder is slow.");
     public static final Setting<Duration> OWNER_TIMEOUT = Setting.ofDuration(
-            "vector.owner_timeout", "2s", "How long a replica waits for a silent owner before it embeds for itself.");
+            "vector.owner_timeout", "3s", "How long a replica waits for a silent owner before it embeds for itself.");
     public static final Setting<Integer> MAX_RESIDENT_CHUNKS = Setting.ofInteger(
             "vector.max_resident_chunks",
             131_072,

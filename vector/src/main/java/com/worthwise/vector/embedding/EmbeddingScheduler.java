@@ -213,11 +213,8 @@ public final class EmbeddingScheduler {
 
     private void pauseCalls(Call call, EmbeddingException exception, long nowMillis) {
         boolean inputSuspected = exception.getKind() == EmbeddingException.Kind.INPUT;
-        if (inputSuspected && call.tasks.getFirst().failureCount > 0) {
-            return;
-        }
-        // Calls that were in flight together fail together, and count once.
-        if (inputSuspected || call.startMillis >= lastBackoffStartMillis) {
+        // An input that failed before says nothing new about the server. Calls that were in flight together count once.
+        if (inputSuspected ? call.tasks.getFirst().failureCount == 0 : call.startMillis >= lastBackoffStartMillis) {
             consecutiveFailureCount++;
             lastBackoffStartMillis = nowMillis + 1;
         }

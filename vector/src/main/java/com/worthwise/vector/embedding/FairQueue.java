@@ -5,13 +5,14 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A set of elements that are taken from each workspace in turn, and in queue order within a workspace. */
 final class FairQueue<T> {
     private final Function<T, ByteString> workspaceKeyFunction;
-    private final LinkedHashMap<ByteString, LinkedHashSet<T>> queues = new LinkedHashMap<>();
+    private final LinkedHashMap<ByteString, SequencedSet<T>> queues = new LinkedHashMap<>();
     private int size;
 
     FairQueue(Function<T, ByteString> workspaceKeyFunction) {
@@ -32,7 +33,7 @@ final class FairQueue<T> {
 
     /** Puts {@code element} before the others of its workspace. */
     void addFirst(T element) {
-        LinkedHashSet<T> queue = getOrCreateQueue(element);
+        SequencedSet<T> queue = getOrCreateQueue(element);
         size += queue.contains(element) ? 0 : 1;
         queue.addFirst(element);
     }
@@ -42,7 +43,7 @@ final class FairQueue<T> {
             return false;
         }
         ByteString workspaceKey = workspaceKeyFunction.apply(element);
-        LinkedHashSet<T> queue = queues.get(workspaceKey);
+        SequencedSet<T> queue = queues.get(workspaceKey);
         if (queue == null || !queue.remove(element)) {
             return false;
         }
@@ -61,13 +62,13 @@ final class FairQueue<T> {
     /** Returns the first element of one workspace, or null. */
     @Nullable
     T peekWorkspace(ByteString workspaceKey) {
-        LinkedHashSet<T> queue = queues.get(workspaceKey);
+        SequencedSet<T> queue = queues.get(workspaceKey);
         return queue == null ? null : queue.getFirst();
     }
 
     /** Takes the first element of the workspace whose turn it is. The queue must not be empty. */
     T takeNext() {
-        Map.Entry<ByteString, LinkedHashSet<T>> entry = Objects.requireNonNull(queues.pollFirstEntry());
+        Map.Entry<ByteString, SequencedSet<T>> entry = Objects.requireNonNull(queues.pollFirstEntry());
         T element = entry.getValue().removeFirst();
         if (!entry.getValue().isEmpty()) {
             queues.put(entry.getKey(), entry.getValue());
@@ -76,7 +77,7 @@ final class FairQueue<T> {
         return element;
     }
 
-    private LinkedHashSet<T> getOrCreateQueue(T element) {
+    private SequencedSet<T> getOrCreateQueue(T element) {
         return queues.computeIfAbsent(workspaceKeyFunction.apply(element), _ -> new LinkedHashSet<>(4));
     }
 }

@@ -29,6 +29,7 @@ import org.slf4j.LoggerFactory;
  * <p>A new or restarted owner first probes every peer. The probe stops the peer's own embedding and returns its
  * applied version, and the owner embeds a chunk at or below that version only after the peers turn out to lack it. A
  * replica that is not the owner embeds only while no peer ahead of it, in the order owner first, does.
+ * It keeps probing those peers, and an owner that hears of the substitution takes over again.
  */
 final class PeerGroup {
     private static final Logger LOGGER = LoggerFactory.getLogger(PeerGroup.class);
@@ -56,6 +57,8 @@ final class PeerGroup {
     private long generation = 1;
     private long fencingEpoch;
     private long peerAppliedVersion;
+    private long substitutionVersion;
+    private long reclaimedVersion;
     private long ownerSilentSinceMillis = NEVER;
 
     /** {@code changeListener} runs when the mode has changed or a peer's state may allow more work. */
@@ -146,8 +149,21 @@ final class PeerGroup {
         changeListener.run();
     }
 
+    /** Reacts to a caller that is the owner, or that has been embedding in place of this replica. */
+    void learnCallerRole(PullVectorsRequest request) {
+        if (request.getOwnerEpoch() > 0) {
+            yieldToOwner(request.getOwnerEpoch());
+        }
+        // An owner that cannot follow the log leaves the work with the substitute.
+        long version = request.getSubstitutionVersion();
+        if (mode == Mode.OWNER && version > reclaimedVersion && version <= replica.getAppliedVersion()) {
+            reclaimedVersion = version;
+            enterMode(Mode.OWNER);
+        }
+    }
+
     /** Stops embedding in favor of a peer that is the owner at {@code ownerEpoch}, unless that epoch is outdated. */
-    void yieldToOwner(long ownerEpoch) {
+    private void yieldToOwner(long ownerEpoch) {
         long ownEpoch = replica.getShard().getEpoch();
         if (ownerEpoch >= ownEpoch && mode != Mode.RETIRED && !(mode == Mode.OWNER && ownerEpoch == ownEpoch)) {
             fencingEpoch = Math.max(fencingEpoch, ownerEpoch);
@@ -180,6 +196,7 @@ final class PeerGroup {
                 && clock.getMonotonicMillis() - ownerSilentSinceMillis
                         >= turnCount * context.ownerTimeout().toMillis()) {
             context.metrics().ownerTimeouts.increment();
+            substitutionVersion = replica.getAppliedVersion();
             changeMode(Mode.SUBSTITUTE);
         }
     }
@@ -187,6 +204,7 @@ final class PeerGroup {
     /** Sends {@code request} to {@code peer}. {@code callback} runs on the loop, with null if the call failed. */
     void callPeer(Peer peer, PullVectorsRequest.Builder request, Consumer<@Nullable PullVectorsResponse> callback) {
         request.setReplicaId(peer.replica.getReplicaId())
+                .setSubstitutionVersion(mode == Mode.SUBSTITUTE ? substitutionVersion : 0)
                 .setModelIdentity(context.model().description());
         long startMillis = clock.getMonotonicMillis();
         Transport transport = context.node().environment().getTransport();
@@ -214,11 +232,17 @@ final class PeerGroup {
                     failure.getMessage());
         }
         peer.failingSinceMillis = Math.min(peer.failingSinceMillis, startMillis);
+        scheduleProbe(peer);
+    }
+
+    /** Probes {@code peer} soon if it is unreachable, owes an answer, or may want its work back. */
+    private void scheduleProbe(Peer peer) {
         if (!peer.probeScheduled) {
             peer.probeScheduled = true;
             replica.getLoop().schedule(PROBE_INTERVAL, () -> {
                 peer.probeScheduled = false;
-                if (peers.contains(peer) && mode != Mode.RETIRED && (peer.awaitingProbe || !peer.isReachable())) {
+                boolean due = peer.awaitingProbe || !peer.isReachable() || (mode == Mode.SUBSTITUTE && peer.ahead);
+                if (due && peers.contains(peer) && mode != Mode.RETIRED) {
                     probePeer(peer);
                 }
             });
@@ -233,14 +257,20 @@ final class PeerGroup {
                 peer.awaitingProbe = false;
                 peerAppliedVersion = Math.max(peerAppliedVersion, response.getAppliedVersion());
             }
+            if (mode == Mode.SUBSTITUTE) {
+                scheduleProbe(peer);
+            }
             changeListener.run();
         });
     }
 
     private void changeMode(Mode newMode) {
-        if (newMode == mode) {
-            return;
+        if (newMode != mode) {
+            enterMode(newMode);
         }
+    }
+
+    private void enterMode(Mode newMode) {
         LOGGER.info("embedding mode changed: replicaId={} from={} to={}", replica.getReplicaId(), mode, newMode);
         mode = newMode;
         generation++;
@@ -249,6 +279,8 @@ final class PeerGroup {
             if (mode == Mode.OWNER) {
                 ownerSilentSinceMillis = NEVER;
                 probePeer(peer);
+            } else if (mode == Mode.SUBSTITUTE) {
+                scheduleProbe(peer);
             }
         }
         changeListener.run();

@@ -85,9 +85,7 @@ public final class PullServer {
     }
 
     private void acceptPull(WaitingPull pull) {
-        if (pull.request.getOwnerEpoch() > 0) {
-            supplier.yieldToOwner(pull.request.getOwnerEpoch());
-        }
+        supplier.getPeers().learnCallerRole(pull.request);
         if (waitingPulls.size() >= MAX_WAITING_COUNT || isReady(pull)) {
             answerPull(pull);
             return;

@@ -65,8 +65,8 @@ public final class VectorSupplier {
         pendingSet.close();
     }
 
-    void yieldToOwner(long ownerEpoch) {
-        peers.yieldToOwner(ownerEpoch);
+    PeerGroup getPeers() {
+        return peers;
     }
 
     boolean isSubmitted(PendingChunk chunk) {

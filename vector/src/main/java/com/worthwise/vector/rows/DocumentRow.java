@@ -31,6 +31,7 @@ public final class DocumentRow {
     }
 
     /** Returns the row of {@code document}, whose chunk hashes are {@code slots}, with null for a free slot. */
+    @SuppressWarnings("ByteBufferBackingArray") // allocateRow returns a buffer of ByteBuffer.allocate.
     public static byte[] encodeRow(Change document, int modelFingerprint, List<@Nullable ChunkHash> slots) {
         if (slots.size() > Character.MAX_VALUE) {
             throw new IllegalArgumentException("slotCount=" + slots.size() + " exceeds " + (int) Character.MAX_VALUE);

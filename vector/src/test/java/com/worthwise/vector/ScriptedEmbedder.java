@@ -1,0 +1,99 @@
+package com.worthwise.vector;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.embedder.Embedder;
+import com.worthwise.embedder.EmbeddingException;
+import com.worthwise.embedder.fake.FakeEmbedding;
+import com.worthwise.simulator.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** One simulated embedding server for all nodes. It records every input, and fails or stalls as the test says. */
+final class ScriptedEmbedder implements Embedder {
+    static final int DIMENSIONS = 128;
+
+    /** The inputs of every call, in order of arrival. */
+    final List<List<String>> calls = new ArrayList<>();
+
+    /** The inputs of the calls that succeeded. */
+    final List<String> embeddedTexts = new ArrayList<>();
+
+    String model = "scripted";
+    Duration latency = Duration.ofMillis(50);
+
+    /** If it is not zero, the server works on one call at a time, for this long. */
+    Duration serviceTime = Duration.ZERO;
+
+    /** Returns the failure of a call, or null. */
+    Function<List<String>, EmbeddingException> faults = _ -> null;
+
+    private final Simulation simulation;
+    private final List<Runnable> stalledCalls = new ArrayList<>();
+    private boolean stalled;
+    private long busyUntilNanos;
+
+    ScriptedEmbedder(Simulation simulation) {
+        this.simulation = simulation;
+    }
+
+    void stallCalls() {
+        stalled = true;
+    }
+
+    void releaseCalls() {
+        stalled = false;
+        stalledCalls.forEach(call -> simulation.schedule(latency, call));
+        stalledCalls.clear();
+    }
+
+    @Override
+    public CompletableFuture<List<float[]>> embedTexts(List<ByteString> texts) {
+        List<String> inputs = texts.stream().map(ByteString::toStringUtf8).toList();
+        assertThat(inputs).hasSizeBetween(1, getMaxBatchInputs());
+        calls.add(inputs);
+        CompletableFuture<List<float[]>> result = new CompletableFuture<>();
+        Runnable completion = () -> {
+            EmbeddingException failure = faults.apply(inputs);
+            if (failure != null) {
+                result.completeExceptionally(failure);
+                return;
+            }
+            embeddedTexts.addAll(inputs);
+            result.complete(inputs.stream()
+                    .map(text -> FakeEmbedding.embedText(text, DIMENSIONS))
+                    .toList());
+        };
+        if (stalled) {
+            stalledCalls.add(completion);
+        } else {
+            busyUntilNanos = Math.max(busyUntilNanos, simulation.getNowNanos()) + serviceTime.toNanos();
+            simulation.schedule(latency.plusNanos(busyUntilNanos - simulation.getNowNanos()), completion);
+        }
+        return result;
+    }
+
+    @Override
+    public String getModel() {
+        return model;
+    }
+
+    @Override
+    public int getDimensions() {
+        return DIMENSIONS;
+    }
+
+    @Override
+    public int getMaxBatchInputs() {
+        return 32;
+    }
+
+    @Override
+    public int getMaxBatchBytes() {
+        return 1 << 18;
+    }
+}

@@ -1,0 +1,211 @@
+package com.worthwise.vector;
+
+import static com.worthwise.vector.VectorCluster.createSearch;
+import static com.worthwise.vector.VectorCluster.hashText;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.embedder.fake.FakeEmbedding;
+import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.message.Attribute;
+import com.worthwise.protocol.message.AttributeValue;
+import com.worthwise.protocol.message.Candidate;
+import com.worthwise.protocol.message.SearchVectorsRequest;
+import com.worthwise.protocol.message.SearchVectorsResponse;
+import com.worthwise.runtime.settings.Settings;
+import com.worthwise.testkit.workload.TextGenerator;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SearchTest {
+    private static final Settings SMALL_THRESHOLDS = Settings.DEFAULTS
+            .with(VectorSettings.CACHE_THRESHOLD, "100")
+            .with(VectorSettings.CLUSTERING_THRESHOLD, "3000");
+
+    private final SplittableRandom random = new SplittableRandom(4);
+    private final Map<ByteString, String> textsByHash = new HashMap<>();
+    private VectorCluster cluster = new VectorCluster(4, SMALL_THRESHOLDS);
+
+    @ParameterizedTest
+    @ValueSource(ints = {10, 300, 3000})
+    void indexedSearchAgreesWithExactSearchUnderChurn(int documentCount) {
+        IntStream.range(0, documentCount).forEach(document -> putPage("w", document));
+        loadIndex("w");
+        int foundCount = 0;
+        int expectedCount = 0;
+        for (int round = 0; round < 20; round++) {
+            for (int count = 0; count <= documentCount / 20; count++) {
+                putPage("w", random.nextInt(documentCount));
+            }
+            cluster.log.deleteDocument("w", "page" + random.nextInt(documentCount));
+            cluster.waitUntilEmbedded(2, Duration.ofSeconds(10));
+            String query = createText(random.nextInt(documentCount));
+            List<Candidate> exact = cluster.searchReplica(
+                            2, createSearch("w", query, 20).setExact(true))
+                    .getCandidatesList();
+            List<Candidate> indexed =
+                    cluster.searchReplica(2, createSearch("w", query, 20)).getCandidatesList();
+            assertThat(indexed)
+                    .hasSameSizeAs(exact)
+                    .doesNotHaveDuplicates()
+                    .isSortedAccordingTo(
+                            Comparator.comparingDouble(Candidate::getScore).reversed());
+            for (Candidate candidate : indexed) {
+                assertThat(candidate.getVersion())
+                        .isEqualTo(cluster.log
+                                .liveDocuments
+                                .get(candidate.getDocumentKey())
+                                .getVersion());
+                float cosine = TestRequests.computeInnerProduct(
+                        FakeEmbedding.embedText(query, ScriptedEmbedder.DIMENSIONS),
+                        FakeEmbedding.embedText(
+                                textsByHash.get(candidate.getChunkHash()), ScriptedEmbedder.DIMENSIONS));
+                assertThat(candidate.getScore()).isCloseTo(cosine, within(0.01f));
+            }
+            foundCount += (int) indexed.stream().filter(exact::contains).count();
+            expectedCount += exact.size();
+        }
+        assertThat((double) foundCount / expectedCount).isGreaterThan(0.97);
+        assertThat(cluster.getReplica(2).getMeter("searches.index")).isEqualTo(documentCount > 10 ? 20 : 0);
+        cluster.assertConverged();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void selectiveFilterFindsAllItsDocuments(boolean exact) {
+        IntStream.range(0, 3000).forEach(document -> putPage("w", document));
+        loadIndex("w");
+        AttributeValue value =
+                AttributeValue.newBuilder().setStringValue("draft").build();
+        List<ByteString> expectedKeys = new ArrayList<>();
+        for (int document = 0; document < 3000; document += 1000) {
+            expectedKeys.add(cluster.log
+                    .patchAttribute(
+                            "w",
+                            "page" + document,
+                            Attribute.newBuilder()
+                                    .setName("state")
+                                    .setValue(value)
+                                    .build())
+                    .getKey());
+        }
+        cluster.log.patchReaders("w", "page0", "ann");
+        cluster.runFor(50);
+        SearchVectorsRequest.Builder search =
+                createSearch("w", createText(5), 50).setExact(exact);
+        search.getFilterBuilder().addConditionsBuilder().setName("state").addAnyOf(value);
+        SearchVectorsResponse all = cluster.searchReplica(2, search);
+        assertThat(all.getCandidatesList())
+                .extracting(Candidate::getDocumentKey)
+                .hasSize(8)
+                .hasSameElementsAs(expectedKeys.subList(1, 3));
+        assertThat(all.getExhausted()).isTrue();
+        SearchVectorsResponse best = cluster.searchReplica(2, search.setCandidateCount(3));
+        assertThat(best.getCandidatesList()).isEqualTo(all.getCandidatesList().subList(0, 3));
+        assertThat(best.getExhausted()).isFalse();
+    }
+
+    @Test
+    void copiesOfATemplateDoNotHideUniquePages() {
+        String template = createText(0);
+        for (int document = 0; document < 8000; document++) {
+            cluster.log.putDocument("w", "copy" + document, template);
+        }
+        loadIndex("w");
+        List<String> texts = IntStream.range(0, 100)
+                .mapToObj(index -> template + " unique" + index + " marker" + index)
+                .toList();
+        texts.forEach(text -> cluster.log.putDocument("w", "page" + text.hashCode(), text));
+        cluster.assertConverged();
+        for (String text : texts) {
+            SearchVectorsResponse response = cluster.searchReplica(2, createSearch("w", text, 10));
+            assertThat(response.getCandidatesCount()).isEqualTo(10);
+            assertThat(response.getCandidates(0).getChunkHash()).isEqualTo(hashText(text));
+        }
+    }
+
+    @Test
+    void deletedWorkspaceLeavesTheCache() {
+        IntStream.range(0, 100).forEach(document -> putPage("w", document));
+        loadIndex("w");
+        assertThat(cluster.getReplica(2).getMeter("index.bytes")).isPositive();
+        cluster.log.deleteWorkspace("w");
+        cluster.log.putDocument("w", "page1", "recreated");
+        cluster.assertConverged();
+        assertThat(cluster.listHashes(2, "w")).containsExactly(hashText("recreated"));
+        assertThat(cluster.getReplica(2).getMeter("index.bytes")).isZero();
+    }
+
+    @Test
+    void cacheStaysWithinItsBudget() {
+        cluster = new VectorCluster(4, SMALL_THRESHOLDS.with(VectorSettings.INDEX_CACHE_SIZE, "256KiB"));
+        for (int workspace = 0; workspace < 10; workspace++) {
+            for (int document = 0; document < 200; document++) {
+                putPage("w" + workspace, document);
+            }
+            loadIndex("w" + workspace);
+            assertThat(cluster.getReplica(2).getMeter("index.bytes")).isBetween(1.0, 256 * 1024.0);
+        }
+        assertThat(cluster.getReplica(2).getMeter("index.evictions")).isPositive();
+        assertThat(cluster.listHashes(2, "w0")).hasSize(800);
+    }
+
+    @Test
+    void largeWorkspaceIsLoadedWithoutASearchAndBeforeServing() {
+        cluster.importDocuments("w", 8000, 8);
+        cluster.assertConverged();
+        cluster.runFor(1000);
+        assertThat(cluster.getReplica(2).getMeter("index.loads")).isEqualTo(1);
+        cluster.getReplica(2).database.flush();
+        cluster.restartReplica(2);
+        TestReplica replica = cluster.getReplica(2);
+        cluster.simulation.runUntil(
+                "it is ready", Duration.ofSeconds(10), () -> replica.isCaughtUp() && replica.store.isReadyToServe());
+        assertThat(cluster.searchReplica(2, createSearch("w", "document77 chunk3", 10))
+                        .getCandidates(0)
+                        .getChunkHash())
+                .isEqualTo(hashText("w document77 chunk3"));
+        assertThat(replica.getMeter("searches.scan")).isZero();
+    }
+
+    @Test
+    void refusesQueryOfAnotherModelOrDimensionCount() {
+        assertThatThrownBy(() ->
+                        cluster.searchReplica(1, createSearch("w", "text", 10).setModel("other")))
+                .hasMessageContaining("the query has model=other dimensions=128, but the vectors have model=scripted");
+        assertThatThrownBy(() -> cluster.searchReplica(
+                        1, TestRequests.createSearch(Keys.createWorkspaceKey("w"), new float[64], 10)))
+                .hasMessageContaining("dimensions=64, but");
+    }
+
+    private void loadIndex(String workspaceId) {
+        cluster.assertConverged();
+        cluster.searchReplica(2, createSearch(workspaceId, "any", 1));
+        cluster.runFor(1000);
+    }
+
+    private void putPage(String workspaceId, int document) {
+        String[] chunks = Stream.generate(() -> createText(document)).limit(4).toArray(String[]::new);
+        Arrays.stream(chunks).forEach(chunk -> textsByHash.put(hashText(chunk), chunk));
+        cluster.log.putDocument(workspaceId, "page" + document, chunks);
+    }
+
+    private String createText(int document) {
+        return new String(
+                TextGenerator.createParagraph(document, random.nextInt(1 << 20), 400), StandardCharsets.US_ASCII);
+    }
+}
