@@ -116,7 +116,7 @@ final class ClusterBootstrap {
                 return "no node with the " + ShardTables.formatRole(role) + " role has joined";
             }
         }
-        return expectedNodeCount == 0 && context.getNowMillis() - registry.getLastJoinMillis() < quietPeriodMillis
+        return expectedNodeCount == 0 && context.getNowMillis() - registry.getLastResizeMillis() < quietPeriodMillis
                 ? "waiting for further nodes to join"
                 : "";
     }

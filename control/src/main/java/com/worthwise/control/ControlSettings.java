@@ -34,6 +34,10 @@ public final class ControlSettings {
             "repair.delay", "30s", "Time for which a node is down before its replicas are replaced on other nodes.");
     public static final Setting<Duration> BALANCE_DELAY = Setting.ofDuration(
             "balance.delay", "5s", "Time for which a node is up before balancing gives it replicas or leadership.");
+    public static final Setting<Duration> SPREAD_DELAY = Setting.ofDuration(
+            "balance.split_delay",
+            "30s",
+            "Time without a joined or removed node after which shards are split to spread evenly over the nodes.");
     public static final Setting<Duration> LOAD_WINDOW = Setting.ofDuration(
             "balance.load_window", "1m", "Time constant of the moving averages that automatic splits by load use.");
     public static final Setting<Duration> STALL_TIMEOUT = Setting.ofDuration(
@@ -80,6 +84,7 @@ public final class ControlSettings {
             FAILURE_TIMEOUT,
             REPAIR_DELAY,
             BALANCE_DELAY,
+            SPREAD_DELAY,
             LOAD_WINDOW,
             STALL_TIMEOUT,
             MAX_COPIES_PER_NODE,

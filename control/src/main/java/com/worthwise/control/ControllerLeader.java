@@ -43,6 +43,7 @@ final class ControllerLeader {
     private final ClusterBootstrap bootstrap;
     private final OperationManager operations;
     private final StepRunner steps;
+    private final long spreadDelayMillis;
 
     ControllerLeader(LeaderContext context) {
         this.context = context;
@@ -52,6 +53,7 @@ final class ControllerLeader {
         bootstrap = new ClusterBootstrap(context, registry, partitions);
         operations = new OperationManager(cluster);
         steps = new StepRunner(context, partitions, cluster.controllerGroup(), operations);
+        spreadDelayMillis = context.settings.get(ControlSettings.SPREAD_DELAY).toMillis();
     }
 
     void start() {
@@ -183,7 +185,8 @@ final class ControllerLeader {
                 cluster.controllerGroup().createView(registry),
                 steps.listRunningSteps(),
                 operations.listPendingSplits(),
-                operations.listUnsplittableSubjects());
+                operations.listUnsplittableSubjects(),
+                context.getNowMillis() - registry.getLastResizeMillis() >= spreadDelayMillis);
         Planner.Plan plan = Planner.planSteps(view, context.limits);
         context.metrics.planningRounds.increment();
         context.metrics.plannerVisits.increment((double) plan.visitCount());

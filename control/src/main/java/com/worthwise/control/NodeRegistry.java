@@ -35,7 +35,7 @@ final class NodeRegistry {
     private final NavigableMap<String, TrackedNode> nodesByAddress = new TreeMap<>();
     private final Map<String, TrackedNode> nodesByName = new HashMap<>();
     private final Set<String> downAddresses = new HashSet<>();
-    private long lastJoinMillis;
+    private long lastResizeMillis;
 
     NodeRegistry(LeaderContext context) {
         this.context = context;
@@ -71,7 +71,7 @@ final class NodeRegistry {
                     descriptor.getRolesList());
             node = new TrackedNode(descriptor);
             addNode(node);
-            lastJoinMillis = nowMillis;
+            lastResizeMillis = nowMillis;
         }
         if (!getHealth(node).isUp() || node.descriptor.getIncarnation() != descriptor.getIncarnation()) {
             node.upSinceMillis = nowMillis;
@@ -105,8 +105,9 @@ final class NodeRegistry {
         return node == null ? address : node.descriptor.getName();
     }
 
-    long getLastJoinMillis() {
-        return lastJoinMillis;
+    /** Returns when a node last joined or was removed, or 0, the start of this term. */
+    long getLastResizeMillis() {
+        return lastResizeMillis;
     }
 
     Health getHealth(String address) {
@@ -182,6 +183,7 @@ final class NodeRegistry {
         if (node != null) {
             nodesByName.remove(node.descriptor.getName(), node);
             downAddresses.remove(address);
+            lastResizeMillis = context.getNowMillis();
         }
     }
 

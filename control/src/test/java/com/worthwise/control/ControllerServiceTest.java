@@ -20,12 +20,14 @@ import com.worthwise.protocol.message.OperationStatus;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.ShardDescriptor;
 import com.worthwise.protocol.message.StartOperationRequest;
+import com.worthwise.protocol.message.StoreReplicaStatus;
 import com.worthwise.protocol.message.VerifyReplicaResponse;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import com.worthwise.runtime.settings.Settings;
 import com.worthwise.simulator.SimulatedDisk;
 import com.worthwise.simulator.SimulatedNode;
+import com.worthwise.simulator.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -218,6 +220,55 @@ class ControllerServiceTest {
                 () -> cluster.getOperation(operationId).getDetail().contains("add a node first"));
         cluster.startNode(4);
         assertThat(cluster.waitForOperation(operationId).getState()).isEqualTo(OperationStatus.State.SUCCEEDED);
+    }
+
+    @Test
+    void splitsToSpreadShardsOnlyOnceNodesStopJoining() {
+        FakeCluster cluster = FakeCluster.startCluster(3, SETTINGS);
+        cluster.model
+                .listShards()
+                .forEach(shard -> cluster.model.chunkCountsByShardId.put(shard.getShardId(), 100_000L));
+        for (int index = 3; index < 6; index++) {
+            cluster.startNode(index);
+            cluster.simulation.runFor(Duration.ofSeconds(25));
+        }
+        cluster.simulation.runFor(Duration.ofSeconds(30));
+        assertThat(cluster.model.countReplicas(Role.TEXT).values()).hasSize(6).containsOnly(2L);
+        cluster.startNode(6);
+        cluster.simulation.runFor(Duration.ofSeconds(90));
+        assertThat(cluster.model.countReplicas(Role.TEXT).values()).hasSize(7).containsOnly(2L);
+    }
+
+    @Test
+    void cutsOverOnlyWhenTheNewReplicasThemselvesConfirm() {
+        FakeCluster cluster = FakeCluster.startCluster(3, SETTINGS);
+        cluster.simulation
+                .getNetwork()
+                .setInterceptor((message, deliver) -> deliver.accept(
+                        message.payload() instanceof StoreReplicaStatus status
+                                ? status.toBuilder()
+                                        .setState(StoreReplicaStatus.State.COPYING)
+                                        .build()
+                                : message.payload()));
+        String operationId = cluster.startOperation(createLogSplit("acme"));
+        cluster.simulation.runFor(Duration.ofSeconds(20));
+        assertThat(cluster.model.listShards()).hasSize(3 * 6);
+        cluster.simulation.getNetwork().removeInterceptor();
+        cluster.waitForOperation(operationId);
+        assertThat(cluster.model.listShards()).hasSize(3 * 7);
+    }
+
+    @Test
+    void leavesAPauseOfTheProcessOutOfTheLivenessClock() {
+        Simulation simulation = new Simulation(1);
+        SimulatedNode node = simulation.startNode("node:7400", SETTINGS);
+        LeaderContext context = new LeaderContext(node, node.getTimer(), null, null, null);
+        node.getTimer().scheduleRepeatedly(Duration.ofMillis(250), context::getNowMillis);
+        simulation.runFor(Duration.ofSeconds(10));
+        node.pause();
+        simulation.runFor(Duration.ofSeconds(40));
+        node.resume();
+        assertThat(context.getNowMillis()).isBetween(10_000L, 10_500L);
     }
 
     /** Each of 256 keys is one document, and each replica reports one orphan for every document that it compares. */

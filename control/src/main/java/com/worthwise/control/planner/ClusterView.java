@@ -18,6 +18,7 @@ import java.util.function.ToLongFunction;
  * @param runningSteps steps whose effect the view may not show yet. Their subjects get no further step.
  * @param pendingSplits the boundaries that split operations wait for
  * @param unsplittableSubjects shards and partitions for which no split key was found recently
+ * @param nodeCountSettled false while nodes are being added or removed, when a split to spread shards would be premature
  */
 public record ClusterView(
         List<NodeView> nodes,
@@ -25,7 +26,8 @@ public record ClusterView(
         GroupView controller,
         List<Step> runningSteps,
         List<PendingSplit> pendingSplits,
-        Set<Subject> unsplittableSubjects) {
+        Set<Subject> unsplittableSubjects,
+        boolean nodeCountSettled) {
 
     /** The liveness of a node, from best to worst. */
     public enum Health {

@@ -63,7 +63,7 @@ final class SplitRules {
                     remainingCount--;
                 }
             }
-            if (remainingCount == pool.getLoads().size()) {
+            if (remainingCount == pool.getLoads().size() && round.view.nodeCountSettled()) {
                 planSpreadingSplits(round, pool, candidates);
             }
         }

@@ -151,7 +151,8 @@ final class PlannerHarness {
                 createGroupView(0, controller),
                 runningSteps,
                 splits.stream().map(this::locateSplit).toList(),
-                Set.of());
+                Set.of(),
+                true);
     }
 
     List<Step> planSteps() {
