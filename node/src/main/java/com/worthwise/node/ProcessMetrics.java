@@ -1,6 +1,7 @@
 package com.worthwise.node;
 
 import com.worthwise.runtime.ProcessEnvironment;
+import com.worthwise.runtime.ProcessResources;
 import com.worthwise.runtime.disk.LocalDisk;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
@@ -9,7 +10,6 @@ import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 
 /** The meters of the process and its disk. */
 final class ProcessMetrics {
@@ -39,12 +39,7 @@ final class ProcessMetrics {
     }
 
     private static double readCpuSeconds() {
-        return ProcessHandle.current()
-                        .info()
-                        .totalCpuDuration()
-                        .orElse(Duration.ZERO)
-                        .toMillis()
-                / 1000.0;
+        return ProcessResources.getCpuTime().toMillis() / 1000.0;
     }
 
     /** Returns NaN on a system without {@code /proc}. */

@@ -1,6 +1,7 @@
 package com.worthwise.embedder.fake;
 
 import com.worthwise.embedder.EmbedderSettings;
+import com.worthwise.runtime.ProcessResources;
 import com.worthwise.runtime.SystemClock;
 import com.worthwise.runtime.ThreadEventLoop;
 import com.worthwise.runtime.http.HttpHandler;
@@ -52,7 +53,7 @@ public final class FakeEmbedderMain implements Callable<Integer> {
     }
 
     private static HttpResponse createMetrics() {
-        Duration cpuTime = ProcessHandle.current().info().totalCpuDuration().orElseThrow();
+        Duration cpuTime = ProcessResources.getCpuTime();
         return HttpResponse.ofText(200, "process_cpu_seconds_total " + cpuTime.toMillis() / 1e3 + "\n");
     }
 }

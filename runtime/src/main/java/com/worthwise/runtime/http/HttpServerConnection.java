@@ -40,10 +40,13 @@ final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject>
             HttpResponse.ofProblem(413, "too_large", "the request body exceeds the limit of 32 MiB", false);
     private static final HttpResponse OVERLOADED =
             HttpResponse.ofProblem(429, "overloaded", "too many request bodies are in memory", true);
+    private static final HttpResponse TOO_MANY_CONNECTIONS =
+            HttpResponse.ofProblem(429, "overloaded", "too many connections are open", true);
     private static final HttpResponse FAILED =
             HttpResponse.ofProblem(504, "outcome_unknown", "the server failed while it handled the request", false);
 
     private final HttpServerConnections server;
+    private final boolean admitted;
     private final Queue<Exchange> queuedExchanges = new ArrayDeque<>();
     private @Nullable Exchange receivingExchange;
     private boolean responding;
@@ -67,7 +70,9 @@ final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject>
         }
     }
 
-    HttpServerConnection(HttpServerConnections server) {
+    /** A connection that is not {@code admitted} answers its first request with 429 and closes. */
+    HttpServerConnection(HttpServerConnections server, boolean admitted) {
+        this.admitted = admitted;
         this.server = server;
     }
 
@@ -128,6 +133,11 @@ final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject>
     }
 
     private void beginRequest(ChannelHandlerContext context, Exchange exchange) {
+        if (!admitted) {
+            exchange.refusal = TOO_MANY_CONNECTIONS;
+            exchange.keepAlive = false;
+            return;
+        }
         long contentLength = HttpUtil.getContentLength(exchange.head, 0L);
         if (contentLength > SCREENED_BODY_BYTES || HttpUtil.isTransferEncodingChunked(exchange.head)) {
             exchange.refusal =

@@ -1,5 +1,6 @@
 package com.worthwise.runtime.http;
 
+import com.worthwise.runtime.ProcessResources;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
@@ -19,6 +20,7 @@ public final class HttpServerConnections {
     private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
     private final long maxBufferedBytes =
             Math.max(2L * HttpHandler.MAX_BODY_BYTES, Runtime.getRuntime().maxMemory() / 8);
+    private final int maxConnectionCount = ProcessResources.getMaxConnectionCount();
     private final AtomicLong bufferedBytes = new AtomicLong();
     private volatile boolean draining;
 
@@ -35,7 +37,7 @@ public final class HttpServerConnections {
                         .setMaxInitialLineLength(MAX_HEAD_BYTES)
                         .setMaxHeaderSize(MAX_HEAD_BYTES)
                         .setMaxChunkSize(HttpHandler.MAX_BODY_BYTES)),
-                new HttpServerConnection(this));
+                new HttpServerConnection(this, channels.size() <= maxConnectionCount));
     }
 
     /**

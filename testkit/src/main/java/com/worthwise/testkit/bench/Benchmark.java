@@ -1,6 +1,7 @@
 package com.worthwise.testkit.bench;
 
 import com.worthwise.launcher.Polling;
+import com.worthwise.runtime.ProcessResources;
 import com.worthwise.runtime.SystemClock;
 import com.worthwise.testkit.bench.RunMeasurements.ServerUsage;
 import com.worthwise.testkit.workload.Corpus;
@@ -104,10 +105,7 @@ public final class Benchmark {
             boolean isLast = remainingNanos < SAMPLE_INTERVAL_NANOS * 3 / 2;
             Thread.sleep(Duration.ofNanos(isLast ? remainingNanos : SAMPLE_INTERVAL_NANOS));
             traffic.getPendingWork().throwIfFailed();
-            UsageSample sample = new UsageSample(
-                    System.nanoTime(),
-                    ProcessHandle.current().info().totalCpuDuration().orElseThrow(),
-                    system.readUsage());
+            UsageSample sample = new UsageSample(System.nanoTime(), ProcessResources.getCpuTime(), system.readUsage());
             if (isLast) {
                 return sample;
             }

@@ -1,6 +1,7 @@
 package com.worthwise.testkit.bench;
 
 import com.worthwise.runtime.Futures;
+import com.worthwise.runtime.ProcessResources;
 import com.worthwise.runtime.http.HttpClient;
 import com.worthwise.runtime.http.HttpRequest;
 import com.worthwise.runtime.http.HttpResponse;
@@ -22,7 +23,6 @@ import java.util.concurrent.atomic.AtomicInteger;
  * to the next one if it could not be sent. A request that was sent is never resent. Thread-safe.
  */
 final class GatewayBalancer implements AutoCloseable {
-    private static final int MAX_CONNECTIONS_PER_GATEWAY = 8192;
 
     private final List<Gateway> gateways;
     private final String authorization;
@@ -32,7 +32,12 @@ final class GatewayBalancer implements AutoCloseable {
     GatewayBalancer(ClusterAccess access, NetworkThreads threads) {
         gateways = access.gatewayUrls().stream()
                 .map(url -> new Gateway(
-                        new NettyHttpClient(URI.create(url), threads, MAX_CONNECTIONS_PER_GATEWAY, access.caFile()),
+                        new NettyHttpClient(
+                                URI.create(url),
+                                threads,
+                                ProcessResources.getMaxConnectionCount()
+                                        / access.gatewayUrls().size(),
+                                access.caFile()),
                         new AtomicInteger()))
                 .toList();
         authorization = "Bearer " + access.apiKey();

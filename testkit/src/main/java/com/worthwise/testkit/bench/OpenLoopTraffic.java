@@ -104,6 +104,13 @@ final class OpenLoopTraffic implements AutoCloseable {
             if (window >= 0) {
                 recorder.recordLatency(RunRecorder.SEND_DELAY, delayNanos);
             }
+            // The rate rises over the first half of the warm-up, while the JIT compilers of both sides do most of their
+            // work.
+            if (window < 0
+                    && random.nextDouble() * (measurementStartNanos - startNanos)
+                            > 2.0 * (scheduledNanos - startNanos)) {
+                continue;
+            }
             boolean isEdit = random.nextDouble() < editShare;
             if (delayNanos <= maxSendDelayNanos) {
                 pending.trackFuture(
