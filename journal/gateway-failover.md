@@ -6,8 +6,21 @@ without sending a write twice. The numbers here are virtual time in `SearchSimul
 ## Reads from a store
 
 A fixed hedge for every slow read was rejected by reasoning: under overload every read is slow, and hedging doubles the load. The
-gateway tells a silent node (no answer to anything) from a slow one, always hedges against the first, and has a budget of 5% for the
-second. With a store node paused or killed, every search of the test takes at most 100 ms.
+gateway tells a silent node (no answer to anything) from a slow one, hedges against the first after 30 ms and against the second after
+120 ms, within a budget of 5% of reads. With a store node paused or killed, every search of the test takes at most 100 ms.
+
+At first, hedges against a silent node needed no budget. That was a wrong guess: a node that is short of CPU is often silent for 30 ms.
+Single runs on a busy machine, one gateway, 60,000 chunks, 30,000 edits/s and 7,200 searches/s offered, far above capacity. The machine's load
+and the data differed between runs, so they show no reliable gain:
+
+| Hedge against a silent node | Edits/s | Searches/s | Search p50, p99 (ms) | Hedges |
+|---|---|---|---|---|
+| No budget (17 s of load) | 14,261 | 1,278 | 277, 2,654 | 171,999, with the reads that wait for a version |
+| Budget, except for reads older than 500 ms (27 s) | 14,897 | 1,848 | 99, 2,480 | 72,691 |
+| Budget, except after 500 ms of silence (27 s, kept) | 19,026 | 1,797 | 53, 2,218 | 40,713 |
+
+No run had a violation. In the last one, 37,772 requests got 429 and 35,405 searches were `partial`, because the text and metadata stores
+lagged or did not answer while writes were still accepted. Refusing writes earlier is the open problem.
 
 A replica that is cut off from the log answers promptly, with old data. Its lag alone proves nothing, because an embedder backlog looks the
 same. So the gateway asks both replicas for the next version, and avoids one only if its peer has it.

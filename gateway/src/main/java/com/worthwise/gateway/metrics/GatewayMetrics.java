@@ -38,7 +38,7 @@ public final class GatewayMetrics {
         PARTIAL_SEARCH("search.partial", "Search responses with partial set"),
         REFILL("search.refills", "Additional scans of a vector shard to replace dropped candidates"),
         REPLAN("search.replans", "Searches restarted because a shard's epoch changed"),
-        HEDGED_READ("hedged.reads", "Shard reads also sent to another replica");
+        HEDGED_READ("hedged.reads", "Shard reads also sent to another replica because the first was slow or silent");
 
         private final String meterName;
         private final String description;

@@ -27,7 +27,7 @@ final class ReplicaSelector {
     private static final int MAX_ENTRY_COUNT = 65_536;
 
     private static final int READS_PER_HEDGE = 20;
-    private static final int MAX_HEDGE_CREDIT = 20 * READS_PER_HEDGE;
+    private static final int MAX_HEDGE_CREDIT = 512 * READS_PER_HEDGE;
 
     private final Clock clock;
     private final Map<String, NodeState> nodesByAddress = new ConcurrentHashMap<>();
@@ -106,10 +106,13 @@ final class ReplicaSelector {
         return false;
     }
 
-    /** Limits the hedges against slow but responsive nodes to a small share of reads, which an overload survives. */
-    boolean tryAcquireHedge() {
-        return hedgeCredit.getAndUpdate(credit -> credit >= READS_PER_HEDGE ? credit - READS_PER_HEDGE : credit)
-                >= READS_PER_HEDGE;
+    /**
+     * Limits hedges to a small share of reads, so that they cannot amplify an overload. Half of the credit is reserved for
+     * the reads that are in flight when a node goes silent.
+     */
+    boolean tryAcquireHedge(boolean nodeSilent) {
+        int minCredit = nodeSilent ? READS_PER_HEDGE : MAX_HEDGE_CREDIT / 2;
+        return hedgeCredit.getAndUpdate(credit -> credit >= minCredit ? credit - READS_PER_HEDGE : credit) >= minCredit;
     }
 
     boolean tryAcquireLagProbe(ShardDescriptor shard) {

@@ -28,6 +28,9 @@ final class ShardRead<Q extends MessageLite, R extends MessageLite> {
     /** A responsive node gets this many hedge delays before a budgeted hedge. */
     private static final int SLOW_READ_DELAY_COUNT = 4;
 
+    /** A read from a node that has answered nothing for this long is hedged even without budget. */
+    private static final long MAX_SILENCE_MILLIS = 500;
+
     private static final long DESCRIPTOR_REFRESH_MILLIS = 250;
 
     private final ShardPlan plan;
@@ -248,14 +251,24 @@ final class ShardRead<Q extends MessageLite, R extends MessageLite> {
         if (runningCount == 0 || runningCount == replicas.size()) {
             return runningCount == 0;
         }
-        // A read that waits for a version asks every replica, because any of them can get there first.
-        boolean hedged = !responsive
-                || minVersion > 0
-                || (nowMillis - startMillis >= SLOW_READ_DELAY_COUNT * delayMillis && selector.tryAcquireHedge());
+        if (minVersion > 0) {
+            // A read that waits for a version asks every replica, because any of them can get there first.
+            return true;
+        }
+        boolean due = !responsive || nowMillis - startMillis >= SLOW_READ_DELAY_COUNT * delayMillis;
+        boolean hedged = due && (selector.tryAcquireHedge(!responsive) || (!responsive && hasLongSilence(nowMillis)));
         if (hedged) {
             context.metrics().countEvent(GatewayMetrics.Event.HEDGED_READ);
         }
         return hedged;
+    }
+
+    private boolean hasLongSilence(long nowMillis) {
+        long sinceMillis = nowMillis - MAX_SILENCE_MILLIS;
+        return replicas.stream()
+                .anyMatch(attempts -> attempts.running
+                        && attempts.sentMillis <= sinceMillis
+                        && !selector.hasRespondedSince(attempts.replica, sinceMillis));
     }
 
     private synchronized boolean hasResponse() {

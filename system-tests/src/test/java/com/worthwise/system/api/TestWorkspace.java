@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 
 /** The requests on one workspace. */
 record TestWorkspace(ApiClient client, String id) {
-    /** Returns paragraphs that are one chunk each, since no two fit into one. Paragraph N starts with {@code markerN}. */
+    /** Returns paragraphs that are one chunk each, since no two fit into one. Each repeats {@code marker} with its index. */
     static String createPage(String marker, int paragraphCount) {
         return IntStream.range(0, paragraphCount)
                 .mapToObj(index ->
