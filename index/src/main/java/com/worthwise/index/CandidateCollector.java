@@ -64,7 +64,8 @@ final class CandidateCollector {
     /** {@code list} has at most 1,024 entries. */
     void scanList(CodeList list) {
         int size = list.getSize();
-        Kernels.computeQueryDistances(list.getCodes(), size, query.getCoarseWords(), distances);
+        KernelSelection.getQueryKernels()
+                .computeQueryDistances(list.getCodes(), size, query.getCoarseWords(), distances);
         int firstReference = scannedLists.size() << POSITION_BITS;
         scannedLists.add(list);
         scannedCount += size;

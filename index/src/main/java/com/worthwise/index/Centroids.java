@@ -51,7 +51,7 @@ final class Centroids {
         if (distances.length < Kernels.roundUpToGroup(count)) {
             distances = new long[Kernels.roundUpToGroup(2 * count)];
         }
-        Kernels.computeHammingDistances(signCodes.getCodes(), count, signCode, distances);
+        KernelSelection.getHammingKernels().computeHammingDistances(signCodes.getCodes(), count, signCode, distances);
         // Each element is a distance above a cluster index, in ascending order.
         long[] nearest = new long[Math.min(REFINED_COUNT, count)];
         Arrays.fill(nearest, Long.MAX_VALUE);

@@ -2,8 +2,6 @@ package com.worthwise.index;
 
 import java.util.Arrays;
 import java.util.Random;
-import jdk.incubator.vector.FloatVector;
-import jdk.incubator.vector.VectorSpecies;
 
 /**
  * A fixed pseudo-random orthogonal transform, up to a constant factor. It makes the coordinates of any vector
@@ -16,8 +14,6 @@ import jdk.incubator.vector.VectorSpecies;
 final class Rotation {
     private static final long SEED = 0x776f727468L;
     private static final int SEGMENT_ALIGNMENT = 8;
-    private static final VectorSpecies<Float> FLOATS =
-            FloatVector.SPECIES_PREFERRED.length() >= 8 ? FloatVector.SPECIES_256 : FloatVector.SPECIES_128;
 
     private final int dimensions;
     private final int segmentLength;
@@ -27,8 +23,8 @@ final class Rotation {
     /** {@code dimensions} must be a multiple of 64. */
     Rotation(int dimensions) {
         this.dimensions = dimensions;
-        int segmentCount = Integer.lowestOneBit(dimensions / SEGMENT_ALIGNMENT);
-        segmentLength = dimensions / segmentCount;
+        segmentLength = computeSegmentLength(dimensions);
+        int segmentCount = dimensions / segmentLength;
         int roundCount = 1;
         for (int mixedCount = 1; mixedCount < dimensions; mixedCount *= segmentCount) {
             roundCount++;
@@ -47,6 +43,10 @@ final class Rotation {
         }
     }
 
+    static int computeSegmentLength(int dimensions) {
+        return dimensions / Integer.lowestOneBit(dimensions / SEGMENT_ALIGNMENT);
+    }
+
     /** Returns the rotation of {@code vector}, which is first padded with zeros. */
     float[] rotateVector(float[] vector) {
         float[] source = Arrays.copyOf(vector, dimensions);
@@ -57,24 +57,11 @@ final class Rotation {
             for (int index = 0; index < target.length; index++) {
                 target[index] = source[permutation[index]] * multiplier[index];
             }
-            transformSegments(target);
+            KernelSelection.getTransformKernels().transformSegments(target, segmentLength);
             float[] previous = source;
             source = target;
             target = previous;
         }
         return source;
-    }
-
-    private void transformSegments(float[] values) {
-        for (int stride = segmentLength; stride < dimensions; stride *= 2) {
-            for (int start = 0; start < dimensions; start += 2 * stride) {
-                for (int index = start; index < start + stride; index += FLOATS.length()) {
-                    FloatVector left = FloatVector.fromArray(FLOATS, values, index);
-                    FloatVector right = FloatVector.fromArray(FLOATS, values, index + stride);
-                    left.add(right).intoArray(values, index);
-                    left.sub(right).intoArray(values, index + stride);
-                }
-            }
-        }
     }
 }

@@ -109,7 +109,7 @@ public final class VectorCodec {
     /** Computes the inner products of one quantized vector with codes. */
     record CodeScorer(long[] shifts, long[] queryWords, long maxInnerProduct, float queryScale) {
         float scoreCode(byte[] code, int offset) {
-            long distance = Kernels.computeCodeDistance(code, offset, shifts, queryWords);
+            long distance = KernelSelection.getCodeKernels().computeCodeDistance(code, offset, shifts, queryWords);
             float codeScale = (float) FLOAT_VIEW.get(code, offset + shifts.length * Long.BYTES);
             return (float) (maxInnerProduct - 2 * distance) * codeScale * queryScale;
         }

@@ -1,6 +1,7 @@
 package com.worthwise.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -8,10 +9,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class KernelsTest {
+    private final List<Kernels> implementations = List.of(new ScalarKernels(), new SimdKernels());
     private final SplittableRandom random = new SplittableRandom(1);
 
     @ParameterizedTest
@@ -30,13 +33,42 @@ class KernelsTest {
                 long distance = Long.bitCount(words.getLong(offset + wordIndex * Long.BYTES) ^ query[index]);
                 expected += distance << (shifts[wordIndex] + 7 - index / shifts.length);
             }
-            assertThat(Kernels.computeCodeDistance(code, offset, shifts, query)).isEqualTo(expected);
+            for (Kernels kernels : implementations) {
+                assertThat(kernels.computeCodeDistance(code, offset, shifts, query))
+                        .isEqualTo(expected);
+            }
         }
     }
 
     @ParameterizedTest
     @ValueSource(ints = {1, 3, 12, 48})
     void listDistancesEqualScalarComputation(int wordCount) {
+        implementations.forEach(kernels -> checkListDistances(kernels, wordCount));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {64, 192, 768, 1024})
+    void transformsAreIdentical(int dimensions) {
+        float[] expected = new TestVectors(1, dimensions).createIsotropic();
+        float[] actual = expected.clone();
+        new ScalarKernels().transformSegments(expected, Rotation.computeSegmentLength(dimensions));
+        new SimdKernels().transformSegments(actual, Rotation.computeSegmentLength(dimensions));
+        assertThat(actual).isEqualTo(expected);
+    }
+
+    @Test
+    void selectionDoesNotChangeResults() {
+        VectorCodec codec = new VectorCodec(768);
+        float[] vector = new TestVectors(1, 768).createIsotropic();
+        byte[] code = codec.encodeVector(vector);
+        float score = codec.prepareQuery(vector).scoreCode(code, 0);
+        // The clock runs 50 times too fast, which limits the selection to a few seconds.
+        KernelSelection.selectKernels(codec, () -> 50 * System.nanoTime());
+        assertThat(codec.encodeVector(vector)).isEqualTo(code);
+        assertThat(codec.prepareQuery(vector).scoreCode(code, 0)).isCloseTo(score, within(0f));
+    }
+
+    private void checkListDistances(Kernels kernels, int wordCount) {
         CodeList list = new CodeList(wordCount);
         List<long[]> codes = new ArrayList<>();
         for (int size = 1; size <= 41; size++) {
@@ -45,8 +77,8 @@ class KernelsTest {
             long[] query = random.longs(4L * wordCount).toArray();
             long[] weighted = new long[Kernels.roundUpToGroup(size)];
             long[] hamming = new long[weighted.length];
-            Kernels.computeQueryDistances(list.getCodes(), size, query, weighted);
-            Kernels.computeHammingDistances(list.getCodes(), size, Arrays.copyOf(query, wordCount), hamming);
+            kernels.computeQueryDistances(list.getCodes(), size, query, weighted);
+            kernels.computeHammingDistances(list.getCodes(), size, Arrays.copyOf(query, wordCount), hamming);
             for (int position = 0; position < size; position++) {
                 long[] byPlane = new long[4];
                 for (int index = 0; index < query.length; index++) {

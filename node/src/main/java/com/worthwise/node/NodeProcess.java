@@ -52,7 +52,10 @@ public final class NodeProcess {
                 nodeSecret.deriveClusterId(),
                 options.advertiseAddress());
         if (options.roles().contains(Role.VECTOR)) {
-            environment.getBackgroundExecutor().execute(() -> VectorStoreFactory.warmUpKernels(settings));
+            Thread.ofPlatform()
+                    .name("kernel-selection")
+                    .daemon()
+                    .start(() -> VectorStoreFactory.selectKernels(environment));
         }
         Node node = new Node(environment, descriptor, options.seedAddresses(), secret.deriveAdministratorKey());
         NodeServer server = environment.startServer(

@@ -2,7 +2,7 @@ package com.worthwise.vector;
 
 import com.worthwise.embedder.Embedder;
 import com.worthwise.embedder.EmbedderSettings;
-import com.worthwise.index.KernelWarmUp;
+import com.worthwise.index.KernelSelection;
 import com.worthwise.index.VectorCodec;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
@@ -36,6 +36,7 @@ import com.worthwise.vector.search.SearchContext;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** The vector store of one node. Its replicas share one embedding scheduler and one index cache. Thread-safe. */
 public final class VectorStoreFactory implements StoreFactory {
@@ -76,9 +77,11 @@ public final class VectorStoreFactory implements StoreFactory {
         openStores = new OpenStores(settings.get(VectorSettings.MAX_RESIDENT_CHUNKS));
     }
 
-    /** Compiles the search kernels ahead of the first request. It takes about a second, so call it off the start path. */
-    public static void warmUpKernels(Settings settings) {
-        KernelWarmUp.runKernels(settings.get(EmbedderSettings.DIMENSIONS));
+    /** Switches this process to the SIMD kernels once they are compiled. It blocks for seconds, and needs a real clock. */
+    public static void selectKernels(NodeEnvironment environment) {
+        VectorCodec codec = new VectorCodec(environment.getSettings().get(EmbedderSettings.DIMENSIONS));
+        List<String> names = KernelSelection.selectKernels(codec, environment.getClock()::getMonotonicNanos);
+        LoggerFactory.getLogger(VectorStoreFactory.class).info("vector kernels selected: simdKernels={}", names);
     }
 
     @Override

@@ -2,6 +2,7 @@ package com.worthwise.vector;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.embedder.fake.FakeEmbedding;
+import com.worthwise.index.KernelSelection;
 import com.worthwise.index.VectorCodec;
 import com.worthwise.protocol.ChunkHash;
 import com.worthwise.protocol.Keys;
@@ -62,6 +63,7 @@ public final class SearchBenchmark {
 
     public static void main(String[] arguments) {
         SearchBenchmark benchmark = new SearchBenchmark(Path.of(arguments[0]), Integer.parseInt(arguments[1]));
+        System.out.println("simdKernels=" + KernelSelection.selectKernels(benchmark.codec, System::nanoTime));
         Arrays.stream(arguments).skip(2).mapToInt(Integer::parseInt).forEach(benchmark::measureWorkspace);
         benchmark.loop.close();
         benchmark.database.close();
