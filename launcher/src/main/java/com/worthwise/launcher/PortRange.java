@@ -4,8 +4,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Scanner;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -19,8 +23,9 @@ public final class PortRange implements AutoCloseable {
     public static final int SIZE = 200;
     static final String HOST = "127.0.0.1";
 
-    // Linux assigns ports from 32768 to outgoing connections, which could take the port of a restarting node.
     private static final String DEFAULT_SEARCH_RANGE = "20000-32767";
+    private static final Path EPHEMERAL_RANGE_FILE = Path.of("/proc/sys/net/ipv4/ip_local_port_range");
+    private static final int MAX_PORT = 65_535;
 
     private final ServerSocket reservation;
 
@@ -28,9 +33,10 @@ public final class PortRange implements AutoCloseable {
         this.reservation = reservation;
     }
 
-    /** Reserves ports within the environment variable {@code WORTHWISE_PORT_RANGE}, by default 20000-32767. */
+    /** Reserves ports within the environment variable {@code WORTHWISE_PORT_RANGE}, or else outside the ephemeral range. */
     public static PortRange reserveFreeRange() {
-        String searchRange = Objects.requireNonNullElse(System.getenv("WORTHWISE_PORT_RANGE"), DEFAULT_SEARCH_RANGE);
+        String searchRange =
+                Objects.requireNonNullElseGet(System.getenv("WORTHWISE_PORT_RANGE"), PortRange::findSearchRange);
         Matcher matcher = Pattern.compile("(\\d{4,5})-(\\d{4,5})").matcher(searchRange);
         if (!matcher.matches()) {
             throw new LaunchException("invalid WORTHWISE_PORT_RANGE \"" + searchRange
@@ -62,6 +68,27 @@ public final class PortRange implements AutoCloseable {
             reservation.close();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Avoids the ephemeral ports if it can, because an outgoing connection could take a restarting node's port. */
+    static String selectSearchRange(int firstEphemeralPort, int lastEphemeralPort) {
+        if (firstEphemeralPort > 32_767) {
+            return DEFAULT_SEARCH_RANGE;
+        }
+        if (MAX_PORT - lastEphemeralPort >= 10 * SIZE) {
+            return (lastEphemeralPort + 1) + "-" + MAX_PORT;
+        }
+        return firstEphemeralPort >= 8000 + 10 * SIZE ? "8000-" + (firstEphemeralPort - 1) : DEFAULT_SEARCH_RANGE;
+    }
+
+    private static String findSearchRange() {
+        // The file returns its content to the first read only, so the reader must be buffered.
+        try (Scanner ports = new Scanner(Files.newBufferedReader(EPHEMERAL_RANGE_FILE))) {
+            return selectSearchRange(ports.nextInt(), ports.nextInt());
+        } catch (IOException | NoSuchElementException _) {
+            // Other operating systems start their ephemeral range at 49152.
+            return DEFAULT_SEARCH_RANGE;
         }
     }
 
