@@ -169,7 +169,8 @@ class TopologyChangeTest {
         LoadedCluster loaded = new LoadedCluster(9, SimulatedCluster.SEPARATE_ROLES, Map.of());
         loaded.load.startTraffic();
         loaded.cluster.listNodes(store).forEach(loaded.cluster::killNode);
-        Set<String> replacements = Set.of(loaded.cluster.addNode(store), loaded.cluster.addNode(store));
+        Set<String> replacements =
+                Stream.generate(() -> loaded.cluster.addNode(store)).limit(2).collect(Collectors.toSet());
         loaded.waitForStatus(
                 "the rebuild",
                 status -> LoadedCluster.isSettled(status)
