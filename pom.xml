@@ -30,6 +30,7 @@
     <module>launcher</module>
     <module>testkit</module>
     <module>cli</module>
+    <module>benchmarks</module>
     <module>system-tests</module>
   </modules>
 

@@ -39,6 +39,7 @@ class ArchitectureTest {
             Map.entry("node", List.of("log", "control", "vector", "gateway")),
             Map.entry("launcher", List.of("client", "runtime")),
             Map.entry("testkit", List.of("launcher", "embedder", "protocol")),
+            Map.entry("benchmarks", List.of("testkit")),
             Map.entry("cli", List.of("node", "testkit")));
 
     private static final String[] SIMULATED_PACKAGES = Stream.of(

@@ -1,0 +1,271 @@
+package com.worthwise.benchmarks;
+
+import static com.worthwise.testkit.workload.CorpusShape.requireRange;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.worthwise.client.Json;
+import com.worthwise.launcher.LaunchException;
+import com.worthwise.launcher.PortRange;
+import com.worthwise.runtime.Futures;
+import com.worthwise.runtime.settings.Setting;
+import com.worthwise.testkit.bench.Benchmark;
+import com.worthwise.testkit.bench.BenchmarkException;
+import com.worthwise.testkit.bench.BenchmarkReport;
+import com.worthwise.testkit.bench.BenchmarkResults;
+import com.worthwise.testkit.bench.BenchmarkSetup;
+import com.worthwise.testkit.bench.LoadedCorpus;
+import com.worthwise.testkit.bench.RunMeasurements;
+import com.worthwise.testkit.bench.RunPlan;
+import com.worthwise.testkit.workload.Corpus;
+import com.worthwise.testkit.workload.CorpusShape;
+import com.worthwise.testkit.workload.TrafficShape;
+import com.worthwise.testkit.workload.Worker;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Option;
+
+/** The entry point of {@code benchmarks/compare}. Progress goes to standard error, and results to standard output. */
+@Command(
+        name = "benchmarks/compare",
+        sortOptions = false,
+        showDefaultValues = true,
+        abbreviateSynopsis = true,
+        description = {
+            "Run Worthwise and a peer alternately on the reference workload, each time on a newly loaded cluster.",
+            "Exit code: 0 if every run passes, 3 if the only failed rule is a duration below 5 minutes, otherwise 1."
+        })
+public final class CompareCommand implements Callable<Integer> {
+    private static final int DIMENSIONS = 768;
+    private static final double SEARCHES_PER_EDIT = 6.0 / 25;
+    private static final int RECALL_SAMPLE_COUNT = 300;
+
+    /** The peers, with the defaults that were tuned for each. See journal/peer-comparison.md. */
+    enum PeerKind {
+        POSTGRESQL(5000, 200),
+        OPENSEARCH(2000, 200);
+
+        private final double editRate;
+        private final int efSearch;
+
+        PeerKind(double editRate, int efSearch) {
+            this.editRate = editRate;
+            this.efSearch = efSearch;
+        }
+    }
+
+    @Option(
+            names = "--peer",
+            required = true,
+            showDefaultValue = Visibility.NEVER,
+            paramLabel = "NAME",
+            description = "postgresql or opensearch.")
+    private PeerKind peerKind = PeerKind.POSTGRESQL;
+
+    @Option(names = "--json", description = "Print the result as one line of JSON.")
+    private boolean printsJson;
+
+    @Option(names = "--size", paramLabel = "N", description = "Chunks in the corpus.")
+    private long chunkCount = 1_000_000;
+
+    @Option(names = "--seed", paramLabel = "N", description = "Seed of the first round. Each round adds 1.")
+    private long firstSeed = 1;
+
+    @Option(names = "--rounds", paramLabel = "N", description = "Runs of each system.")
+    private int roundCount = 3;
+
+    @Option(names = "--rate", paramLabel = "N", description = "Edits per second for Worthwise.")
+    private double editRate = 10_000;
+
+    @Option(
+            names = "--peer-rate",
+            paramLabel = "N",
+            description = "Edits per second for the peer; by default, a rate that it sustains on 32 cores.")
+    private @Nullable Double peerEditRate;
+
+    @Option(
+            names = "--warmup",
+            paramLabel = "DURATION",
+            defaultValue = "45s",
+            description = "Traffic before each measurement.")
+    private Duration warmup = Duration.ZERO;
+
+    @Option(
+            names = "--duration",
+            paramLabel = "DURATION",
+            defaultValue = "60s",
+            description = "Measured time of each run.")
+    private Duration duration = Duration.ZERO;
+
+    @Option(names = "--nodes", paramLabel = "ROLE=N,...", description = "Nodes of the Worthwise cluster.")
+    private String nodes = "all=3";
+
+    @Option(names = "--peer-only", description = "Skip Worthwise, to tune the peer.")
+    private boolean runsPeerOnly;
+
+    @Option(
+            names = "--hnsw-min-chunks",
+            paramLabel = "N",
+            description = "Smallest workspace that gets an HNSW index in the peer.")
+    private long hnswMinChunkCount = 20_000;
+
+    @Option(names = "--hnsw-ef-search", paramLabel = "N", description = "Length of the peer's HNSW candidate list.")
+    private @Nullable Integer efSearch;
+
+    @Option(
+            names = "--peer-set",
+            showDefaultValue = Visibility.NEVER,
+            paramLabel = "KEY=VALUE",
+            description = "A setting of postgresql.conf, or of every OpenSearch index.")
+    private Map<String, String> peerSettings = new LinkedHashMap<>();
+
+    @Option(names = "--report-directory", paramLabel = "DIR", description = "Save the full report of each run there.")
+    private @Nullable Path reportDirectory;
+
+    @Option(
+            names = {"-h", "--help"},
+            usageHelp = true,
+            description = "Show this help.")
+    boolean helpRequested;
+
+    public static void main(String[] arguments) {
+        // Numbers are formatted into SQL and JSON.
+        Locale.setDefault(Locale.ROOT);
+        System.exit(new CommandLine(new CompareCommand())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setUsageHelpWidth(100)
+                .registerConverter(Duration.class, Setting::parseDuration)
+                .setExecutionExceptionHandler((error, _, _) -> reportFailure(error))
+                .execute(arguments));
+    }
+
+    @Override
+    public Integer call() throws IOException, SQLException, InterruptedException {
+        requireRange("--rounds", roundCount, 1, 100);
+        requireRange("--hnsw-ef-search", getEfSearch(), 1, 1000);
+        RunPlan plan = createPlan(editRate);
+        RunPlan peerPlan = createPlan(Objects.requireNonNullElse(peerEditRate, peerKind.editRate));
+        PeerHost.requireMicromamba();
+        if (reportDirectory != null) {
+            Files.createDirectories(reportDirectory);
+        }
+        String peerName = peerKind.name().toLowerCase(Locale.ROOT);
+        List<RunSummary> runs = new ArrayList<>();
+        for (long seed = firstSeed; seed < firstSeed + roundCount; seed++) {
+            CorpusShape shape = CorpusShape.createReference(seed, "bench", chunkCount);
+            runs.add(recordReport(peerName, seed, measurePeer(shape, peerPlan)));
+            if (!runsPeerOnly) {
+                runs.add(recordReport(Comparison.WORTHWISE, seed, measureWorthwise(shape, plan)));
+            }
+        }
+        Comparison comparison = Comparison.fromRuns(peerName, chunkCount, runs);
+        if (printsJson) {
+            System.out.println(Json.MAPPER.writeValueAsString(comparison));
+        } else {
+            runs.forEach(run -> System.out.println(run.formatLine()));
+            System.out.printf(
+                    "Medians of Worthwise and %s: %,.0f and %,.0f edits/s per core; %,.0f and %,.0f bytes per chunk%n",
+                    peerName,
+                    Objects.requireNonNullElse(comparison.editsPerCore(), Double.NaN),
+                    comparison.peerEditsPerCore(),
+                    Objects.requireNonNullElse(comparison.bytesPerChunk(), Double.NaN),
+                    comparison.peerBytesPerChunk());
+        }
+        return comparison.computeExitCode();
+    }
+
+    private JsonNode measurePeer(CorpusShape shape, RunPlan plan)
+            throws IOException, SQLException, InterruptedException {
+        List<Integer> indexedWorkspaces = PeerSetup.findLargeWorkspaces(new Corpus(shape), hnswMinChunkCount);
+        PeerSetup peerSetup = new PeerSetup(chunkCount, DIMENSIONS, indexedWorkspaces, getEfSearch(), peerSettings);
+        BenchmarkSetup setup = new BenchmarkSetup(shape, TrafficShape.REFERENCE, DIMENSIONS);
+        printProgress("Installing and starting the peer, with HNSW indexes on workspaces " + indexedWorkspaces);
+        try (PortRange ports = PortRange.reserveFreeRange();
+                PeerHost host = new PeerHost()) {
+            Peer peer = switch (peerKind) {
+                case POSTGRESQL -> new PostgresqlPeer(host, peerSetup, ports.getBasePort());
+                case OPENSEARCH -> new OpenSearchPeer(host, peerSetup, ports.getBasePort());
+            };
+            try (PeerDriver driver = new PeerDriver(peer, DIMENSIONS, CompareCommand::printProgress)) {
+                Benchmark benchmark = new Benchmark(driver, setup, CompareCommand::printProgress);
+                LoadedCorpus loaded = benchmark.loadCorpus(Worker.SINGLE, PeerDriver.WRITER_COUNT);
+                printProgress("Building the peer's indexes and replicas");
+                peer.finishLoad();
+                RunMeasurements run = benchmark.measureRun(loaded, plan, null);
+                printProgress(peer.describeMaintenance());
+                return Json.MAPPER.valueToTree(BenchmarkReport.fromResults(
+                        new BenchmarkResults(setup, Worker.SINGLE, loaded.load(), List.of(run))));
+            }
+        }
+    }
+
+    private JsonNode measureWorthwise(CorpusShape shape, RunPlan plan) throws IOException, InterruptedException {
+        Process process = new ProcessBuilder(
+                        System.getProperty("worthwise.command"),
+                        "bench",
+                        "--json",
+                        "--nodes=" + nodes,
+                        "--size=" + shape.chunkCount(),
+                        "--seed=" + shape.seed(),
+                        "--dimensions=" + DIMENSIONS,
+                        "--rate=" + plan.editsPerSecond(),
+                        "--searches-per-edit=" + SEARCHES_PER_EDIT,
+                        "--recall-samples=" + plan.recallSampleCount(),
+                        "--warmup=" + plan.warmupMillis() + "ms",
+                        "--duration=" + plan.durationMillis() + "ms")
+                .redirectError(ProcessBuilder.Redirect.INHERIT)
+                .start();
+        Runtime.getRuntime().addShutdownHook(new Thread(process::destroy, "bench-cleanup"));
+        JsonNode report = Json.MAPPER.readTree(process.getInputStream().readAllBytes());
+        int exitCode = process.waitFor();
+        if (!report.has("runs")) {
+            throw new BenchmarkException("worthwise bench exited with code " + exitCode + " and printed no report");
+        }
+        return report;
+    }
+
+    private RunSummary recordReport(String system, long seed, JsonNode report) throws IOException {
+        if (reportDirectory != null) {
+            Files.write(reportDirectory.resolve(system + "-" + seed + ".json"), Json.encodeValue(report));
+        }
+        RunSummary summary = RunSummary.fromReport(system, report);
+        printProgress(summary.formatLine());
+        return summary;
+    }
+
+    private RunPlan createPlan(double rate) {
+        return new RunPlan(rate, rate * SEARCHES_PER_EDIT, warmup.toMillis(), duration.toMillis(), RECALL_SAMPLE_COUNT);
+    }
+
+    private int getEfSearch() {
+        return Objects.requireNonNullElse(efSearch, peerKind.efSearch);
+    }
+
+    private static int reportFailure(Exception error) throws Exception {
+        Throwable cause = Futures.unwrapFailure(error);
+        return switch (cause) {
+            case BenchmarkException _, LaunchException _, IllegalArgumentException _, IOException _, SQLException _ -> {
+                printProgress("error: " + cause.getMessage());
+                yield 1;
+            }
+            default -> throw error;
+        };
+    }
+
+    private static void printProgress(String message) {
+        System.err.println(message);
+    }
+}
