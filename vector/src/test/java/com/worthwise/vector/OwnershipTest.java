@@ -120,10 +120,18 @@ class OwnershipTest {
     }
 
     @Test
+    void followerWaitsForALaggingOwner() {
+        cluster.getReplica(1).feedPaused = true;
+        writeDocumentsFor(8000);
+        cluster.getReplica(1).feedPaused = false;
+        assertEachChunkWasEmbeddedOnce();
+    }
+
+    @Test
     void followerEmbedsForAnOwnerThatIsCutOffFromTheLog() {
         cluster.getReplica(1).feedPaused = true;
         writeDocumentsFor(500);
-        cluster.waitUntilEmbedded(2, Duration.ofSeconds(4));
+        cluster.waitUntilEmbedded(2, Duration.ofSeconds(13));
         cluster.getReplica(1).feedPaused = false;
         cluster.assertConverged();
     }

@@ -34,7 +34,9 @@ import org.slf4j.LoggerFactory;
 final class PeerGroup {
     private static final Logger LOGGER = LoggerFactory.getLogger(PeerGroup.class);
     private static final RpcMethod<PullVectorsRequest, PullVectorsResponse> METHOD = PullServer.PULL_VECTORS;
-    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
+    /** An owner that answers but applies no changes is usually just overloaded, so it gets this many timeouts. */
+    private static final int LAGGING_OWNER_FACTOR = 4;
+
     private static final Duration PROBE_INTERVAL = Duration.ofMillis(250);
     private static final long NEVER = Long.MAX_VALUE;
 
@@ -189,12 +191,13 @@ final class PeerGroup {
                         .skip(1)
                         .filter(peer -> peer.ahead && peer.isReachable())
                         .count();
+        boolean ownerLagging = peers.stream().anyMatch(peer -> peer.ahead && peer.isReachable() && peer.embedding);
+        long timeoutMillis = context.ownerTimeout().toMillis() * (ownerLagging ? LAGGING_OWNER_FACTOR : turnCount);
         if (mode == Mode.FOLLOWER
                 && replica.hasCaughtUp()
                 && replica.getShard().getEpoch() >= fencingEpoch
                 && peers.stream().noneMatch(peer -> peer.modelMismatched)
-                && clock.getMonotonicMillis() - ownerSilentSinceMillis
-                        >= turnCount * context.ownerTimeout().toMillis()) {
+                && clock.getMonotonicMillis() - ownerSilentSinceMillis >= timeoutMillis) {
             context.metrics().ownerTimeouts.increment();
             substitutionVersion = replica.getAppliedVersion();
             changeMode(Mode.SUBSTITUTE);
@@ -209,11 +212,16 @@ final class PeerGroup {
         long startMillis = clock.getMonotonicMillis();
         Transport transport = context.node().environment().getTransport();
         Futures.handleOnLoop(
-                transport.call(peer.replica.getAddress(), METHOD, request.build(), CALL_TIMEOUT),
+                transport.call(
+                        peer.replica.getAddress(),
+                        METHOD,
+                        request.build(),
+                        context.ownerTimeout().plusMillis(request.getMaxWaitMillis())),
                 replica.getLoop(),
                 response -> {
                     peer.failingSinceMillis = NEVER;
                     peer.modelMismatched = false;
+                    peer.embedding = response.getEmbedding();
                     callback.accept(response);
                 },
                 failure -> {
@@ -306,6 +314,7 @@ final class PeerGroup {
     static final class Peer {
         private final Replica replica;
         private boolean ahead;
+        private boolean embedding;
         private boolean awaitingProbe;
         private boolean probeScheduled;
         private boolean modelMismatched;
