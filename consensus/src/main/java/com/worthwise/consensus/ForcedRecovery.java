@@ -1,5 +1,6 @@
 package com.worthwise.consensus;
 
+import com.google.protobuf.ByteString;
 import com.worthwise.consensus.message.Entry;
 import com.worthwise.consensus.message.MembershipRecord;
 import com.worthwise.consensus.message.SnapshotManifest;
@@ -11,12 +12,20 @@ final class ForcedRecovery {
 
     private ForcedRecovery() {}
 
-    /** Durably commits the whole log, followed by a membership of this replica alone. */
+    /** Durably commits the whole log, followed by the recovery command and a membership of this replica alone. */
     static void makeSoleVoter(ReplicaContext context, ReplicaState state, int highestKnownTerm) {
         ReplicaLog log = context.log();
         int term = highestKnownTerm + TERM_INCREMENT;
         log.storeTerm(term, context.self().getReplicaId());
         extendLogOverState(context, state);
+        ByteString command = state.machine.createRecoveryCommand();
+        if (!command.isEmpty()) {
+            log.appendEntry(Entry.newBuilder()
+                    .setTerm(term)
+                    .setIndex(context.getContent().getLastIndex() + 1)
+                    .setCommand(command)
+                    .build());
+        }
         long index = context.getContent().getLastIndex() + 1;
         log.appendEntry(Entry.newBuilder()
                 .setTerm(term)

@@ -47,6 +47,14 @@ public interface StateMachine {
      */
     boolean applyCopyPage(ByteString page);
 
+    /**
+     * Returns the command that a forced recovery appends to the survivor's log, or an empty string for none. It is
+     * durable before the recovery is, and applies before any later command. An interrupted recovery can repeat it.
+     */
+    default ByteString createRecoveryCommand() {
+        return ByteString.EMPTY;
+    }
+
     /** This replica now leads, and has applied every entry of earlier terms. */
     default void onLeadershipAcquired(long term) {}
 

@@ -22,7 +22,6 @@ final class LogContext {
     private final long minFreeDiskBytes;
     private final Set<PartitionReplica> openReplicas = ConcurrentHashMap.newKeySet();
     private final Map<Long, LogClock> childClocksByPartition = new ConcurrentHashMap<>();
-    private final Set<Long> partitionsWithVersionSkipDue = ConcurrentHashMap.newKeySet();
     private final Queue<Runnable> compactions = new ArrayBlockingQueue<>(MAX_QUEUED_COMPACTION_COUNT);
     private final AtomicInteger unfinishedCompactionCount = new AtomicInteger();
     private volatile boolean diskNearlyFull;
@@ -67,19 +66,6 @@ final class LogContext {
 
     void checkDiskSpace() {
         diskNearlyFull = environment.getDisk().getFreeBytes() < minFreeDiskBytes;
-    }
-
-    /** Records whether a forced recovery requires the partition's next leader on this node to skip versions. */
-    void setVersionSkipDue(long partitionId, boolean due) {
-        if (due) {
-            partitionsWithVersionSkipDue.add(partitionId);
-        } else {
-            partitionsWithVersionSkipDue.remove(partitionId);
-        }
-    }
-
-    boolean isVersionSkipDue(long partitionId) {
-        return partitionsWithVersionSkipDue.contains(partitionId);
     }
 
     /** Keeps {@code clock} for the replica that a split is about to open. */

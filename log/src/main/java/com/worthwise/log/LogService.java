@@ -133,15 +133,7 @@ public final class LogService implements RoleService {
                             Empty.getDefaultInstance(),
                             FORCED_RECOVERY_TIMEOUT);
         }
-        context.setVersionSkipDue(partitionId, true);
-        return getReplicas()
-                .forceRecovery(partitionId)
-                .whenComplete((_, failure) -> {
-                    if (failure != null) {
-                        context.setVersionSkipDue(partitionId, false);
-                    }
-                })
-                .thenApply(_ -> Empty.getDefaultInstance());
+        return getReplicas().forceRecovery(partitionId).thenApply(_ -> Empty.getDefaultInstance());
     }
 
     private CompletableFuture<CreatePartitionReplicaResponse> createReplica(CreatePartitionReplicaRequest request) {

@@ -166,14 +166,16 @@ final class PartitionReplica implements StateMachine {
         return complete;
     }
 
+    /** Moves the version counter past the versions that the recovery can have lost. */
+    @Override
+    public ByteString createRecoveryCommand() {
+        return LogCommand.newBuilder().setSkipVersions(true).build().toByteString();
+    }
+
     @Override
     public void onLeadershipAcquired(long term) {
         logClock.startLeading(state.getApplied().position());
-        LeaderWriter newWriter = new LeaderWriter(context.getWriteContext(), group, state, logClock);
-        if (context.isVersionSkipDue(group.getGroupId())) {
-            newWriter.proposeVersionSkip().thenRun(() -> context.setVersionSkipDue(group.getGroupId(), false));
-        }
-        writer = newWriter;
+        writer = new LeaderWriter(context.getWriteContext(), group, state, logClock);
     }
 
     @Override

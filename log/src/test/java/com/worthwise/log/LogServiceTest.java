@@ -7,6 +7,7 @@ import static com.worthwise.log.Operations.createFetch;
 import static com.worthwise.log.Operations.createKey;
 import static com.worthwise.log.Operations.createPut;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.protocol.LogMethods;
@@ -25,6 +26,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class LogServiceTest {
     private static final ByteString KEY = createKey(0, "page");
@@ -182,8 +185,10 @@ final class LogServiceTest {
                 .isEqualTo(1);
     }
 
-    @Test
-    void forcedRecoveryDoesNotReuseLostVersions() {
+    /** The survivor loses power at that disk operation of its recovery, or never for 0. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6})
+    void forcedRecoveryDoesNotReuseLostVersions(int crashOperationCount) {
         long keptVersion = cluster.write(PARTITION_ID, createPut(KEY, "kept")).getVersion();
         String survivor = cluster.listFollowers(PARTITION_ID).getFirst();
         cluster.crashNode(survivor);
@@ -192,10 +197,18 @@ final class LogServiceTest {
         cluster.startNode(survivor);
         cluster.simulation.runFor(Duration.ofSeconds(2));
 
-        cluster.callNode(
-                survivor,
-                LogMethods.FORCE_RECOVERY,
-                ForceRecoveryRequest.newBuilder().setPartitionId(PARTITION_ID).build());
+        ForceRecoveryRequest request =
+                ForceRecoveryRequest.newBuilder().setPartitionId(PARTITION_ID).build();
+        if (crashOperationCount > 0) {
+            cluster.getNode(survivor).crashAtDiskOperation(crashOperationCount);
+            catchThrowable(() -> cluster.callNode(survivor, LogMethods.FORCE_RECOVERY, request));
+            cluster.waitUntil("the crash", () -> cluster.simulation.findRunningNode(survivor) == null);
+            cluster.startNode(survivor);
+            cluster.simulation.runFor(Duration.ofSeconds(2));
+        }
+        if (!cluster.isServing(survivor, PARTITION_ID)) {
+            cluster.callNode(survivor, LogMethods.FORCE_RECOVERY, request);
+        }
 
         assertThat(cluster.checkVersion(PARTITION_ID, KEY).getVersionsList()).containsExactly(keptVersion);
         long newVersion = cluster.write(PARTITION_ID, createPut(KEY, "new")).getVersion();

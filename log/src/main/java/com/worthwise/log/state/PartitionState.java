@@ -180,6 +180,10 @@ public final class PartitionState {
                     "partitionId=" + partitionId + " cannot apply index=" + index + " during a state copy");
         }
         PositionRow position = applied.position();
+        if (command.getSkipVersions()) {
+            // No leader has stamped this command, so the clocks of the previous one remain.
+            return position.toBuilder().setAppliedIndex(index);
+        }
         return position.toBuilder()
                 .setAppliedIndex(index)
                 .setLogTimeMillis(Math.max(position.getLogTimeMillis(), command.getLogTimeMillis()))

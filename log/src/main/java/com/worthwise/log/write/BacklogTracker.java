@@ -69,12 +69,6 @@ final class BacklogTracker {
         }
     }
 
-    /** Forgets all reports, so that skipped versions do not count as a store's lag. */
-    void resetShards(AppliedState applied) {
-        shardsById.clear();
-        updateShards(applied);
-    }
-
     void handleReport(ReportBacklogRequest report, long nowMillis) {
         ShardBacklog backlog = shardsById.get(report.getShardId());
         if (backlog != null

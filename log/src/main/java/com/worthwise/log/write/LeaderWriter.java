@@ -109,12 +109,6 @@ public final class LeaderWriter {
         return proposeCommand(LogCommand.newBuilder().setChange(request), Object.class);
     }
 
-    /** Moves the version counter past the versions that a forced recovery can have lost. */
-    public CompletableFuture<Void> proposeVersionSkip() {
-        return proposeCommand(LogCommand.newBuilder().setSkipVersions(true), AppliedWrites.class)
-                .thenRun(() -> tracker.resetShards(state.getApplied()));
-    }
-
     /** Accounts for the writes of a command that has just been applied. */
     public void recordWrites(AppliedWrites writes) {
         tracker.recordWrites(writes);
