@@ -35,7 +35,7 @@ public final class LogSettings {
 
     public static final Setting<Duration> LINGER = Setting.ofDuration(
             "log.linger",
-            "5ms",
+            "10ms",
             "Interval at which a busy partition turns its queued writes into one log entry. A longer one saves CPU and"
                     + " delays acknowledgements.");
 

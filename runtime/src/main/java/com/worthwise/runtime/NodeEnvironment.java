@@ -25,8 +25,11 @@ public interface NodeEnvironment {
     /** Returns a new serial executor with its own thread. A task that blocks on the disk delays that loop only. */
     EventLoop createEventLoop(String name);
 
-    /** Returns the pool, one thread for each core, for reads and scans that a request waits for. */
+    /** Returns the pool, one thread for each core, for reads and parsing that a request waits for. */
     Executor getWorkerExecutor();
+
+    /** Returns a second such pool for vector scans, whose queue would otherwise starve writes and nearly finished searches. */
+    Executor getScanExecutor();
 
     /** Returns the pool for long or blocking work, such as flushes, compactions and index builds. */
     Executor getBackgroundExecutor();

@@ -21,7 +21,6 @@ import java.security.SecureRandom;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.concurrent.ForkJoinPool;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,6 +45,7 @@ public final class ProcessEnvironment implements NodeEnvironment {
     private final LocalDisk disk;
     private final EventLoop timer = createEventLoop("timer");
     private final Executor workerPool;
+    private final Executor scanPool;
     // Callers bound their own number of background tasks, and a limit here would let a compaction delay an fsync.
     private final Executor backgroundPool = Executors.newCachedThreadPool(new DefaultThreadFactory("background", true));
 
@@ -54,14 +54,16 @@ public final class ProcessEnvironment implements NodeEnvironment {
         this.settings = settings;
         int coreCount = Runtime.getRuntime().availableProcessors();
         int threadCount = settings.get(RuntimeSettings.NETWORK_THREAD_COUNT);
-        networkThreads = new NetworkThreads(threadCount > 0 ? threadCount : Math.clamp(coreCount / 2, 1, 4));
+        networkThreads = new NetworkThreads(
+                threadCount > 0 ? threadCount : Math.clamp(coreCount / 2, 1, 4),
+                settings.get(RuntimeSettings.POLL_INTERVAL));
         serverTls = TlsContexts.createNodeServerContext(settings);
         transport =
                 new NettyTransport(address, networkThreads, nodeSecret, TlsContexts.createNodeClientContext(settings));
         disk = new LocalDisk(dataDirectory, settings.get(RuntimeSettings.STORAGE_MEMORY));
-        // Unlike a ThreadPoolExecutor, it wakes the most recently used thread, whose caches are warm.
-        workerPool =
-                new ForkJoinPool(Math.max(2, coreCount), ForkJoinPool.defaultForkJoinWorkerThreadFactory, null, true);
+        Executor workerThreads = Executors.newCachedThreadPool(new DefaultThreadFactory("worker", true));
+        workerPool = new WorkerPool(workerThreads, timer, Math.max(2, coreCount));
+        scanPool = new WorkerPool(workerThreads, timer, Math.max(2, coreCount * 3 / 4));
     }
 
     /** Serves RPC and HTTP on {@code listenAddress}. */
@@ -104,6 +106,11 @@ public final class ProcessEnvironment implements NodeEnvironment {
     @Override
     public Executor getWorkerExecutor() {
         return task -> workerPool.execute(() -> runTask(task));
+    }
+
+    @Override
+    public Executor getScanExecutor() {
+        return task -> scanPool.execute(() -> runTask(task));
     }
 
     @Override

@@ -1,6 +1,7 @@
 package com.worthwise.runtime;
 
 import com.worthwise.runtime.settings.Setting;
+import java.time.Duration;
 import java.util.List;
 
 /** Settings of the node process itself. */
@@ -31,6 +32,10 @@ public final class RuntimeSettings {
             "PEM certificates to trust for an https embedder. Empty: the trust store of the JDK.");
     public static final Setting<Integer> NETWORK_THREAD_COUNT = Setting.ofInteger(
             "network.thread_count", 0, 0, 256, "Threads that serve connections. 0: half of the cores, at most 4.");
+    public static final Setting<Duration> POLL_INTERVAL = Setting.ofDuration(
+            "network.poll_interval",
+            "1ms",
+            "Least interval between the polls of a busy network thread. It saves CPU and delays a message by at most this long.");
     public static final Setting<Long> STORAGE_MEMORY = Setting.ofSize(
             "storage.memory",
             "1GiB",
@@ -45,6 +50,7 @@ public final class RuntimeSettings {
             TLS_CA_FILE,
             EMBEDDER_CA_FILE,
             NETWORK_THREAD_COUNT,
+            POLL_INTERVAL,
             STORAGE_MEMORY);
 
     private RuntimeSettings() {}

@@ -1,58 +1,59 @@
 package com.worthwise.runtime;
 
-import io.netty.util.concurrent.DefaultEventExecutor;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Duration;
 import java.util.concurrent.Future;
-import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** An event loop on a daemon thread of its own. */
+/**
+ * An event loop on a daemon thread of its own. Scheduling or cancelling a timeout does not wake the thread unless it is
+ * the earliest one.
+ */
 public final class ThreadEventLoop implements EventLoop {
-    private final DefaultEventExecutor executor;
+    private final ScheduledThreadPoolExecutor executor;
     private final Consumer<Throwable> failureHandler;
-    private volatile boolean closed;
+    private volatile @Nullable Thread thread;
 
     /** {@code failureHandler} receives every exception that escapes a task. */
     public ThreadEventLoop(String name, Consumer<Throwable> failureHandler) {
-        this.executor = new DefaultEventExecutor(new DefaultThreadFactory(name, true));
         this.failureHandler = failureHandler;
+        ThreadFactory threadFactory = new DefaultThreadFactory(name, true);
+        executor = new ScheduledThreadPoolExecutor(
+                1, task -> thread = threadFactory.newThread(task), new ThreadPoolExecutor.DiscardPolicy());
+        executor.setRemoveOnCancelPolicy(true);
+        executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     }
 
     @Override
     public void execute(Runnable task) {
-        try {
-            executor.execute(() -> runTask(task));
-        } catch (RejectedExecutionException _) {
-            // The loop is closed, so the task is discarded.
-        }
+        executor.execute(() -> runTask(task));
     }
 
     @Override
     public ScheduledTask schedule(Duration delay, Runnable task) {
-        try {
-            Future<?> future = executor.schedule(() -> runTask(task), delay.toNanos(), TimeUnit.NANOSECONDS);
-            return () -> future.cancel(false);
-        } catch (RejectedExecutionException _) {
-            return () -> {};
-        }
+        Future<?> future = executor.schedule(() -> runTask(task), delay.toNanos(), TimeUnit.NANOSECONDS);
+        return () -> future.cancel(false);
     }
 
     @Override
     public boolean isCurrentThread() {
-        return executor.inEventLoop();
+        return Thread.currentThread().equals(thread);
     }
 
+    /** Does not interrupt the running task, because an interrupt closes a file channel. */
     @Override
     public void close() {
-        closed = true;
-        executor.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+        executor.shutdown();
     }
 
     private void runTask(Runnable task) {
         try {
-            if (!closed) {
+            if (!executor.isShutdown()) {
                 task.run();
             }
         } catch (RuntimeException | Error e) {

@@ -133,6 +133,11 @@ public final class SimulatedNode implements NodeEnvironment, Clock {
     }
 
     @Override
+    public Executor getScanExecutor() {
+        return getWorkerExecutor();
+    }
+
+    @Override
     public Executor getBackgroundExecutor() {
         return task -> scheduleTask(simulation.getRandom().nextLong(MAX_BACKGROUND_DELAY_NANOS), task);
     }

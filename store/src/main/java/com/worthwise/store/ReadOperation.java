@@ -16,6 +16,14 @@ public interface ReadOperation<S extends Store, R> {
         return true;
     }
 
+    /**
+     * Returns how long the read may wait for a thread of the scan pool before it is refused as OVERLOADED, or 0 if it
+     * is a short read for the worker pool.
+     */
+    default long getMaxScanQueueMillis() {
+        return 0;
+    }
+
     /** Reads on a worker thread. {@code freshness} was read just before the call. */
     R readRows(S store, Freshness freshness);
 }

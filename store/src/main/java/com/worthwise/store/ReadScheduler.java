@@ -4,11 +4,13 @@ import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.message.ReadTarget;
 import com.worthwise.protocol.message.StoreReplicaStatus.State;
 import com.worthwise.runtime.EventLoop;
+import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -60,7 +62,7 @@ final class ReadScheduler implements ReadAdmission {
             StoreReplica replica = registry.getReplica(replicaId);
             S store = getStore(replica, storeClass);
             acquireSlot();
-            runRead(replica, () -> read.apply(store), result);
+            runRead(context.environment().getWorkerExecutor(), replica, () -> read.apply(store), result);
         } catch (RpcException e) {
             result.completeExceptionally(e);
         }
@@ -119,8 +121,8 @@ final class ReadScheduler implements ReadAdmission {
     }
 
     /** Runs a read that holds a slot, and releases the slot. */
-    private <R> void runRead(StoreReplica replica, Supplier<R> read, CompletableFuture<R> result) {
-        context.environment().getWorkerExecutor().execute(() -> {
+    private <R> void runRead(Executor executor, StoreReplica replica, Supplier<R> read, CompletableFuture<R> result) {
+        executor.execute(() -> {
             completeWithRead(replica, read, result);
             readCount.decrementAndGet();
         });
@@ -170,7 +172,7 @@ final class ReadScheduler implements ReadAdmission {
         public void tryResume() {
             try {
                 if (isReady() && claimDecision()) {
-                    runRead(replica, this::readRows, result);
+                    submitToPool();
                 }
             } catch (RpcException e) {
                 if (claimDecision()) {
@@ -212,6 +214,30 @@ final class ReadScheduler implements ReadAdmission {
             if (epoch > target.getShardEpoch() && replica.getState() == State.SERVING) {
                 throw replica.createMovedFailure("requestEpoch=" + target.getShardEpoch() + " currentEpoch=" + epoch);
             }
+        }
+
+        /** Refusing a scan that has waited too long leaves the threads to those that can still meet their deadline. */
+        private void submitToPool() {
+            NodeEnvironment environment = context.environment();
+            long maxQueueMillis = operation.getMaxScanQueueMillis();
+            if (maxQueueMillis == 0) {
+                runRead(environment.getWorkerExecutor(), replica, this::readRows, result);
+                return;
+            }
+            long deadlineMillis = environment.getClock().getMonotonicMillis() + maxQueueMillis;
+            runRead(
+                    environment.getScanExecutor(),
+                    replica,
+                    () -> {
+                        if (environment.getClock().getMonotonicMillis() > deadlineMillis) {
+                            context.metrics().refusedReads.increment();
+                            throw new RpcException(
+                                    RpcStatus.OVERLOADED,
+                                    "the scan waited over " + maxQueueMillis + " ms for a thread");
+                        }
+                        return readRows();
+                    },
+                    result);
         }
 
         private R readRows() {

@@ -185,6 +185,11 @@ public final class VectorStoreFactory implements StoreFactory {
         }
 
         @Override
+        public long getMaxScanQueueMillis() {
+            return request.getCandidateCount() == 0 ? 0 : Integer.toUnsignedLong(request.getTimeoutMillis()) / 4;
+        }
+
+        @Override
         public SearchVectorsResponse readRows(VectorStore store, Freshness freshness) {
             return store.searchVectors(request, freshness, deadlineMillis);
         }

@@ -5,7 +5,8 @@ import java.time.Duration;
 
 /**
  * Runs a flush at most once per linger interval. A request after an idle interval flushes at once, so batching adds
- * latency under load only. Thread-safe.
+ * latency under load only. Delayed flushes fall on multiples of the linger, so those of all partitions share one wake-up
+ * and one system call for each peer. Thread-safe.
  */
 public final class FlushTrigger {
     private final NodeEnvironment environment;
@@ -16,7 +17,7 @@ public final class FlushTrigger {
 
     public FlushTrigger(NodeEnvironment environment, Duration linger, Runnable flush) {
         this.environment = environment;
-        this.lingerNanos = linger.toNanos();
+        this.lingerNanos = Math.max(1, linger.toNanos());
         this.flush = flush;
         nextFlushNanos = environment.getClock().getMonotonicNanos();
     }
@@ -34,7 +35,7 @@ public final class FlushTrigger {
                 environment.getTimer().schedule(Duration.ofNanos(delayNanos), this::runScheduledFlush);
                 return;
             }
-            nextFlushNanos = nowNanos + lingerNanos;
+            nextFlushNanos = nowNanos - Math.floorMod(nowNanos, lingerNanos) + lingerNanos;
         }
         flush.run();
     }

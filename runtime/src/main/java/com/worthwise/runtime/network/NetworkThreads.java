@@ -8,6 +8,7 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
@@ -24,6 +25,7 @@ import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 
 /** The Netty event loops of a process, on epoll where it is available. */
@@ -40,10 +42,16 @@ public final class NetworkThreads implements AutoCloseable {
     private final EventLoopGroup group;
 
     public NetworkThreads(int threadCount) {
+        this(threadCount, Duration.ZERO);
+    }
+
+    /** Under load, each thread polls at most once in {@code pollInterval}. */
+    public NetworkThreads(int threadCount, Duration pollInterval) {
+        IoHandlerFactory handlers = Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
         group = new MultiThreadIoEventLoopGroup(
                 threadCount,
                 new DefaultThreadFactory("network", true),
-                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+                executor -> new PacedIoHandler(handlers.newHandler(executor), pollInterval));
     }
 
     public EventLoopGroup getGroup() {

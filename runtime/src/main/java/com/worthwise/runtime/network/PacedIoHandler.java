@@ -1,0 +1,70 @@
+package com.worthwise.runtime.network;
+
+import io.netty.channel.IoHandle;
+import io.netty.channel.IoHandler;
+import io.netty.channel.IoHandlerContext;
+import io.netty.channel.IoRegistration;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Limits how often a network thread polls, as a network card coalesces interrupts. While the thread sleeps between two
+ * polls, nobody pays for waking it, and the frames for one peer accumulate into one system call.
+ *
+ * <p>A token bucket lets a burst of polls through without delay, so a lightly loaded node adds no latency. A thread with
+ * more than one interval of work for each poll never sleeps.
+ */
+final class PacedIoHandler implements IoHandler {
+    private static final int BURST_POLL_COUNT = 32;
+
+    private final IoHandler delegate;
+    private final long intervalNanos;
+    private long nextPollNanos = System.nanoTime();
+
+    PacedIoHandler(IoHandler delegate, Duration interval) {
+        this.delegate = delegate;
+        intervalNanos = interval.toNanos();
+    }
+
+    @Override
+    public int run(IoHandlerContext context) {
+        long nowNanos = System.nanoTime();
+        if (context.canBlock()) {
+            if (nextPollNanos - nowNanos > 0) {
+                LockSupport.parkNanos(nextPollNanos - nowNanos);
+            }
+            nextPollNanos = Math.max(nextPollNanos, nowNanos - BURST_POLL_COUNT * intervalNanos) + intervalNanos;
+        }
+        return delegate.run(context);
+    }
+
+    @Override
+    public void initialize() {
+        delegate.initialize();
+    }
+
+    @Override
+    public void prepareToDestroy() {
+        delegate.prepareToDestroy();
+    }
+
+    @Override
+    public void destroy() {
+        delegate.destroy();
+    }
+
+    @Override
+    public IoRegistration register(IoHandle handle) throws Exception {
+        return delegate.register(handle);
+    }
+
+    @Override
+    public void wakeup() {
+        delegate.wakeup();
+    }
+
+    @Override
+    public boolean isCompatible(Class<? extends IoHandle> handleType) {
+        return delegate.isCompatible(handleType);
+    }
+}
