@@ -137,6 +137,20 @@ final class LogServiceTest {
     }
 
     @Test
+    void logTimeIncludesTheDowntimeAlthoughTheWallClocksWereSetBack() {
+        long startMillis = getLogTimeMillis();
+        ADDRESSES.forEach(cluster::crashNode);
+        cluster.simulation.runFor(Duration.ofSeconds(30));
+        for (String address : ADDRESSES) {
+            cluster.startNode(address);
+            cluster.getNode(address).jumpWallClock(Duration.ofMinutes(-10));
+        }
+        cluster.waitForLeader(PARTITION_ID);
+
+        assertThat(getLogTimeMillis() - startMillis).isGreaterThanOrEqualTo(30_000);
+    }
+
+    @Test
     void logTimeIncludesTheDowntimeOfAllNodes() {
         cluster.write(PARTITION_ID, createPut(KEY, "text"));
         long startNanos = cluster.simulation.getNowNanos();

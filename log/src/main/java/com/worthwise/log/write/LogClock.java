@@ -58,7 +58,9 @@ public final class LogClock {
     public void startLeading(PositionRow position) {
         long newOffsetMillis = offsetMillis + TAKEOVER_MARGIN_MILLIS;
         if (!followedInRealTime) {
-            long elapsedMillis = clock.getWallClockMillis() - position.getWallClockMillis();
+            // A negative difference shows that a wall clock is wrong by more than the downtime. Its magnitude then
+            // stands in for the downtime, because lag may be overstated but not understated.
+            long elapsedMillis = Math.abs(clock.getWallClockMillis() - position.getWallClockMillis());
             newOffsetMillis =
                     Math.max(newOffsetMillis, position.getLogTimeMillis() + elapsedMillis - clock.getMonotonicMillis());
         }
