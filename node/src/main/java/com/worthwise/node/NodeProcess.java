@@ -68,8 +68,11 @@ public final class NodeProcess {
                 options.advertiseAddress());
 
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(node, server), "shutdown"));
-        new CompletableFuture<>().join();
-        Reference.reachabilityFence(directoryLock);
+        try {
+            new CompletableFuture<>().join();
+        } finally {
+            Reference.reachabilityFence(directoryLock);
+        }
     }
 
     /** Returns the secret that {@code settings} name, and creates it if it is missing. */
