@@ -19,8 +19,6 @@ import java.util.concurrent.TimeUnit;
 /** The checks of one search response. */
 final class SearchCheck {
     private static final double SCORE_TOLERANCE = 0.01;
-    // Log time loses the replication delay of the last entry at each change of leader.
-    private static final long LAG_TOLERANCE_MILLIS = 100;
 
     private final HistoryChecker checker;
     private final Probe probe;
@@ -112,7 +110,7 @@ final class SearchCheck {
                 || freshness.searchableVersion() > freshness.committedVersion()
                 || (!response.partial() && freshness.searchableVersion() < probe.minVersion())
                 || (freshness.lagMs() == 0) != (freshness.searchableVersion() == freshness.committedVersion())
-                || freshness.lagMs() < minLagMillis - LAG_TOLERANCE_MILLIS) {
+                || freshness.lagMs() < minLagMillis) {
             report(
                     Promise.FRESHNESS_IS_TRUTHFUL,
                     freshness + " with version " + start.observedVersion() + " seen, min_version " + probe.minVersion()
