@@ -39,6 +39,9 @@
     <maven.compiler.source>25</maven.compiler.source>
     <maven.compiler.target>25</maven.compiler.target>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <!-- Test JVMs for each module, and threads in each for the classes marked CONCURRENT. bin/test sizes both. -->
+    <test.forkCount>1</test.forkCount>
+    <test.threadCount>2</test.threadCount>
     <protobuf.version>4.36.2</protobuf.version>
     <errorprone.options>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/target/generated-sources/.* -XepAllErrorsAsWarnings -Xep:FutureReturnValueIgnored:OFF -Xep:ArrayRecordComponent:OFF -Xep:MissingSummary:OFF -Xep:EnumOrdinal:OFF -Xep:AddressSelection:OFF -Xep:CanonicalDuration:OFF</errorprone.options>
   </properties>
@@ -203,6 +206,15 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>-Xmx3g --add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+          <forkCount>${test.forkCount}</forkCount>
+          <properties>
+            <configurationParameters>
+              junit.jupiter.execution.parallel.enabled = true
+              junit.jupiter.execution.parallel.config.strategy = fixed
+              junit.jupiter.execution.parallel.config.fixed.parallelism = ${test.threadCount}
+              junit.jupiter.execution.parallel.config.fixed.max-pool-size = ${test.threadCount}
+            </configurationParameters>
+          </properties>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
         </configuration>

@@ -16,6 +16,8 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -23,6 +25,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Splits and moves log partitions under faults. The Raft log and the feed cache are tiny, so a replica that falls behind
  * needs a state copy, and a store that falls behind reads the change index.
  */
+@Execution(ExecutionMode.CONCURRENT)
 class LogFaultsSimulationTest {
     private static final Map<String, String> SETTINGS = Map.of(
             "log.initial_partition_count", "1",

@@ -15,6 +15,8 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -23,6 +25,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * faults. To replay a failure, or to run other seeds, set {@code -Dsimulation.first_seed} and {@code
  * -Dsimulation.seed_count}.
  */
+@Execution(ExecutionMode.CONCURRENT)
 class RandomFaultsSimulationTest {
     private static final List<String> TOPOLOGIES =
             List.of("all=3", SimulatedCluster.SEPARATE_ROLES, "all=5", "log=4,text=3,metadata=3,vector=3,gateway=2");

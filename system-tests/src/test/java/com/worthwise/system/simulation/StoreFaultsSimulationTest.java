@@ -15,6 +15,8 @@ import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -22,6 +24,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Splits shards and partitions under traffic, with slow copies in small responses, and injects a fault into a store node
  * during each split. {@code -Dsimulation.first_seed} and {@code -Dsimulation.seed_count} select the seeds.
  */
+@Execution(ExecutionMode.CONCURRENT)
 class StoreFaultsSimulationTest {
     private static final List<String> STORES = List.of("text", "metadata", "vector");
     private static final int SPLIT_COUNT = 8;
