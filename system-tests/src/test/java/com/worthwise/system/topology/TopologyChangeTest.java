@@ -8,6 +8,7 @@ import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.ChangePartitionRequest;
 import com.worthwise.simulator.Simulation;
 import com.worthwise.system.simulation.SimulatedCluster;
+import com.worthwise.testkit.fault.ReplicaBalance;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -15,10 +16,13 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Splits, repairs, growth and drains of a whole simulated cluster. */
+@Execution(ExecutionMode.CONCURRENT)
 class TopologyChangeTest {
     private static final String BUSY = LoadedCluster.BUSY_WORKSPACE_ID;
 
@@ -215,14 +219,7 @@ class TopologyChangeTest {
     }
 
     private static boolean isBalanced(ClusterStatus status, int nodeCount) {
-        return LoadedCluster.STORES.stream()
-                .map(store -> countReplicas(status, store).values())
-                .allMatch(counts -> {
-                    double mean =
-                            (double) counts.stream().mapToLong(count -> count).sum() / nodeCount;
-                    return counts.size() == nodeCount
-                            && counts.stream().allMatch(count -> Math.abs((double) count - mean) <= 0.2 * mean);
-                });
+        return status.nodes().size() == nodeCount && ReplicaBalance.isBalanced(status);
     }
 
     private static Map<String, Long> countReplicas(ClusterStatus status, String store) {

@@ -24,6 +24,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -32,6 +34,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Kills, pauses or destroys each participant at each step of a split or move, under checked traffic. The operation must
  * succeed exactly once. {@code -Dsimulation.first_seed} selects other schedules.
  */
+@Execution(ExecutionMode.CONCURRENT)
 class TopologyFaultTest {
     private static final String TOPOLOGY = "log=5,text=3,metadata=3,vector=3,gateway=1";
     private static final List<String> STORES = List.of("vector", "text", "metadata");

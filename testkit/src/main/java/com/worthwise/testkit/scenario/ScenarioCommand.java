@@ -29,11 +29,14 @@ public final class ScenarioCommand implements Callable<Integer> {
             "pause-and-replay", new PauseAndReplay(),
             "random-faults", new RandomFaultsScenario(),
             "hot-split", new HotSplit(),
-            "fair-import", new FairImport()));
+            "fair-import", new FairImport(),
+            "resize", new Resize(),
+            "many-workspaces", new ManyWorkspaces()));
 
     @Parameters(
             paramLabel = "NAME",
-            description = "delete-during-backlog, pause-and-replay, random-faults, hot-split or fair-import.")
+            description =
+                    "delete-during-backlog, pause-and-replay, random-faults, hot-split, fair-import, resize or many-workspaces.")
     private String name = "";
 
     @Option(names = "--json", description = "Print the result as one JSON object, on the last line.")

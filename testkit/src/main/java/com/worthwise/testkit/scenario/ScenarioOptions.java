@@ -17,7 +17,8 @@ final class ScenarioOptions {
     @Option(
             names = "--duration",
             paramLabel = "TIME",
-            description = "Duration of the faults of random-faults, such as 30m. Default: 2m.")
+            description =
+                    "Duration of the faults of random-faults, or of all measurements of many-workspaces, such as 30m. Default: 2m.")
     Duration duration = Duration.ofMinutes(2);
 
     @Option(

@@ -5,6 +5,7 @@ import com.worthwise.client.model.Operation;
 import com.worthwise.testkit.fault.ClusterOperator;
 import com.worthwise.testkit.fault.ProcessCluster;
 import com.worthwise.testkit.history.ApiConnection;
+import com.worthwise.testkit.history.ApiConnection.Reply;
 import com.worthwise.testkit.history.CheckedTraffic;
 import com.worthwise.testkit.history.Promise;
 import com.worthwise.testkit.history.Violations;
@@ -131,20 +132,27 @@ final class ScenarioRun {
 
     /** Returns the sum of all series of {@code metricName} on the nodes that answer. */
     long sumMetric(String metricName) {
-        double sum = 0;
-        for (ClusterStatus.Node node : getStatus("").nodes()) {
-            ApiConnection connection = nodeConnections.computeIfAbsent(
-                    node.name(), name -> cluster.connectToNode(name, String.valueOf(node.address())));
-            byte[] body = cluster.runOnLoop(connection.getLoop(), () -> connection.sendRequest("GET", "/metrics", null))
-                    .response()
-                    .body();
-            sum += new String(body, StandardCharsets.UTF_8)
-                    .lines()
-                    .filter(line -> line.startsWith(metricName + " ") || line.startsWith(metricName + "{"))
-                    .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
-                    .sum();
-        }
-        return (long) sum;
+        return (long) getStatus("").nodes().stream()
+                .mapToDouble(node -> sumSeries(readMetrics(node), metricName))
+                .sum();
+    }
+
+    /** Returns the series at {@code /metrics} of {@code node}, one on each line, or none if it does not answer. */
+    List<String> readMetrics(ClusterStatus.Node node) {
+        ApiConnection connection = nodeConnections.computeIfAbsent(
+                node.name(), name -> cluster.connectToNode(name, String.valueOf(node.address())));
+        Reply reply = cluster.runOnLoop(connection.getLoop(), () -> connection.sendRequest("GET", "/metrics", null));
+        return new String(reply.response().body(), StandardCharsets.UTF_8)
+                .lines()
+                .filter(line -> reply.status() == 200 && !line.startsWith("#"))
+                .toList();
+    }
+
+    static double sumSeries(List<String> series, String metricName) {
+        return series.stream()
+                .filter(line -> line.startsWith(metricName + " ") || line.startsWith(metricName + "{"))
+                .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+                .sum();
     }
 
     /** Stops the traffic, and checks that the cluster has converged on the acknowledged writes. */
