@@ -99,9 +99,14 @@ final class LoadedCluster {
     /** Stops the traffic, and checks every answer so far, the final documents, and the rows of every store replica. */
     void checkPromises() {
         load.stopTraffic();
+        checkViolations();
         load.auditWorkspaces();
         Operation verification = load.verifyStores(ClusterOperator.RECOVERY_TIMEOUT);
-        assertThat(violations.getExamples()).isEmpty();
+        checkViolations();
         assertThat(verification.result().checkedDocumentCount()).isPositive();
+    }
+
+    void checkViolations() {
+        assertThat(violations.getExamples()).isEmpty();
     }
 }
