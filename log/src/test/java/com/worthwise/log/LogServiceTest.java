@@ -7,7 +7,6 @@ import static com.worthwise.log.Operations.createFetch;
 import static com.worthwise.log.Operations.createKey;
 import static com.worthwise.log.Operations.createPut;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.protocol.LogMethods;
@@ -215,7 +214,9 @@ final class LogServiceTest {
                 ForceRecoveryRequest.newBuilder().setPartitionId(PARTITION_ID).build();
         if (crashOperationCount > 0) {
             cluster.getNode(survivor).crashAtDiskOperation(crashOperationCount);
-            catchThrowable(() -> cluster.callNode(survivor, LogMethods.FORCE_RECOVERY, request));
+            cluster.getNode(survivor)
+                    .getTransport()
+                    .call(survivor, LogMethods.FORCE_RECOVERY, request, Duration.ofSeconds(5));
             cluster.waitUntil("the crash", () -> cluster.simulation.findRunningNode(survivor) == null);
             cluster.startNode(survivor);
             cluster.simulation.runFor(Duration.ofSeconds(2));
