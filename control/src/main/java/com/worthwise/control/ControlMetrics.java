@@ -5,6 +5,7 @@ import com.worthwise.control.planner.Step;
 import com.worthwise.protocol.message.OperationStatus;
 import com.worthwise.protocol.message.ShardDescriptor;
 import com.worthwise.protocol.message.StoreReplicaStatus;
+import com.worthwise.protocol.message.VerificationCounts;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -31,6 +32,7 @@ final class ControlMetrics {
     final Counter planningRounds;
     final Counter plannerVisits;
 
+    private final Counter verificationDifferences;
     private final MeterRegistry registry;
     private final List<AtomicLong> gauges = new ArrayList<>();
 
@@ -49,6 +51,8 @@ final class ControlMetrics {
         runningOperationCount =
                 createGauge("operations.running", "Running splits, verifications, drains and compactions");
         heartbeats = createCounter("heartbeats", "Heartbeats that the controller accepted");
+        verificationDifferences = createCounter(
+                "verification.differences", "Missing, orphaned and mismatched rows that verifications found");
         planningRounds = createCounter("planner.rounds", "Planning rounds");
         plannerVisits = createCounter("planner.visits", "Shards and nodes that the planner examined");
     }
@@ -64,6 +68,9 @@ final class ControlMetrics {
     }
 
     void countFinishedOperation(OperationStatus status) {
+        VerificationCounts counts = status.getVerification();
+        verificationDifferences.increment(
+                (double) (counts.getMissingCount() + counts.getOrphanedCount() + counts.getMismatchedCount()));
         registry.counter(
                         PREFIX + "operations.finished",
                         "kind",

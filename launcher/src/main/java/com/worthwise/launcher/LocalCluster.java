@@ -4,6 +4,8 @@ import com.worthwise.client.WorthwiseClient;
 import com.worthwise.client.WorthwiseException;
 import com.worthwise.client.model.ClusterStatus;
 import com.worthwise.runtime.ClusterSecret;
+import com.worthwise.runtime.RuntimeSettings;
+import com.worthwise.runtime.settings.Settings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -68,9 +70,7 @@ public final class LocalCluster {
             if (containsCluster(directory)) {
                 throw new LaunchException(directory + " already holds a cluster");
             }
-            ClusterSecret secret =
-                    ClusterSecret.loadOrCreate(ProcessCommands.resolveSecretFile(cluster.directory, layout));
-            StateFiles.writeText(directory.resolve(API_KEY_FILE_NAME), secret.deriveAdministratorKey() + "\n");
+            cluster.writeApiKey(layout);
             return cluster.saveLayout(layout);
         });
         return cluster;
@@ -124,7 +124,10 @@ public final class LocalCluster {
 
     /** Saves {@code overrides}, which a node reads at its next start. */
     public void updateSettings(Map<String, String> overrides) {
-        updateLayout(layout -> layout.withSettings(overrides));
+        ClusterLayout updated = updateLayout(layout -> layout.withSettings(overrides));
+        if (overrides.containsKey(RuntimeSettings.ADMINISTRATOR_KEY_VERSION.key())) {
+            writeApiKey(updated);
+        }
     }
 
     /** Starts every process that is down, and returns when the cluster serves. */
@@ -257,6 +260,13 @@ public final class LocalCluster {
             throw new LaunchException("cannot delete the data of " + name + ": it is running");
         }
         StateFiles.deleteRecursively(ProcessCommands.resolveDataDirectory(directory, name));
+    }
+
+    private void writeApiKey(ClusterLayout layout) {
+        ClusterSecret secret = ClusterSecret.loadOrCreate(ProcessCommands.resolveSecretFile(directory, layout));
+        StateFiles.writeText(
+                directory.resolve(API_KEY_FILE_NAME),
+                secret.deriveAdministratorKey(new Settings(layout.settings())) + "\n");
     }
 
     private void signalProcess(String name, String signal) {

@@ -39,7 +39,6 @@ public final class NodeProcess {
         FileLock directoryLock = DataDirectory.lockDirectory(options.dataDirectory());
         ProcessEnvironment environment =
                 new ProcessEnvironment(options.advertiseAddress(), settings, options.dataDirectory(), nodeSecret);
-        ProcessMetrics.registerMeters(environment);
         NodeDescriptor descriptor = NodeDescriptor.newBuilder()
                 .setName(options.name())
                 .addAllRoles(options.roles())
@@ -57,7 +56,8 @@ public final class NodeProcess {
                     .daemon()
                     .start(() -> VectorStoreFactory.selectKernels(environment));
         }
-        Node node = new Node(environment, descriptor, options.seedAddresses(), secret.deriveAdministratorKey());
+        Node node = new Node(environment, descriptor, options.seedAddresses(), secret.deriveAdministratorKey(settings));
+        ProcessMetrics.registerMeters(environment, node);
         NodeServer server = environment.startServer(
                 Addresses.resolveAddress(options.listenAddress()), new NodeEndpoints(environment, node));
         node.start();
@@ -97,6 +97,7 @@ public final class NodeProcess {
         } catch (CompletionException e) {
             LOGGER.warn("exiting before the graceful stop finished: {}", String.valueOf(e.getCause()));
         }
+        server.closeConnections(DRAIN_TIMEOUT);
         // A normal exit runs native destructors while RocksDB threads still work.
         Runtime.getRuntime().halt(0);
     }

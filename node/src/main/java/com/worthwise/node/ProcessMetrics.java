@@ -2,24 +2,38 @@ package com.worthwise.node;
 
 import com.worthwise.runtime.ProcessEnvironment;
 import com.worthwise.runtime.ProcessResources;
+import com.worthwise.runtime.RuntimeSettings;
 import com.worthwise.runtime.disk.LocalDisk;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 
-/** The meters of the process and its disk. */
+/** The meters of the process, its disk and its certificate. */
 final class ProcessMetrics {
     private static final String RESIDENT_PREFIX = "VmRSS:";
 
     private ProcessMetrics() {}
 
-    static void registerMeters(ProcessEnvironment environment) {
+    static void registerMeters(ProcessEnvironment environment, Node node) {
         MeterRegistry registry = environment.getMeterRegistry();
         LocalDisk disk = environment.getDisk();
+        Gauge.builder("worthwise.node.ready", () -> node.isReady() ? 1 : 0)
+                .description("1 while /readyz answers 200")
+                .register(registry);
+        double expirySeconds =
+                readCertificateExpirySeconds(environment.getSettings().get(RuntimeSettings.TLS_CERTIFICATE_FILE));
+        Gauge.builder("worthwise.tls.certificate.expiry", () -> expirySeconds)
+                .description("Unix time at which the certificate that this node loaded expires; NaN without TLS")
+                .baseUnit("seconds")
+                .register(registry);
         new JvmMemoryMetrics().bindTo(registry);
         FunctionCounter.builder("process.cpu", environment, _ -> readCpuSeconds())
                 .baseUnit("seconds")
@@ -36,6 +50,20 @@ final class ProcessMetrics {
         Gauge.builder("worthwise.disk.capacity", disk::getTotalBytes)
                 .baseUnit("bytes")
                 .register(registry);
+    }
+
+    private static double readCertificateExpirySeconds(String certificateFile) {
+        if (certificateFile.isEmpty()) {
+            return Double.NaN;
+        }
+        try (InputStream input = Files.newInputStream(Path.of(certificateFile))) {
+            X509Certificate certificate =
+                    (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
+            return (double) certificate.getNotAfter().toInstant().getEpochSecond();
+        } catch (IOException | CertificateException _) {
+            // The listener has accepted the file, which may hold the private key before the certificate.
+            return Double.NaN;
+        }
     }
 
     private static double readCpuSeconds() {

@@ -1,5 +1,6 @@
 package com.worthwise.runtime;
 
+import com.worthwise.runtime.settings.Settings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -41,9 +42,11 @@ public final class ClusterSecret {
         }
     }
 
-    /** Returns the API key with every scope that each gateway of the cluster accepts until it is revoked. */
-    public String deriveAdministratorKey() {
-        return "ww_" + HexFormat.of().formatHex(signMessage("administrator key"), 0, 24);
+    /** Returns the API key with every scope that each gateway with these {@code settings} accepts. */
+    public String deriveAdministratorKey(Settings settings) {
+        int version = settings.get(RuntimeSettings.ADMINISTRATOR_KEY_VERSION);
+        String label = version == 1 ? "administrator key" : "administrator key " + version;
+        return "ww_" + HexFormat.of().formatHex(signMessage(label), 0, 24);
     }
 
     /** Returns the secret with which the nodes of the cluster named {@code clusterName} authenticate each other. */

@@ -14,6 +14,12 @@ public final class RuntimeSettings {
             "security.secret_file",
             "",
             "File with the secret that all nodes share; created if missing. Empty: .worthwise/cluster-secret in the home directory.");
+    public static final Setting<Integer> ADMINISTRATOR_KEY_VERSION = Setting.ofInteger(
+            "security.administrator_key_version",
+            1,
+            1,
+            1_000_000,
+            "Selects the administrator key that is derived from the secret. Raise it to replace a leaked key.");
     public static final Setting<Boolean> ALLOW_PLAINTEXT = Setting.ofBoolean(
             "security.allow_plaintext",
             false,
@@ -44,6 +50,7 @@ public final class RuntimeSettings {
     public static final List<Setting<?>> ALL = List.of(
             CLUSTER_NAME,
             SECRET_FILE,
+            ADMINISTRATOR_KEY_VERSION,
             ALLOW_PLAINTEXT,
             TLS_CERTIFICATE_FILE,
             TLS_KEY_FILE,

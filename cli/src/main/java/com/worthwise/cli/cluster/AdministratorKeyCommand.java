@@ -18,8 +18,8 @@ public final class AdministratorKeyCommand extends PrintingCommand {
 
     @Override
     public Integer call() throws IOException {
-        String key = NodeProcess.loadSecret(new Settings(settingOptions.loadSettings()))
-                .deriveAdministratorKey();
+        Settings settings = new Settings(settingOptions.loadSettings());
+        String key = NodeProcess.loadSecret(settings).deriveAdministratorKey(settings);
         printResult(Map.of("key", key), () -> key);
         return 0;
     }

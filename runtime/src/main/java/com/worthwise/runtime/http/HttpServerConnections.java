@@ -49,6 +49,11 @@ public final class HttpServerConnections {
         channels.newCloseFuture().awaitUninterruptibly(timeout.toMillis());
     }
 
+    /** Closes the remaining connections, so that no client sends a request on one while the process exits. */
+    public void closeConnections(Duration timeout) {
+        channels.close().awaitUninterruptibly(timeout.toMillis());
+    }
+
     HttpHandler getHandler() {
         return handler;
     }

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * The outbound connection to one peer, which is opened on demand. Its state belongs to one network thread.
  *
  * <p>A call that fails before its frame was handed to the socket fails as UNREACHABLE, which is a definite refusal.
+ * So does a call that a stopping peer reports as not served.
  */
 final class ClientConnection {
     private static final long MAX_QUEUED_BYTES = 32 << 20;
@@ -113,6 +114,18 @@ final class ClientConnection {
         });
     }
 
+    /** Later calls wait as unsent until the channel's closure refuses them too. */
+    private void refuseCallsAbove(long lastServedCallId) {
+        authenticatedChannel = null;
+        connecting = true;
+        for (Call<?> call : List.copyOf(sentCalls.values())) {
+            if (call.callId > lastServedCallId) {
+                sentCalls.remove(call.callId);
+                call.fail(RpcStatus.UNREACHABLE, address + " is stopping");
+            }
+        }
+    }
+
     private void handleDisconnect(String reason) {
         authenticatedChannel = null;
         connecting = false;
@@ -192,6 +205,12 @@ final class ClientConnection {
 
         @Override
         protected void channelRead0(ChannelHandlerContext context, Frame frame) {
+            if (authenticated && frame.type() == Frame.Type.GOAWAY) {
+                closeReason = "the peer is stopping";
+                refuseCallsAbove(frame.callId());
+                context.close();
+                return;
+            }
             if (authenticated) {
                 Call<?> call = sentCalls.remove(frame.callId());
                 if (call != null) {

@@ -42,7 +42,9 @@ public record Frame(Type type, int code, long callId, byte[] payload) {
         ONE_WAY,
         RESPONSE,
         /** The length of the message (4 bytes), the message, then the details. */
-        FAILURE
+        FAILURE,
+        /** From a server that is exiting: it has served no call above this frame's call ID, and never will. */
+        GOAWAY
     }
 
     /** Consumes one whole frame from {@code input}. */

@@ -10,9 +10,12 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoop;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.Future;
+import io.netty.util.concurrent.GlobalEventExecutor;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
@@ -43,6 +46,8 @@ public final class NettyTransport implements Transport {
     private final Map<ConnectionKey, ClientConnection> connections = new ConcurrentHashMap<>();
     private final Map<String, String> loggedFailuresByAddress = new ConcurrentHashMap<>();
     private final List<Consumer<String>> disconnectListeners = new CopyOnWriteArrayList<>();
+    private final ChannelGroup inboundChannels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
+    private volatile boolean draining;
 
     private record ConnectionKey(String address, int methodBlock) {}
 
@@ -89,6 +94,25 @@ public final class NettyTransport implements Transport {
         pipeline.channel().config().setWriteBufferWaterMark(RESPONSE_QUEUE_BYTES);
         pipeline.addLast(
                 createFlushConsolidator(), decoder, new ServerConnection(handlers, createHandshake(), decoder));
+        inboundChannels.add(pipeline.channel());
+        if (draining) {
+            pipeline.close();
+        }
+    }
+
+    /**
+     * Stops serving other nodes, and blocks until they have closed their connections or {@code timeout} has passed.
+     * Without this, a write that is sent while the process exits has an unknown outcome and cannot be retried.
+     */
+    public void drainConnections(Duration timeout) {
+        draining = true;
+        for (Channel channel : inboundChannels) {
+            ServerConnection connection = channel.pipeline().get(ServerConnection.class);
+            if (connection != null) {
+                channel.eventLoop().execute(() -> connection.sendGoAway(channel));
+            }
+        }
+        inboundChannels.newCloseFuture().awaitUninterruptibly(timeout.toMillis());
     }
 
     static void logUnexpectedFailure(int methodId, @Nullable Throwable failure) {

@@ -2,6 +2,7 @@ package com.worthwise.runtime.rpc;
 
 import com.google.protobuf.MessageLite;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.util.concurrent.CompletableFuture;
@@ -24,7 +25,8 @@ final class ServerConnection extends SimpleChannelInboundHandler<Frame> {
         EXPECTING_HELLO,
         EXPECTING_PROOF,
         AUTHENTICATED,
-        FAILED
+        /** Frames are discarded. */
+        CLOSING
     }
 
     ServerConnection(HandlerRegistry handlers, Handshake handshake, FrameDecoder decoder) {
@@ -59,7 +61,7 @@ final class ServerConnection extends SimpleChannelInboundHandler<Frame> {
                 state = State.AUTHENTICATED;
             }
             case AUTHENTICATED -> serveRequest(context, frame);
-            case FAILED -> {}
+            case CLOSING -> {}
         }
     }
 
@@ -72,8 +74,18 @@ final class ServerConnection extends SimpleChannelInboundHandler<Frame> {
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         LOGGER.debug("closing the connection from {}: {}", context.channel().remoteAddress(), cause.toString());
-        state = State.FAILED;
+        state = State.CLOSING;
         context.close();
+    }
+
+    /** Ends the service of calls. The client closes the channel, because closing it with unread data would reset it. */
+    void sendGoAway(Channel channel) {
+        if (state == State.EXPECTING_HELLO) {
+            channel.close();
+        } else {
+            channel.writeAndFlush(new Frame(Frame.Type.GOAWAY, 0, lastCallId, new byte[0]).encodeFrame());
+        }
+        state = State.CLOSING;
     }
 
     private void serveRequest(ChannelHandlerContext context, Frame frame) {

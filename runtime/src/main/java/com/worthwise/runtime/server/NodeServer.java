@@ -67,6 +67,15 @@ public final class NodeServer implements AutoCloseable {
         httpConnections.drainConnections(timeout);
     }
 
+    /** Ends every inbound connection, and tells other nodes which of their calls were not served. Blocks. */
+    public void closeConnections(Duration timeout) {
+        close();
+        if (transport != null) {
+            transport.drainConnections(timeout);
+        }
+        httpConnections.closeConnections(timeout);
+    }
+
     /** Stops accepting connections. Open ones stay open until their {@link NetworkThreads} are closed. */
     @Override
     public void close() {

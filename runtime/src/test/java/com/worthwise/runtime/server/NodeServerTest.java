@@ -24,8 +24,10 @@ import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -90,6 +92,30 @@ class NodeServerTest {
         assertThat(getFailure(createTransport("one").call(address, ECHO, MESSAGE, TIMEOUT))
                         .getStatus())
                 .isEqualTo(RpcStatus.UNREACHABLE);
+    }
+
+    @Test
+    void stoppingServerRefusesExactlyTheCallsThatItDidNotServe() {
+        NettyTransport client = createTransport("one");
+        CompletableFuture<BytesValue> unanswered = client.call(address, IGNORE, MESSAGE, TIMEOUT);
+        client.call(address, ECHO, MESSAGE, TIMEOUT).join();
+        CompletableFuture<Void> closing = CompletableFuture.runAsync(() -> server.closeConnections(TIMEOUT));
+        int responseCount = 1;
+        while (!closing.isDone()) {
+            List<CompletableFuture<BytesValue>> calls = Stream.generate(
+                            () -> client.call(address, ECHO, MESSAGE, TIMEOUT))
+                    .limit(1000)
+                    .toList();
+            for (CompletableFuture<BytesValue> call : calls) {
+                if (catchThrowable(call::join) == null) {
+                    responseCount++;
+                } else {
+                    assertThat(getFailure(call).getStatus()).isEqualTo(RpcStatus.UNREACHABLE);
+                }
+            }
+        }
+        assertThat(echoCount).hasValue(responseCount);
+        assertThat(getFailure(unanswered).getStatus()).isEqualTo(RpcStatus.CONNECTION_LOST);
     }
 
     @Test
