@@ -24,6 +24,12 @@
       <artifactId>jackson-databind</artifactId>
     </dependency>
     <dependency>
+      <!-- ConsoleFiles names this version in a resource path. -->
+      <groupId>org.webjars.npm</groupId>
+      <artifactId>uplot</artifactId>
+      <version>1.6.30</version>
+    </dependency>
+    <dependency>
       <groupId>com.worthwise</groupId>
       <artifactId>worthwise-simulator</artifactId>
       <version>${project.version}</version>

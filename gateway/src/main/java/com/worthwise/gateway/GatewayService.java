@@ -3,6 +3,7 @@ package com.worthwise.gateway;
 import com.worthwise.embedder.Embedder;
 import com.worthwise.gateway.auth.Authenticator;
 import com.worthwise.gateway.auth.Permissions;
+import com.worthwise.gateway.console.ConsoleFiles;
 import com.worthwise.gateway.http.ApiException;
 import com.worthwise.gateway.http.ApiRequest;
 import com.worthwise.gateway.http.ErrorCode;
@@ -43,6 +44,7 @@ public final class GatewayService implements RoleService, HttpHandler {
     private final GatewayMetrics metrics;
     private final DirectoryCache directory;
     private final RouteTable routes;
+    private final ConsoleFiles console = new ConsoleFiles();
     private volatile boolean stopping;
 
     public GatewayService(NodeContext context, Embedder embedder, String administratorKey) {
@@ -95,6 +97,10 @@ public final class GatewayService implements RoleService, HttpHandler {
     public CompletableFuture<HttpResponse> handleRequest(HttpRequest request) {
         if (request.method().equals("GET") && request.uri().equals(OPENAPI_PATH)) {
             return CompletableFuture.completedFuture(HttpResponse.ofJson(200, readOpenApiDocument()));
+        }
+        HttpResponse consoleFile = request.method().equals("GET") ? console.findFile(request.uri()) : null;
+        if (consoleFile != null) {
+            return CompletableFuture.completedFuture(consoleFile);
         }
         Route route = null;
         try {

@@ -1,0 +1,111 @@
+// The map of key ranges, the replicas of the selected range, and the running operations.
+import {
+  classifyShard,
+  createElement,
+  createStateBadge,
+  createTable,
+  findMaximum,
+  formatBytes,
+  formatCount,
+  getElement,
+  STORES,
+} from "./view.js";
+
+// Buttons are updated instead of replaced, so that a refresh keeps the focus and does not interrupt a click.
+const buttonsByKey = new Map();
+let selectedKey = null;
+let latestStatus = null;
+
+export function renderRanges(status) {
+  latestStatus = status;
+  const map = getElement("ranges");
+  if (map.childElementCount === 0) {
+    map.append(...STORES.map((store) => createElement("div", `store-label ${store}`, store)));
+  }
+  // Each interval between two boundaries gets one column: to scale, the shards of one workspace would have no width.
+  const boundaries = [...new Set(status.shards.map((shard) => shard.start_key))].sort();
+  const gridLines = new Map(boundaries.map((key, index) => [key, index + 2]));
+  map.style.setProperty("--column-count", Math.max(1, boundaries.length));
+  const operationsByShard = new Map(status.operations.map((operation) => [operation.shard_id, operation]));
+
+  const staleKeys = new Set(buttonsByKey.keys());
+  for (const shard of status.shards) {
+    const key = formatShardKey(shard);
+    staleKeys.delete(key);
+    const button = buttonsByKey.get(key) ?? addButton(map, key);
+    const endLine = (shard.end_key !== "" && gridLines.get(shard.end_key)) || -1;
+    button.style.gridArea = `${STORES.indexOf(shard.store) + 1} / ${gridLines.get(shard.start_key)} / auto / ${endLine}`;
+    updateButton(button, shard, operationsByShard.get(shard.shard_id));
+  }
+  for (const key of staleKeys) {
+    buttonsByKey.get(key).remove();
+    buttonsByKey.delete(key);
+  }
+  const selected = status.shards.find((shard) => formatShardKey(shard) === selectedKey);
+  getElement("range-details").replaceChildren(...(selected ? createDetails(selected) : []));
+  getElement("operations").replaceChildren(...status.operations.map(createOperation));
+}
+
+function formatShardKey(shard) {
+  return `${shard.store} ${shard.shard_id}`;
+}
+
+function addButton(map, key) {
+  const button = createElement("button", "");
+  button.type = "button";
+  button.addEventListener("click", () => {
+    selectedKey = selectedKey === key ? null : key;
+    renderRanges(latestStatus);
+  });
+  buttonsByKey.set(key, button);
+  return map.appendChild(button);
+}
+
+function updateButton(button, shard, operation) {
+  const size =
+    shard.store === "log"
+      ? (shard.leader ?? "no leader")
+      : `${formatCount(findMaximum(shard.replicas, "chunk_count"))} chunks`;
+  button.className = `range ${shard.store} ${classifyShard(shard)} ${operation ? "changing" : ""}`;
+  button.ariaPressed = String(formatShardKey(shard) === selectedKey);
+  button.replaceChildren(
+    createElement("span", "", createElement("b", "", `#${shard.shard_id}`), ` epoch ${shard.epoch}`),
+    createElement("small", "", operation ? `${operation.kind} ${formatProgress(operation)}` : size),
+  );
+}
+
+function createDetails(shard) {
+  const rows = shard.replicas.map((replica) => [
+    replica.node === shard.leader ? `${replica.node} (leader)` : replica.node,
+    createStateBadge(replica.state),
+    replica.applied_version,
+    `${replica.lag_ms} ms`,
+    formatCount(replica.pending_count),
+    formatBytes(replica.size_bytes),
+  ]);
+  return [
+    createElement(
+      "p",
+      "muted",
+      `${shard.store} #${shard.shard_id}: keys from ${shard.start_key || "the start"} to ${shard.end_key || "the end"}`,
+    ),
+    createTable(["Replica", "State", "Applied version", "Lag", "Pending chunks", "Size"], rows),
+  ];
+}
+
+function createOperation(operation) {
+  const progress = createElement("progress", "");
+  progress.value = operation.progress;
+  return createElement(
+    "p",
+    "operation",
+    createElement("b", "", operation.kind),
+    progress,
+    formatProgress(operation),
+    createElement("span", "muted", operation.detail),
+  );
+}
+
+function formatProgress(operation) {
+  return `${Math.floor(100 * operation.progress)}%`;
+}

@@ -1,0 +1,64 @@
+// The search box.
+import { createBadge, createElement, getElement } from "./view.js";
+
+let latestSearchId = 0;
+
+/** Runs the search that the form describes, through `sendRequest(path, body)`, unless a later one overtakes it. */
+export async function runSearch(sendRequest) {
+  const searchId = ++latestSearchId;
+  const results = getElement("results");
+  results.replaceChildren(createElement("p", "muted", "Searching…"));
+  const startMillis = performance.now();
+  let elements;
+  try {
+    const response = await sendRequest(`/v1/workspaces/${encodeURIComponent(getElement("workspace").value)}/search`, {
+      query: getElement("query").value,
+      principals: getElement("principals")
+        .value.split(",")
+        .map((principal) => principal.trim()),
+    });
+    elements = [createSummary(response, performance.now() - startMillis), ...response.hits.map(createHit)];
+  } catch (error) {
+    elements = [createElement("p", "failure", error.message)];
+  }
+  if (searchId === latestSearchId) {
+    results.replaceChildren(...elements);
+  }
+}
+
+function createSummary({ hits, freshness, partial }, durationMillis) {
+  return createElement(
+    "p",
+    "freshness",
+    freshness.lag_ms === 0
+      ? createBadge("good", "Up to date")
+      : createBadge("warning", `${freshness.lag_ms} ms behind`),
+    partial ? createBadge("bad", "Partial") : "",
+    `${hits.length} ${hits.length === 1 ? "hit" : "hits"} in ${Math.round(durationMillis)} ms`,
+    createElement(
+      "span",
+      "muted",
+      `searchable version ${freshness.searchable_version}, committed version ${freshness.committed_version}`,
+    ),
+  );
+}
+
+function createHit(hit) {
+  return createElement(
+    "article",
+    "hit",
+    createElement(
+      "h3",
+      "",
+      createElement("span", "", hit.title || hit.document_id),
+      createElement("small", "score muted", hit.score.toFixed(3)),
+    ),
+    createElement(
+      "p",
+      "source muted",
+      createElement("bdi", "", hit.document_id),
+      ` · version ${hit.version} · chunk ${hit.chunk_index}`,
+    ),
+    createElement("p", "chunk", hit.text),
+  );
+}
