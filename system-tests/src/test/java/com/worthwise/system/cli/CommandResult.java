@@ -19,7 +19,7 @@ import java.util.concurrent.Future;
 import java.util.stream.Stream;
 
 /** The outcome of a command, run in this JVM or as a process. */
-record CommandResult(int exitCode, String output, String errors) {
+public record CommandResult(int exitCode, String output, String errors) {
     static CommandResult runCommand(String... arguments) {
         StringWriter output = new StringWriter();
         StringWriter errors = new StringWriter();
@@ -35,7 +35,7 @@ record CommandResult(int exitCode, String output, String errors) {
                 .toArray(String[]::new));
     }
 
-    static CommandResult runProcess(Path workingDirectory, Map<String, String> environment, String... command)
+    public static CommandResult runProcess(Path workingDirectory, Map<String, String> environment, String... command)
             throws IOException, InterruptedException {
         ProcessBuilder builder = new ProcessBuilder(command).directory(workingDirectory.toFile());
         builder.environment().putAll(environment);

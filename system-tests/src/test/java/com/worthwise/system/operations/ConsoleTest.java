@@ -1,0 +1,280 @@
+package com.worthwise.system.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.security.auth.module.UnixSystem;
+import com.worthwise.client.WorthwiseClient;
+import com.worthwise.client.model.ApiKey;
+import com.worthwise.client.model.ClusterStatus;
+import com.worthwise.client.model.DocumentWrite;
+import com.worthwise.client.model.SearchRequest;
+import com.worthwise.launcher.ClusterSpec;
+import com.worthwise.launcher.FakeEmbedderControl;
+import com.worthwise.launcher.LocalCluster;
+import com.worthwise.launcher.Polling;
+import com.worthwise.launcher.TemporaryCluster;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.logging.Level;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
+import org.openqa.selenium.WebElement;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.logging.LogType;
+
+/** Uses the console in headless Chromium. {@code chromium} and {@code chromedriver} must be on the PATH. */
+@Timeout(600)
+final class ConsoleTest {
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+    private static TemporaryCluster temporary;
+    private static LocalCluster cluster;
+    private static WorthwiseClient client;
+    private static ChromeDriver browser;
+    private static String consoleUrl;
+
+    @BeforeAll
+    static void startClusterAndBrowser() {
+        ChromeOptions options = new ChromeOptions()
+                .setBinary(findExecutable("chromium"))
+                .addArguments(
+                        "--headless",
+                        "--window-size=1440,1000",
+                        "--disable-gpu",
+                        "--disable-quic",
+                        "--disable-dev-shm-usage",
+                        "--no-first-run",
+                        "--disable-background-networking",
+                        "--disable-component-update",
+                        "--disable-sync",
+                        "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1");
+        options.setCapability("goog:loggingPrefs", Map.of(LogType.BROWSER, "ALL"));
+        if (new UnixSystem().getUid() == 0) {
+            // Chromium refuses to start its sandbox as root.
+            options.addArguments("--no-sandbox");
+        }
+        browser = new ChromeDriver(
+                new ChromeDriverService.Builder()
+                        .usingDriverExecutable(findExecutable("chromedriver"))
+                        .build(),
+                options);
+        temporary = TemporaryCluster.startCluster(ClusterSpec.parseNodes("all=3"));
+        cluster = temporary.getCluster();
+        client = cluster.createClient();
+        consoleUrl = cluster.readClusterFile().gateways().getFirst() + "/console";
+    }
+
+    @AfterAll
+    static void stopClusterAndBrowser() {
+        try (TemporaryCluster _ = temporary;
+                WorthwiseClient _ = client) {
+            if (browser != null) {
+                browser.quit();
+            }
+        }
+    }
+
+    @BeforeEach
+    void openConsole() {
+        browser.get("about:blank");
+        browser.manage().logs().get(LogType.BROWSER);
+        browser.get(consoleUrl);
+    }
+
+    @Test
+    void showsNothingWithoutValidKey() {
+        signIn("wrong");
+        waitForText("#error", text -> text.contains("401"));
+        assertThat(findElement("#dashboard").isDisplayed()).isFalse();
+        assertThat(browser.getPageSource()).doesNotContain("node-1");
+    }
+
+    @Test
+    void readKeyCanOnlySearch() {
+        putSearchable("reading", "page", DocumentWrite.ofText("quarterly figures"));
+        signIn(client.getAdmin()
+                .createKey("reader", List.of("read"), List.of("reading"))
+                .key());
+        waitForText("#health", text -> text.equals("No admin scope"));
+        submitSearch("reading", "figures");
+        waitForText(".chunk", text -> text.equals("quarterly figures"));
+        submitSearch("other", "figures");
+        waitForText("#results", text -> text.contains("403"));
+        assertThat(browser.getPageSource()).doesNotContain("node-1");
+    }
+
+    @Test
+    void revokedKeyIsSignedOut() {
+        ApiKey key = client.getAdmin().createKey("operator", List.of("admin"), List.of());
+        signIn(key.key());
+        waitForText("#nodes", text -> text.contains("node-1"));
+        assertThat(browser.executeScript("return localStorage.length + sessionStorage.length + document.cookie.length"))
+                .isEqualTo(0L);
+        assertThat(browser.getCurrentUrl()).isEqualTo(consoleUrl);
+        client.getAdmin().revokeKey(key.keyId());
+        waitForText("#error", text -> text.contains("401"));
+        assertThat(findElement("#dashboard").isDisplayed()).isFalse();
+    }
+
+    @Test
+    void showsHtmlAsText() {
+        String markup =
+                "<img src=x onerror=\"document.title='changed'\"><script>document.title='changed'</script><b>bold</b> &amp;";
+        long version = putSearchable(
+                "<i>w</i>", "<u>id</u>", DocumentWrite.ofText(markup).withTitle(markup));
+        signInAsAdministrator();
+        submitSearch("<i>w</i>", "bold");
+        waitForText(".chunk", markup::equals);
+        assertThat(readText(".hit h3 span")).isEqualTo(markup);
+        assertThat(readText(".source")).isEqualTo("<u>id</u> · version " + version + " · chunk 0");
+        assertThat(readText(".freshness")).contains("Up to date", "searchable version " + version);
+        assertThat(browser.findElements(By.cssSelector("#results :is(img, script, b, u)")))
+                .isEmpty();
+        assertThat(browser.getTitle()).isEqualTo("Worthwise console");
+        assertNoBrowserErrors();
+
+        assertThat(browser.executeScript("try { document.body.innerHTML = 'x'; } catch (error) { return error.name; }"))
+                .as("the Content-Security-Policy refuses HTML from a string")
+                .isEqualTo("TypeError");
+    }
+
+    @Test
+    void followsBacklogNodeFailureAndSplit() throws IOException, InterruptedException {
+        for (int index = 0; index < 8; index++) {
+            putSearchable("splitting", "page-" + index, DocumentWrite.ofText("paragraph number" + index));
+        }
+        signInAsAdministrator();
+        assertThat(readText("#nodes")).contains("node-1", "node-2", "node-3", "(controller)");
+        assertThat(browser.findElements(By.cssSelector(".uplot canvas"))).hasSize(2);
+
+        try (FakeEmbedderControl embedder =
+                new FakeEmbedderControl(cluster.readClusterFile().embedder())) {
+            embedder.setDocumentRate(0);
+            try {
+                client.putDocument("splitting", "pending", DocumentWrite.ofText("waits for the embedder"));
+                waitForText("#totals", text -> text.endsWith("Embedding backlog1"));
+                waitForText("#lag-plot .u-series:last-child", text -> text.matches("vector[1-9].*"));
+                submitSearch("splitting", "paragraph");
+                waitForText(".freshness", text -> text.contains("ms behind"));
+            } finally {
+                embedder.setDocumentRate(null);
+            }
+        }
+
+        cluster.pauseNode("node-3");
+        try {
+            waitForText("#nodes", text -> text.contains("down"));
+            waitForText("#health", text -> text.equals("Degraded"));
+        } finally {
+            cluster.resumeNode("node-3");
+        }
+        assertThat(cluster.waitUntilHealthy(TIMEOUT)).isTrue();
+        String operationId = client.getAdmin().startSplit("vector", "splitting");
+        assertThat(client.getAdmin().waitForOperation(operationId, TIMEOUT).isSucceeded())
+                .isTrue();
+        List<ClusterStatus.Shard> shards = client.getAdmin().getClusterStatus("splitting").shards().stream()
+                .filter(shard -> shard.store().equals("vector"))
+                .toList();
+        assertThat(shards).hasSize(2);
+        for (ClusterStatus.Shard shard : shards) {
+            waitForText("#ranges", text -> text.contains("#" + shard.shardId() + " epoch " + shard.epoch()));
+        }
+        findElement(".range.log").click();
+        waitForText("#range-details", text -> text.contains("Applied version") && text.contains("(leader)"));
+    }
+
+    @Test
+    void marksRangeOfRunningSplit() {
+        signInAsAdministrator();
+        // A split of a small shard can end between two polls, so the page is given a status that has one.
+        Object texts = browser.executeAsyncScript("""
+                const [key, done] = arguments;
+                const status = await (await fetch("/v1/admin/cluster", { headers: { authorization: `Bearer ${key}` } })).json();
+                const { shard_id } = status.shards.at(-1);
+                status.operations = [{ kind: "split", shard_id, progress: 0.5, detail: "copying" }];
+                (await import("/console/ranges.js")).renderRanges(status);
+                done([...document.querySelectorAll(".changing small, .operation")].map((element) => element.textContent));
+                """, cluster.readClusterFile().readApiKey());
+        assertThat(texts).isEqualTo(List.of("split 50%", "split50%copying"));
+    }
+
+    @Test
+    void servesOnlyItsOwnFiles() {
+        for (String path : List.of("/index.html", "/../openapi.json", "/ConsoleFiles.class", "x")) {
+            assertThat(NodeHttp.fetchUrl(consoleUrl + path).statusCode())
+                    .as(path)
+                    .isEqualTo(404);
+        }
+    }
+
+    private static long putSearchable(String workspaceId, String documentId, DocumentWrite fields) {
+        long version = client.putDocument(workspaceId, documentId, fields).version();
+        client.searchWorkspace(
+                workspaceId,
+                SearchRequest.ofQuery("any").withMinVersion(version).withTimeout(Duration.ofMinutes(1)));
+        return version;
+    }
+
+    private static void signIn(String apiKey) {
+        findElement("#api-key").sendKeys(apiKey, Keys.ENTER);
+    }
+
+    private static void signInAsAdministrator() {
+        signIn(cluster.readClusterFile().readApiKey());
+        waitForText("#health", text -> text.equals("Healthy"));
+    }
+
+    private static void submitSearch(String workspaceId, String query) {
+        findElement("#workspace").clear();
+        findElement("#workspace").sendKeys(workspaceId);
+        findElement("#query").clear();
+        findElement("#query").sendKeys(query, Keys.ENTER);
+    }
+
+    private static WebElement findElement(String selector) {
+        return browser.findElement(By.cssSelector(selector));
+    }
+
+    /** Finds and reads the element in one step, because each poll replaces elements. */
+    private static String readText(String selector) {
+        return (String)
+                browser.executeScript("return document.querySelector(arguments[0])?.textContent ?? ''", selector);
+    }
+
+    private static void waitForText(String selector, Predicate<String> condition) {
+        assertThat(Polling.waitUntil(TIMEOUT, () -> condition.test(readText(selector))))
+                .as(() -> selector + " has the text \"" + readText(selector) + "\"; browser log: "
+                        + browser.manage().logs().get(LogType.BROWSER).getAll())
+                .isTrue();
+    }
+
+    /** Script errors and violations of the Content-Security-Policy are logged as severe. */
+    private static void assertNoBrowserErrors() {
+        assertThat(browser.manage().logs().get(LogType.BROWSER).getAll())
+                .noneMatch(entry -> entry.getLevel().equals(Level.SEVERE));
+    }
+
+    private static File findExecutable(String name) {
+        return Arrays.stream(System.getenv("PATH").split(File.pathSeparator))
+                .map(directory -> Path.of(directory, name))
+                .filter(Files::isExecutable)
+                .findFirst()
+                .orElseThrow(() -> new IllegalStateException(
+                        name + " is not on the PATH: install the packages chromium and chromium-driver"))
+                .toFile();
+    }
+}
