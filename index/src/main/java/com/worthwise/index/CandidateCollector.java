@@ -53,10 +53,10 @@ final class CandidateCollector {
     private long maxReserveDistance = Long.MAX_VALUE;
     private int scannedCount;
 
-    CandidateCollector(QueryVector query, int resultCount, IntPredicate filter) {
+    CandidateCollector(QueryVector query, int resultCount, IntPredicate filter, boolean clustered) {
         this.query = query;
         this.resultCount = resultCount;
-        this.sampleCount = Math.max(resultCount, MIN_SAMPLE_COUNT);
+        this.sampleCount = clustered ? Math.max(resultCount, MIN_SAMPLE_COUNT) : resultCount;
         this.filter = filter;
         marginDistance = query.convertToDistance(COLLECTION_MARGIN * query.getStandardError());
     }

@@ -135,7 +135,7 @@ public final class CodeIndex {
      * lower recall.
      */
     public Shortlist findCandidates(QueryVector query, int resultCount, IntPredicate filter) {
-        CandidateCollector collector = new CandidateCollector(query, resultCount, filter);
+        CandidateCollector collector = new CandidateCollector(query, resultCount, filter, !clusters.isEmpty());
         unclusteredLists.forEach(collector::scanList);
         ProbeOrder order = new ProbeOrder(query, centroids, clusters);
         int probeCount = 0;

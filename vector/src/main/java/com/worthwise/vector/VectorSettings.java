@@ -21,13 +21,15 @@ public final class VectorSettings {
             1 << 24,
             "Pending chunks, with their text, that a node keeps in memory. The rest of a backlog stays on disk.");
     public static final Setting<Long> INDEX_CACHE_SIZE = Setting.ofSize(
-            "vector.index_cache_size", "0", "Heap for the sign codes of large workspaces. 0 selects 40% of the heap.");
+            "vector.index_cache_size",
+            "0",
+            "Heap for the sign codes of large workspaces, and with the rest the vectors of searched ones. 0 selects 40% of the heap.");
     public static final Setting<Integer> CACHE_THRESHOLD = Setting.ofInteger(
             "vector.cache_threshold_chunks",
             2000,
             1,
             Integer.MAX_VALUE,
-            "Size of a workspace in one shard from which a search caches its sign codes.");
+            "Size of a workspace in one shard from which its sign codes are cached even if its vectors do not fit.");
     public static final Setting<Integer> CLUSTERING_THRESHOLD = Setting.ofInteger(
             "vector.clustering_threshold_chunks",
             100_000,

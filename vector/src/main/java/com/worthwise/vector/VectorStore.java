@@ -205,7 +205,8 @@ final class VectorStore implements Store {
                 sampledWorkspaceKeys.add(chunk.getWorkspaceKey());
             }
             // Before the write, so that a search that no longer finds the chunk pending finds it in the index.
-            indexes.applyVector(key, value);
+            indexes.applyVector(chunk.getWorkspaceKey(), key, value);
+            chunk.setStoredCode(vector.code());
             storedChunks.add(chunk);
         }
         pendingSet.completeChunks(storedChunks, mutations);

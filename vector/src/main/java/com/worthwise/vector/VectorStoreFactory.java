@@ -48,6 +48,7 @@ public final class VectorStoreFactory implements StoreFactory {
     private final EmbeddingContext embedding;
     private final SearchContext search;
     private final OpenStores openStores;
+    private final QueueDelayLimit queueDelayLimit = new QueueDelayLimit();
     private volatile @Nullable ReadAdmission admission;
 
     public VectorStoreFactory(NodeContext context, Embedder embedder) {
@@ -109,14 +110,7 @@ public final class VectorStoreFactory implements StoreFactory {
         this.admission = admission;
         transport.registerHandler(StoreMethods.SEARCH_VECTORS, request -> {
             validateSearch(request);
-            long timeoutMillis = Integer.toUnsignedLong(request.getTimeoutMillis());
-            long deadlineMillis = timeoutMillis == 0
-                    ? Long.MAX_VALUE
-                    : environment.getClock().getMonotonicMillis()
-                            + request.getTarget().getMaxWaitMillis()
-                            + timeoutMillis;
-            return admission.submitRead(
-                    VectorStore.class, request.getTarget(), new SearchOperation(request, deadlineMillis));
+            return admission.submitRead(VectorStore.class, request.getTarget(), new SearchOperation(request));
         });
         transport.registerHandler(
                 PullServer.PULL_VECTORS,
@@ -172,8 +166,14 @@ public final class VectorStoreFactory implements StoreFactory {
         }
     }
 
-    private record SearchOperation(SearchVectorsRequest request, long deadlineMillis)
-            implements ReadOperation<VectorStore, SearchVectorsResponse> {
+    private final class SearchOperation implements ReadOperation<VectorStore, SearchVectorsResponse> {
+        private final SearchVectorsRequest request;
+        private final long arrivalMillis = environment.getClock().getMonotonicMillis();
+
+        SearchOperation(SearchVectorsRequest request) {
+            this.request = request;
+        }
+
         @Override
         public boolean isWithinRange(KeyRange range) {
             return KeyRanges.isOverlapping(range, Keys.getPrefixRange(request.getWorkspaceKey()));
@@ -191,6 +191,17 @@ public final class VectorStoreFactory implements StoreFactory {
 
         @Override
         public SearchVectorsResponse readRows(VectorStore store, Freshness freshness) {
+            long waitMillis = Integer.toUnsignedLong(request.getTarget().getMaxWaitMillis());
+            // A read that may wait for a version has no known queue delay.
+            boolean mayWait = waitMillis > 0 && request.getTarget().getMinVersion() > 0;
+            if (!mayWait
+                    && !queueDelayLimit.admitSearch(
+                            arrivalMillis, environment.getClock().getMonotonicMillis())) {
+                search.metrics().shedSearches.increment();
+                throw new RpcException(RpcStatus.OVERLOADED, "searches have been queueing for over a second");
+            }
+            long timeoutMillis = Integer.toUnsignedLong(request.getTimeoutMillis());
+            long deadlineMillis = timeoutMillis == 0 ? Long.MAX_VALUE : arrivalMillis + waitMillis + timeoutMillis;
             return store.searchVectors(request, freshness, deadlineMillis);
         }
     }

@@ -16,6 +16,7 @@ import com.worthwise.runtime.ThreadEventLoop;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.LocalDisk;
 import com.worthwise.runtime.disk.WriteBatch;
+import com.worthwise.runtime.settings.Settings;
 import com.worthwise.testkit.workload.TextGenerator;
 import com.worthwise.vector.metrics.VectorMetrics;
 import com.worthwise.vector.rows.DocumentRow;
@@ -88,20 +89,20 @@ public final class SearchBenchmark {
                 .parallel()
                 .map(SearchBenchmark::sortScores)
                 .toArray(float[][]::new);
-        for (String method : List.of("scan", "flat", "ivf")) {
-            boolean applicable = switch (method) {
-                case "scan" -> chunkCount <= 20_000;
-                case "flat" -> chunkCount <= 200_000;
-                default -> chunkCount >= 50_000;
+        for (String method : List.of("scan", "signs", "memory")) {
+            long cacheBytes = switch (method) {
+                case "scan" -> 0;
+                case "signs" -> 300L * chunkCount;
+                default -> Long.MAX_VALUE;
             };
-            if (!applicable) {
+            if (cacheBytes == 0 && chunkCount > 20_000) {
                 continue;
             }
             SearchContext context = new SearchContext(
                     codec,
-                    new IndexCache(Long.MAX_VALUE, metrics),
+                    new IndexCache(cacheBytes, metrics),
                     method.equals("scan") ? Integer.MAX_VALUE : 1,
-                    method.equals("ivf") ? 1 : Integer.MAX_VALUE,
+                    Settings.DEFAULTS.get(VectorSettings.CLUSTERING_THRESHOLD),
                     new SystemClock(),
                     metrics);
             ReplicaIndexes indexes = new ReplicaIndexes(context, new FakeReplicaHandle(1, loop, loop, database));
@@ -131,7 +132,7 @@ public final class SearchBenchmark {
         while (System.nanoTime() < warmUpEndNanos) {
             queries.forEach(query -> searcher.findCandidates(query, resultCount));
         }
-        double previousScored = metrics.scoredVectors.count();
+        double previousScored = countFullCodes();
         double previousScanned = metrics.scannedSignCodes.count();
         long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
         List<List<Candidate>> results = queries.stream()
@@ -154,9 +155,13 @@ public final class SearchBenchmark {
                 resultCount,
                 (double) foundCount / (QUERY_COUNT * expectedCount),
                 cpuNanos / 1000 / QUERY_COUNT,
-                (metrics.scoredVectors.count() - previousScored) / QUERY_COUNT,
+                (countFullCodes() - previousScored) / QUERY_COUNT,
                 (metrics.scannedSignCodes.count() - previousScanned) / QUERY_COUNT,
                 maxError);
+    }
+
+    private double countFullCodes() {
+        return metrics.readVectors.count() + metrics.cachedVectors.count();
     }
 
     /** Waits until the loop, which also loads and clusters, has had nothing to do for a few checks. */

@@ -29,6 +29,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SearchTest {
@@ -41,8 +42,12 @@ class SearchTest {
     private VectorCluster cluster = new VectorCluster(4, SMALL_THRESHOLDS);
 
     @ParameterizedTest
-    @ValueSource(ints = {10, 300, 3000})
-    void indexedSearchAgreesWithExactSearchUnderChurn(int documentCount) {
+    @CsvSource({"10, true", "300, true", "300, false", "3000, true", "3000, false"})
+    void indexedSearchAgreesWithExactSearchUnderChurn(int documentCount, boolean fullCodesFit) {
+        cluster = new VectorCluster(
+                4,
+                SMALL_THRESHOLDS.with(
+                        VectorSettings.INDEX_CACHE_SIZE, fullCodesFit ? "1GiB" : String.valueOf(documentCount * 600)));
         IntStream.range(0, documentCount).forEach(document -> putPage("w", document));
         loadIndex("w");
         int foundCount = 0;
@@ -80,7 +85,9 @@ class SearchTest {
             expectedCount += exact.size();
         }
         assertThat((double) foundCount / expectedCount).isGreaterThan(0.97);
-        assertThat(cluster.getReplica(2).getMeter("searches.index")).isEqualTo(documentCount > 10 ? 20 : 0);
+        assertThat(cluster.getReplica(2).getMeter("searches.index")).isEqualTo(20);
+        assertThat(cluster.getReplica(2).getMeter("searches.cached_vectors") > 0)
+                .isEqualTo(fullCodesFit);
         cluster.assertConverged();
     }
 
@@ -146,8 +153,8 @@ class SearchTest {
         cluster.log.deleteWorkspace("w");
         cluster.log.putDocument("w", "page1", "recreated");
         cluster.assertConverged();
-        assertThat(cluster.listHashes(2, "w")).containsExactly(hashText("recreated"));
         assertThat(cluster.getReplica(2).getMeter("index.bytes")).isZero();
+        assertThat(cluster.listHashes(2, "w")).containsExactly(hashText("recreated"));
     }
 
     @Test
@@ -180,6 +187,17 @@ class SearchTest {
                         .getChunkHash())
                 .isEqualTo(hashText("w document77 chunk3"));
         assertThat(replica.getMeter("searches.scan")).isZero();
+
+        // That search started to load the full codes.
+        cluster.log.putDocument("w", "document77", "replacement text");
+        cluster.assertConverged();
+        cluster.runFor(1000);
+        double readCount = replica.getMeter("searches.read_vectors");
+        assertThat(cluster.searchReplica(2, createSearch("w", "replacement text", 10))
+                        .getCandidates(0)
+                        .getChunkHash())
+                .isEqualTo(hashText("replacement text"));
+        assertThat(replica.getMeter("searches.read_vectors")).isEqualTo(readCount);
     }
 
     @Test

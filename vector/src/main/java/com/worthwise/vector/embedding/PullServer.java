@@ -26,7 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Answers the pulls of other replicas. It waits on the replica's loop, and reads the vectors on a worker thread. */
+/** Answers the pulls of other replicas. It waits on the replica's loop, and reads older vectors on a worker thread. */
 public final class PullServer {
     public static final RpcMethod<PullVectorsRequest, PullVectorsResponse> PULL_VECTORS =
             new RpcMethod<>(500, "pull_vectors", PullVectorsRequest.parser(), PullVectorsResponse.parser());
@@ -100,11 +100,12 @@ public final class PullServer {
     }
 
     private boolean isReady(WaitingPull pull) {
-        for (; pull.readyCount < pull.request.getChunksCount() && supplier.isEmbedding(); pull.readyCount++) {
+        resolveChunks(pull);
+        for (; pull.readyCount < pull.chunks.length && supplier.isEmbedding(); pull.readyCount++) {
             RequestedChunk requested = pull.request.getChunks(pull.readyCount);
-            PendingChunk chunk = findResidentChunk(requested);
+            PendingChunk chunk = pull.chunks[pull.readyCount];
             boolean awaited = chunk != null
-                    ? !chunk.isQuarantined()
+                    ? chunk.isPending() && !chunk.isQuarantined()
                     : requested.getDocumentVersion() > replica.getAppliedVersion()
                             || pendingSet.maySpillDocument(requested.getDocumentKey(), requested.getDocumentVersion());
             if (awaited) {
@@ -114,32 +115,53 @@ public final class PullServer {
         return true;
     }
 
+    /** Holds on to the requested chunks that are resident, which spares reading their vectors back. */
+    private void resolveChunks(WaitingPull pull) {
+        for (int index = pull.readyCount; index < pull.chunks.length; index++) {
+            if (pull.chunks[index] == null) {
+                pull.chunks[index] = findResidentChunk(pull.request.getChunks(index));
+            }
+        }
+    }
+
     private void answerPull(WaitingPull pull) {
         List<RequestedChunk> chunks = pull.request.getChunksList();
-        PulledVector.@Nullable Status[] residentStatuses = new PulledVector.Status[chunks.size()];
+        List<@Nullable PulledVector> knownVectors = new ArrayList<>(chunks.size());
         for (int index = 0; index < chunks.size(); index++) {
-            PendingChunk chunk = findResidentChunk(chunks.get(index));
-            if (chunk != null && chunk.isQuarantined()) {
-                residentStatuses[index] = PulledVector.Status.QUARANTINED;
-            } else if (chunk != null) {
-                residentStatuses[index] =
-                        supplier.isSubmitted(chunk) ? PulledVector.Status.EMBEDDING : PulledVector.Status.PENDING;
-            }
+            knownVectors.add(findInMemory(chunks.get(index), pull.chunks[index]));
         }
         PullVectorsResponse.Builder response = PullVectorsResponse.newBuilder()
                 .setAppliedVersion(replica.getAppliedVersion())
                 .setEmbedding(supplier.isEmbedding());
         Supplier<PullVectorsResponse> read = () -> {
             for (int index = 0; index < chunks.size(); index++) {
-                PulledVector.Status status = residentStatuses[index];
+                PulledVector known = knownVectors.get(index);
                 response.addVectors(
-                        status != null
-                                ? createMiss(status)
-                                : readVector(chunks.get(index), response.getAppliedVersion()));
+                        known != null ? known : readVector(chunks.get(index), response.getAppliedVersion()));
             }
             return response.build();
         };
-        Futures.forwardOutcome(readExecutor.submitRead(read), pull.response);
+        if (knownVectors.contains(null)) {
+            Futures.forwardOutcome(readExecutor.submitRead(read), pull.response);
+        } else {
+            pull.response.complete(read.get());
+        }
+    }
+
+    /** Returns null if only the database knows the answer. */
+    private @Nullable PulledVector findInMemory(RequestedChunk requested, @Nullable PendingChunk resolved) {
+        ByteString code = resolved == null ? null : resolved.getStoredCode();
+        if (code != null) {
+            return PulledVector.newBuilder().setCode(code).build();
+        }
+        PendingChunk chunk = findResidentChunk(requested);
+        if (chunk == null) {
+            return null;
+        }
+        if (chunk.isQuarantined()) {
+            return createMiss(PulledVector.Status.QUARANTINED);
+        }
+        return createMiss(supplier.isSubmitted(chunk) ? PulledVector.Status.EMBEDDING : PulledVector.Status.PENDING);
     }
 
     private PulledVector readVector(RequestedChunk requested, long appliedVersion) {
@@ -176,11 +198,13 @@ public final class PullServer {
     private static final class WaitingPull {
         final PullVectorsRequest request;
         final CompletableFuture<PullVectorsResponse> response = new CompletableFuture<>();
+        final @Nullable PendingChunk[] chunks;
         int readyCount;
         EventLoop.@Nullable ScheduledTask timeout;
 
         WaitingPull(PullVectorsRequest request) {
             this.request = request;
+            chunks = new PendingChunk[request.getChunksCount()];
         }
     }
 }

@@ -26,6 +26,7 @@ final class VectorPuller {
     private static final int MAX_UNPRODUCTIVE_PULL_COUNT = 2;
 
     private static final int MAX_BATCH_SIZE = 512;
+    private static final long PULL_INTERVAL_MILLIS = 40;
     private static final int MAX_WAIT_MILLIS = 200;
     private static final Duration RETRY_DELAY = Duration.ofMillis(100);
     private static final Duration QUARANTINE_RETRY_DELAY = Duration.ofSeconds(2);
@@ -37,6 +38,7 @@ final class VectorPuller {
     private final VectorSink sink;
     private final Consumer<List<PendingChunk>> router;
     private final FairQueue<PendingChunk> queue = new FairQueue<>(PendingChunk::getWorkspaceKey);
+    private final CoalescedTask partialPullTask;
     private int pullCount;
     private int pullLimit = MAX_PULL_COUNT;
 
@@ -54,6 +56,8 @@ final class VectorPuller {
         this.pendingSet = pendingSet;
         this.sink = sink;
         this.router = router;
+        partialPullTask = new CoalescedTask(
+                replica.getLoop(), context.node().environment().getClock(), PULL_INTERVAL_MILLIS, () -> startPulls(1));
     }
 
     void addChunk(PendingChunk chunk) {
@@ -64,11 +68,23 @@ final class VectorPuller {
         queue.removeElement(chunk);
     }
 
+    /** Starts the pulls that are full at once, and a partial one when the interval allows. */
     void startPulls() {
-        while (pullCount < pullLimit
-                && !queue.isEmpty()
+        startPulls(MAX_BATCH_SIZE);
+        if (canStartPull(1)) {
+            partialPullTask.requestRun();
+        }
+    }
+
+    private boolean canStartPull(int minBatchSize) {
+        return pullCount < pullLimit
+                && queue.getSize() >= minBatchSize
                 && peers.getMode() != PeerGroup.Mode.RETIRED
-                && !peers.isTakingOver()) {
+                && !peers.isTakingOver();
+    }
+
+    private void startPulls(int minBatchSize) {
+        while (canStartPull(minBatchSize)) {
             List<PendingChunk> chunks = new ArrayList<>();
             while (chunks.size() < MAX_BATCH_SIZE && !queue.isEmpty()) {
                 chunks.add(queue.takeNext());
@@ -96,7 +112,12 @@ final class VectorPuller {
         void askNextSource() {
             chunks.removeIf(chunk -> !chunk.isPending());
             if (chunks.isEmpty() || ownerActive || !sources.hasNext()) {
-                replica.getLoop().execute(this::finishPull);
+                // Never from within startPulls, whose caller may be in the middle of a commit.
+                if (answeredPeers.isEmpty()) {
+                    replica.getLoop().execute(this::finishPull);
+                } else {
+                    finishPull();
+                }
                 return;
             }
             PullVectorsRequest.Builder request = PullVectorsRequest.newBuilder().setMaxWaitMillis(MAX_WAIT_MILLIS);

@@ -23,6 +23,8 @@ import org.slf4j.LoggerFactory;
 public final class VectorSupplier {
     private static final Logger LOGGER = LoggerFactory.getLogger(VectorSupplier.class);
 
+    private static final long STORE_INTERVAL_MILLIS = 25;
+
     private final EmbeddingContext context;
     private final ReplicaHandle replica;
     private final VectorSink sink;
@@ -30,6 +32,7 @@ public final class VectorSupplier {
     private final PeerGroup peers;
     private final VectorPuller puller;
     private final TextFetcher textFetcher;
+    private final CoalescedTask storeTask;
     private final EmbeddingTask.Client schedulerClient = new SchedulerClient();
     private final Map<PendingChunk, EmbeddingTask> submittedTasks = new LinkedHashMap<>();
     private final Queue<List<EmbeddingTask>> returnedTasks = new ConcurrentLinkedQueue<>();
@@ -44,6 +47,11 @@ public final class VectorSupplier {
         peers = new PeerGroup(context, replica, this::handlePeerChange);
         puller = new VectorPuller(context, replica, peers, pendingSet, sink, this::routeChunks);
         textFetcher = new TextFetcher(context, replica, this::routeChunks);
+        storeTask = new CoalescedTask(
+                replica.getLoop(),
+                context.node().environment().getClock(),
+                STORE_INTERVAL_MILLIS,
+                this::storeReturnedTasks);
     }
 
     public PendingSet getPendingSet() {
@@ -164,7 +172,7 @@ public final class VectorSupplier {
         @Override
         public void returnTasks(List<EmbeddingTask> tasks) {
             returnedTasks.add(tasks);
-            replica.getLoop().execute(VectorSupplier.this::storeReturnedTasks);
+            storeTask.requestRun();
         }
 
         @Override

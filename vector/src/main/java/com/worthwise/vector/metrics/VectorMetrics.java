@@ -18,7 +18,9 @@ public final class VectorMetrics {
     public final Counter ownerTimeouts;
     public final Counter scanSearches;
     public final Counter indexSearches;
-    public final Counter scoredVectors;
+    public final Counter readVectors;
+    public final Counter cachedVectors;
+    public final Counter shedSearches;
     public final Counter scannedSignCodes;
     public final Counter indexLoads;
     public final Counter indexEvictions;
@@ -41,10 +43,13 @@ public final class VectorMetrics {
         ownerTimeouts = registerCounter("owner.timeouts", "Times that a replica began to embed in place of its owner");
         scanSearches = registerCounter("searches.scan", "Searches that scanned the database");
         indexSearches = registerCounter("searches.index", "Searches that used cached sign codes");
-        scoredVectors = registerCounter("searches.scored_vectors", "Full codes that searches read");
+        readVectors = registerCounter("searches.read_vectors", "Full codes that searches read from the database");
+        cachedVectors = registerCounter("searches.cached_vectors", "Full codes that searches found in memory");
+        shedSearches =
+                registerCounter("searches.shed", "Searches refused because the worker pool had a standing queue");
         scannedSignCodes = registerCounter("searches.scanned_sign_codes", "Cached sign codes that searches read");
         indexLoads = registerCounter("index.loads", "Workspaces whose sign codes were loaded");
-        indexEvictions = registerCounter("index.evictions", "Workspaces evicted from the index cache");
+        indexEvictions = registerCounter("index.evictions", "Evictions of a workspace's full codes or sign codes");
         registerGauge("chunks.pending", "Chunks without a vector", pendingChunks);
         registerGauge("chunks.quarantined", "Pending chunks for which alone the embedder fails", quarantinedChunks);
         registerGauge("embedding.concurrency_limit", "Current limit on concurrent embedder calls", concurrencyLimit);

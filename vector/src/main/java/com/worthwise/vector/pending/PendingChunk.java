@@ -18,6 +18,7 @@ public final class PendingChunk {
     boolean quarantined;
 
     private @Nullable ByteString text;
+    private @Nullable ByteString storedCode;
     private long peerCheckGeneration;
 
     PendingChunk(PendingDocument document, int slot, ChunkHash hash, PendingAge age) {
@@ -62,6 +63,15 @@ public final class PendingChunk {
 
     void setText(ByteString text) {
         this.text = text;
+    }
+
+    /** Returns the code that was stored for this chunk, or null if it is pending or was cancelled. */
+    public @Nullable ByteString getStoredCode() {
+        return storedCode;
+    }
+
+    public void setStoredCode(ByteString code) {
+        storedCode = code;
     }
 
     /** Returns the last argument of {@link #recordPeerCheck}, or 0. */

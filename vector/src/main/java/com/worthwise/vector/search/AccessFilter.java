@@ -20,21 +20,29 @@ final class AccessFilter {
         matcher = new DocumentMatcher(filter);
     }
 
+    boolean matchesAccess(CachedAccess access) {
+        return matcher.matchesReaders(access.readers())
+                && (!matcher.hasConditions() || matchesAccess(access.encoded()));
+    }
+
     boolean matchesAccess(ByteString encodedAccess) {
         Boolean known = resultsByAccess.get(encodedAccess);
         if (known != null) {
             return known;
         }
-        DocumentAccess access;
-        try {
-            access = DocumentAccess.parseFrom(encodedAccess);
-        } catch (InvalidProtocolBufferException e) {
-            throw new DiskException(DiskException.Kind.CORRUPT, "a document row has invalid readers or attributes", e);
-        }
+        DocumentAccess access = parseAccess(encodedAccess);
         boolean matches = matcher.matchesDocument(access.getReadersList(), access.getAttributesList());
         if (resultsByAccess.size() < MAX_MEMO_SIZE) {
             resultsByAccess.put(encodedAccess, matches);
         }
         return matches;
+    }
+
+    static DocumentAccess parseAccess(ByteString encodedAccess) {
+        try {
+            return DocumentAccess.parseFrom(encodedAccess);
+        } catch (InvalidProtocolBufferException e) {
+            throw new DiskException(DiskException.Kind.CORRUPT, "a document row has invalid readers or attributes", e);
+        }
     }
 }

@@ -1,70 +1,109 @@
 package com.worthwise.vector.search;
 
 import com.worthwise.vector.metrics.VectorMetrics;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.Objects;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
 
-/**
- * The memory budget of all workspace indexes of a node. Thread-safe.
- *
- * <p>It evicts the least recently searched index. An essential index, one whose workspace is too large to scan within
- * the latency bound, is dropped only if the essential indexes alone outgrow the budget.
- */
+/** The memory budget of all workspace indexes of a node. Thread-safe. */
 public final class IndexCache {
+    /** While the cache is full, one miss in this many is admitted, which favors frequent searches and limits loading. */
+    private static final int ADMISSION_INTERVAL = 16;
+
+    /** What memory is used for, in ascending order of the search time that a byte saves. */
+    enum Tier {
+        /** Full codes, which spare a search every database read. */
+        FULL_CODES,
+        /** Sign codes, which reduce a scan to a few hundred reads. */
+        SIGN_CODES,
+        /** Sign codes of a workspace that is too large to scan. They never evict each other, which would thrash. */
+        ESSENTIAL_SIGN_CODES
+    }
+
+    /** One use of memory. {@code evictionAction} runs under the cache's lock. */
+    static final class Reservation {
+        private final Runnable evictionAction;
+        private @Nullable Tier tier;
+        private long sizeBytes;
+
+        Reservation(Runnable evictionAction) {
+            this.evictionAction = evictionAction;
+        }
+    }
+
     private final long capacityBytes;
     private final VectorMetrics metrics;
-    private final LinkedHashMap<WorkspaceIndex, Reservation> optionalIndexes = new LinkedHashMap<>();
-    private final LinkedHashMap<WorkspaceIndex, Reservation> essentialIndexes = new LinkedHashMap<>();
+
+    /** By tier, the least recently used first. */
+    private final List<SequencedSet<Reservation>> reservations =
+            List.of(new LinkedHashSet<>(), new LinkedHashSet<>(), new LinkedHashSet<>());
+
+    private final long[] usedBytesByTier = new long[Tier.values().length];
     private long usedBytes;
-    private long essentialBytes;
+    private long missCount;
 
     public IndexCache(long capacityBytes, VectorMetrics metrics) {
         this.capacityBytes = capacityBytes;
         this.metrics = metrics;
     }
 
+    synchronized boolean hasFreeMemory(long sizeBytes) {
+        return sizeBytes <= capacityBytes - usedBytes;
+    }
+
+    /** Returns true if the full codes of a workspace that a search has just scanned should be loaded. */
+    synchronized boolean admitMiss(long sizeBytes) {
+        return hasFreeMemory(sizeBytes)
+                || (++missCount % ADMISSION_INTERVAL == 0 && canReserve(Tier.FULL_CODES, sizeBytes));
+    }
+
     /**
-     * Reserves {@code sizeBytes} for {@code index}, in place of its earlier reservation. If that is impossible, or once
-     * the index is evicted, {@code dropAction} runs, under the cache's lock.
+     * Sets the size and tier of {@code reservation}, evicting lower tiers and then its own, the least recently used
+     * first. Returns false, with the reservation released, if that cannot free enough.
      */
-    synchronized void reserveMemory(WorkspaceIndex index, long sizeBytes, boolean essential, Runnable dropAction) {
-        if (index.isDropped()) {
-            return;
+    synchronized boolean reserveMemory(Reservation reservation, Tier tier, long sizeBytes) {
+        releaseMemory(reservation);
+        if (!canReserve(tier, sizeBytes)) {
+            return false;
         }
-        Map<WorkspaceIndex, Reservation> indexes = essential ? essentialIndexes : optionalIndexes;
-        releaseMemory(index);
-        if (essentialBytes + sizeBytes > capacityBytes) {
-            // Evicting one essential index for another would make them reload each other in turn.
-            dropAction.run();
-            return;
+        for (SequencedSet<Reservation> victims : reservations) {
+            while (!hasFreeMemory(sizeBytes) && !victims.isEmpty()) {
+                Reservation victim = victims.getFirst();
+                releaseMemory(victim);
+                victim.evictionAction.run();
+                metrics.indexEvictions.increment();
+            }
         }
-        while (usedBytes + sizeBytes > capacityBytes) {
-            Map.Entry<WorkspaceIndex, Reservation> eldest = Objects.requireNonNull(optionalIndexes.firstEntry());
-            releaseMemory(eldest.getKey());
-            eldest.getValue().dropAction.run();
-            metrics.indexEvictions.increment();
+        reservation.tier = tier;
+        reservation.sizeBytes = sizeBytes;
+        reservations.get(tier.ordinal()).add(reservation);
+        addUsedBytes(tier, sizeBytes);
+        return true;
+    }
+
+    synchronized void recordUse(Reservation reservation) {
+        if (reservation.tier != null) {
+            reservations.get(reservation.tier.ordinal()).addLast(reservation);
         }
-        indexes.put(index, new Reservation(sizeBytes, dropAction));
-        essentialBytes += essential ? sizeBytes : 0;
-        usedBytes += sizeBytes;
+    }
+
+    synchronized void releaseMemory(Reservation reservation) {
+        if (reservation.tier != null) {
+            reservations.get(reservation.tier.ordinal()).remove(reservation);
+            addUsedBytes(reservation.tier, -reservation.sizeBytes);
+            reservation.tier = null;
+        }
+    }
+
+    private boolean canReserve(Tier tier, long sizeBytes) {
+        long availableBytes = capacityBytes - usedBytesByTier[Tier.ESSENTIAL_SIGN_CODES.ordinal()];
+        return sizeBytes <= availableBytes - (tier == Tier.FULL_CODES ? usedBytesByTier[Tier.SIGN_CODES.ordinal()] : 0);
+    }
+
+    private void addUsedBytes(Tier tier, long difference) {
+        usedBytesByTier[tier.ordinal()] += difference;
+        usedBytes += difference;
         metrics.indexBytes.set(usedBytes);
     }
-
-    synchronized void recordSearch(WorkspaceIndex index) {
-        Reservation reservation = optionalIndexes.remove(index);
-        if (reservation != null) {
-            optionalIndexes.put(index, reservation);
-        }
-    }
-
-    synchronized void releaseMemory(WorkspaceIndex index) {
-        Reservation essential = essentialIndexes.remove(index);
-        Reservation reservation = essential != null ? essential : optionalIndexes.remove(index);
-        essentialBytes -= essential == null ? 0 : essential.sizeBytes;
-        usedBytes -= reservation == null ? 0 : reservation.sizeBytes;
-        metrics.indexBytes.set(usedBytes);
-    }
-
-    private record Reservation(long sizeBytes, Runnable dropAction) {}
 }

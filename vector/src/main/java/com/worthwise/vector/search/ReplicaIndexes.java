@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
-import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.store.ReplicaHandle;
 import com.worthwise.vector.rows.VectorRows;
@@ -22,20 +21,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The workspace indexes of one replica, which are derived from its rows and never stored. A workspace is loaded by
- * its first search, or ahead of any if it is too large to scan. Methods run on the replica's loop unless they say
- * otherwise.
+ * The workspace indexes of one replica, which are derived from its rows and never stored. A workspace is loaded after
+ * a search, or ahead of any if it is too large to scan. Methods run on the replica's loop unless they say otherwise.
  */
 public final class ReplicaIndexes {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaIndexes.class);
-
-    /** The size from which a workspace is loaded without a search. Scanning it from the database takes 20 ms or more. */
-    private static final int ESSENTIAL_CHUNK_COUNT = 48 * VectorRows.SAMPLE_INTERVAL;
-
-    private static final int TYPICAL_CHUNKS_PER_DOCUMENT = 8;
-    private static final int MAINTENANCE_INTERVAL = 256;
-    private static final int MAX_QUEUED_COUNT = 1 << 20;
-    private static final int MAX_LOAD_COUNT = 4;
+    private static final int MAX_LOAD_COUNT = 8;
 
     /** The most unclustered entries with which a replica takes over from one that has a complete index. */
     private static final int MAX_CUT_OVER_UNCLUSTERED_COUNT = 1 << 20;
@@ -59,7 +50,7 @@ public final class ReplicaIndexes {
         replica.runInBackground(() -> {
             List<ByteString> workspaceKeys = findLargeWorkspaces();
             replica.getLoop().execute(() -> {
-                workspaceKeys.forEach(workspaceKey -> startLoad(workspaceKey, 0));
+                workspaceKeys.forEach(this::checkWorkspaceSize);
                 largeWorkspacesFound = true;
             });
         });
@@ -68,34 +59,42 @@ public final class ReplicaIndexes {
     /** Returns true if no workspace that is too large to scan is still loading. */
     public boolean areLargeWorkspacesLoaded() {
         return largeWorkspacesFound
-                && workspaces.values().stream().allMatch(cached -> !cached.essential || cached.index.isLoaded());
+                && workspaces.values().stream()
+                        .allMatch(cached ->
+                                !cached.isEssential() || cached.getIndex().isLoaded());
     }
 
     public boolean areLargeWorkspacesClustered() {
         return workspaces.values().stream()
-                .allMatch(cached -> cached.index.getUnclusteredCount() <= MAX_CUT_OVER_UNCLUSTERED_COUNT);
+                .map(cached -> cached.getIndex().getStatistics())
+                .noneMatch(index -> index.clusteringDue() && index.unclusteredCount() > MAX_CUT_OVER_UNCLUSTERED_COUNT);
     }
 
     /** Passes on the new {@code row} of a document, or null for its deletion. */
     public void applyDocument(byte[] key, byte @Nullable [] row, BitSet removedSlots) {
-        CachedWorkspace cached = findWorkspace(key);
+        CachedWorkspace cached = workspaces.isEmpty()
+                ? null
+                : workspaces.get(Keys.getWorkspaceKey(UnsafeByteOperations.unsafeWrap(key)));
         if (cached != null) {
-            cached.index.queueDocument(key, row, removedSlots);
-            cached.countChange();
+            cached.getIndex().applyDocument(key, row, removedSlots);
+            cached.handleChange();
         }
     }
 
-    public void applyVector(byte[] key, byte[] value) {
-        CachedWorkspace cached = findWorkspace(key);
+    public void applyVector(ByteString workspaceKey, byte[] key, byte[] value) {
+        CachedWorkspace cached = workspaces.get(workspaceKey);
         if (cached != null) {
-            cached.index.queueVector(key, value);
-            cached.countChange();
+            cached.getIndex().applyVector(key, value);
+            cached.handleChange();
         }
     }
 
     /** Loads the workspace if it has grown too large to scan. Call it after committing one of its sampled vectors. */
     public void checkWorkspaceSize(ByteString workspaceKey) {
-        startLoad(workspaceKey, ESSENTIAL_CHUNK_COUNT);
+        long chunkCount = isLoadable(workspaceKey) ? estimateChunkCount(workspaceKey) : 0;
+        if (chunkCount >= CachedWorkspace.ESSENTIAL_CHUNK_COUNT) {
+            startLoad(workspaceKey, chunkCount, false);
+        }
     }
 
     public void dropWorkspace(ByteString workspaceKey) {
@@ -111,59 +110,53 @@ public final class ReplicaIndexes {
 
     /** Thread-safe. */
     @Nullable
-    WorkspaceIndex findLoadedIndex(ByteString workspaceKey) {
+    CachedWorkspace findLoadedWorkspace(ByteString workspaceKey) {
         CachedWorkspace cached = workspaces.get(workspaceKey);
-        if (cached == null || !cached.index.isLoaded()) {
-            return null;
-        }
-        context.cache().recordSearch(cached.index);
-        return cached.index;
+        return cached != null && cached.getIndex().isLoaded() ? cached : null;
     }
 
-    /** Thread-safe. */
-    void requestLoad(ByteString workspaceKey) {
-        ByteString copy = UnsafeByteOperations.unsafeWrap(workspaceKey.toByteArray());
+    /** Reports a scan that has ended after {@code vectorCount} vectors or has reached the cache threshold. Thread-safe. */
+    void recordScan(ByteString workspaceKey, long vectorCount) {
+        boolean small = vectorCount < context.cacheThreshold();
+        if (vectorCount == 0
+                || (small
+                        && !context.cache()
+                                .admitMiss(CachedWorkspace.estimateTotalBytes(context.codec(), vectorCount)))) {
+            return;
+        }
+        ByteString key = UnsafeByteOperations.unsafeWrap(workspaceKey.toByteArray());
         replica.getLoop().execute(() -> {
-            if (loadCount.get() < MAX_LOAD_COUNT) {
-                startLoad(copy, 0);
+            if (loadCount.get() < MAX_LOAD_COUNT && isLoadable(key)) {
+                long chunkCount = small ? vectorCount : Math.max(vectorCount, estimateChunkCount(key));
+                long totalBytes = CachedWorkspace.estimateTotalBytes(context.codec(), chunkCount);
+                startLoad(key, chunkCount, small || context.cache().hasFreeMemory(totalBytes));
             }
         });
     }
 
-    private @Nullable CachedWorkspace findWorkspace(byte[] key) {
-        return workspaces.isEmpty() ? null : workspaces.get(Keys.getWorkspaceKey(UnsafeByteOperations.unsafeWrap(key)));
+    private boolean isLoadable(ByteString workspaceKey) {
+        return !workspaces.containsKey(workspaceKey) && !refusedWorkspaceKeys.contains(workspaceKey);
     }
 
-    private void startLoad(ByteString workspaceKey, int minChunkCount) {
-        if (workspaces.containsKey(workspaceKey) || refusedWorkspaceKeys.contains(workspaceKey)) {
-            return;
-        }
-        long chunkCount = estimateChunkCount(workspaceKey);
-        if (chunkCount < minChunkCount) {
-            return;
-        }
+    private void startLoad(ByteString workspaceKey, long chunkCount, boolean withFullCodes) {
         CachedWorkspace cached =
-                new CachedWorkspace(new WorkspaceIndex(workspaceKey, context.codec(), context.clusteringThreshold()));
+                new CachedWorkspace(context, replica, workspaceKey, dropped -> handleDrop(workspaceKey, dropped));
         workspaces.put(workspaceKey, cached);
-        cached.reserveMemory(estimateSizeBytes(Math.max(chunkCount, context.cacheThreshold())));
-        if (cached.index.isDropped()) {
-            return;
-        }
         loadCount.incrementAndGet();
-        Database.Snapshot snapshot = replica.getDatabase().createSnapshot();
-        replica.runInBackground(() -> {
-            try (snapshot) {
-                cached.index.loadSnapshot(snapshot);
-            } finally {
-                loadCount.decrementAndGet();
-            }
-            context.metrics().indexLoads.increment();
-            cached.scheduleMaintenance();
-        });
+        cached.startLoad(chunkCount, withFullCodes, loadCount::decrementAndGet);
     }
 
-    private long estimateSizeBytes(long chunkCount) {
-        return WorkspaceIndex.estimateSizeBytes(context.codec(), chunkCount, chunkCount / TYPICAL_CHUNKS_PER_DOCUMENT);
+    /** Called on any thread. */
+    private void handleDrop(ByteString workspaceKey, CachedWorkspace cached) {
+        workspaces.remove(workspaceKey, cached);
+        if (cached.wasRefused() && cached.isEssential() && refusedWorkspaceKeys.add(workspaceKey)) {
+            LOGGER.warn(
+                    "vector.index_cache_size is too small, so searches scan a large workspace from disk:"
+                            + " replicaId={} workspaceKey={}",
+                    replica.getReplicaId(),
+                    KeyRanges.formatKey(workspaceKey));
+            replica.getLoop().schedule(REFUSAL_DELAY, () -> refusedWorkspaceKeys.remove(workspaceKey));
+        }
     }
 
     private long estimateChunkCount(ByteString workspaceKey) {
@@ -186,75 +179,11 @@ public final class ReplicaIndexes {
                 ByteString workspaceKey = Keys.getWorkspaceKey(UnsafeByteOperations.unsafeWrap(cursor.getKey()));
                 chunkCount = (workspaceKey.equals(current) ? chunkCount : 0) + VectorRows.SAMPLE_INTERVAL;
                 current = workspaceKey;
-                if (chunkCount == ESSENTIAL_CHUNK_COUNT) {
+                if (chunkCount == CachedWorkspace.ESSENTIAL_CHUNK_COUNT) {
                     workspaceKeys.add(workspaceKey);
                 }
             }
         }
         return workspaceKeys;
-    }
-
-    /** Connects one index to the memory budget and the background pool. */
-    private final class CachedWorkspace {
-        final WorkspaceIndex index;
-        volatile boolean essential;
-        private volatile long reservedBytes;
-        private int changeCount;
-
-        CachedWorkspace(WorkspaceIndex index) {
-            this.index = index;
-        }
-
-        void countChange() {
-            if (++changeCount % MAINTENANCE_INTERVAL != 0) {
-                return;
-            }
-            if (index.getQueuedCount() > MAX_QUEUED_COUNT) {
-                dropIndex();
-            } else {
-                scheduleMaintenance();
-            }
-        }
-
-        void scheduleMaintenance() {
-            if (index.claimMaintenance()) {
-                replica.runInBackground(this::runMaintenance);
-            }
-        }
-
-        void reserveMemory(long sizeBytes) {
-            reservedBytes = sizeBytes;
-            essential = sizeBytes >= estimateSizeBytes(ESSENTIAL_CHUNK_COUNT);
-            context.cache().reserveMemory(index, sizeBytes, essential, this::handleEviction);
-        }
-
-        void dropIndex() {
-            index.markDropped();
-            workspaces.remove(index.getWorkspaceKey(), this);
-            context.cache().releaseMemory(index);
-        }
-
-        private void runMaintenance() {
-            boolean repeated = index.runMaintenance();
-            if (Math.abs(index.getSizeBytes() - reservedBytes) > reservedBytes / 64) {
-                reserveMemory(index.getSizeBytes());
-            }
-            if (repeated) {
-                replica.runInBackground(this::runMaintenance);
-            }
-        }
-
-        private void handleEviction() {
-            dropIndex();
-            if (essential && refusedWorkspaceKeys.add(index.getWorkspaceKey())) {
-                LOGGER.warn(
-                        "vector.index_cache_size is too small, so searches scan a large workspace from disk:"
-                                + " replicaId={} workspaceKey={} requiredBytes={}",
-                        replica.getReplicaId(),
-                        KeyRanges.formatKey(index.getWorkspaceKey()),
-                        reservedBytes);
-                replica.getLoop().schedule(REFUSAL_DELAY, () -> refusedWorkspaceKeys.remove(index.getWorkspaceKey()));
-            }
-        }
     }
 }

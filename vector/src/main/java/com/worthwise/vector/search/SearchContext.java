@@ -7,7 +7,7 @@ import com.worthwise.vector.metrics.VectorMetrics;
 /**
  * What the replicas of one node share for searching.
  *
- * @param cacheThreshold the chunk count from which a searched workspace's sign codes are cached
+ * @param cacheThreshold the chunk count from which a searched workspace's sign codes are cached without its full codes
  * @param clusteringThreshold the chunk count from which they form an inverted file
  */
 public record SearchContext(

@@ -6,22 +6,22 @@ import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.Candidate;
 import com.worthwise.protocol.message.SearchVectorsResponse;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 
 /** The best candidates of one search. Ties go by key and hash, so every replica selects the same ones. */
 final class TopCandidates {
-    private static final Comparator<Entry> BEST_FIRST = Comparator.<Entry>comparingDouble(entry -> -entry.score)
-            .thenComparing(Entry::documentKey, Keys::compareKeys)
-            .thenComparingLong(entry -> entry.hash.high());
 
     private final int capacity;
-    private final PriorityQueue<Entry> heap = new PriorityQueue<>(BEST_FIRST.reversed());
+    private final PriorityQueue<Entry> heap = new PriorityQueue<>((left, right) -> compareEntries(right, left));
     private float minScore = Float.NEGATIVE_INFINITY;
 
     TopCandidates(int capacity) {
         this.capacity = capacity;
+    }
+
+    int getCapacity() {
+        return capacity;
     }
 
     /** Returns the score below which a candidate is of no use. */
@@ -45,7 +45,7 @@ final class TopCandidates {
 
     void addToResponse(SearchVectorsResponse.Builder response) {
         List<Entry> entries = new ArrayList<>(heap);
-        entries.sort(BEST_FIRST);
+        entries.sort(TopCandidates::compareEntries);
         for (Entry entry : entries) {
             response.addCandidates(Candidate.newBuilder()
                     .setDocumentKey(entry.documentKey)
@@ -53,6 +53,12 @@ final class TopCandidates {
                     .setVersion(entry.version)
                     .setScore(entry.score));
         }
+    }
+
+    private static int compareEntries(Entry left, Entry right) {
+        int order = Float.compare(right.score, left.score);
+        order = order != 0 ? order : Keys.compareKeys(left.documentKey, right.documentKey);
+        return order != 0 ? order : Long.compare(left.hash.high(), right.hash.high());
     }
 
     private record Entry(float score, ByteString documentKey, ChunkHash hash, long version) {}

@@ -54,8 +54,8 @@ public final class VectorSearch {
     /** Sets the candidates of {@code response}, and whether they are all that pass the filter. */
     public void findCandidates(SearchVectorsResponse.Builder response) {
         checkDeadline();
-        WorkspaceIndex index = request.getExact() ? null : indexes.findLoadedIndex(request.getWorkspaceKey());
-        response.setExhausted(index == null ? scanDatabase() : searchIndex(index));
+        CachedWorkspace cached = request.getExact() ? null : indexes.findLoadedWorkspace(request.getWorkspaceKey());
+        response.setExhausted(cached == null ? scanDatabase() : searchIndex(cached));
         candidates.addToResponse(response);
     }
 
@@ -72,7 +72,7 @@ public final class VectorSearch {
             boolean documentMatches = false;
             while (vectors.advance()) {
                 if (++vectorCount == context.cacheThreshold() && !request.getExact()) {
-                    indexes.requestLoad(workspaceKey);
+                    indexes.recordScan(workspaceKey, vectorCount);
                 }
                 if (vectorCount % DEADLINE_CHECK_INTERVAL == 0) {
                     checkDeadline();
@@ -91,15 +91,26 @@ public final class VectorSearch {
                 }
             }
         }
-        context.metrics().scoredVectors.increment((double) vectorCount);
+        if (vectorCount < context.cacheThreshold() && !request.getExact()) {
+            indexes.recordScan(workspaceKey, vectorCount);
+        }
+        context.metrics().readVectors.increment((double) vectorCount);
         return !candidates.isFull() || vectorCount == request.getCandidateCount();
     }
 
-    private boolean searchIndex(WorkspaceIndex index) {
+    private boolean searchIndex(CachedWorkspace cached) {
         context.metrics().indexSearches.increment();
-        WorkspaceIndex.Matches matches = index.findMatches(query, request.getCandidateCount(), filter);
-        Shortlist shortlist = matches.shortlist();
-        List<WorkspaceIndex.Match> entries = matches.entries();
+        WorkspaceIndex.Matches matches = cached.getIndex().findMatches(query, filter, candidates);
+        int readCount = matches.unscored().isEmpty() ? 0 : rerankFromDatabase(matches.shortlist(), matches.unscored());
+        cached.recordSearch(readCount);
+        context.metrics().scannedSignCodes.increment(matches.shortlist().scannedCount());
+        context.metrics().cachedVectors.increment(matches.scoredCount());
+        context.metrics().readVectors.increment(readCount);
+        return matches.shortlist().complete();
+    }
+
+    private int rerankFromDatabase(Shortlist shortlist, List<WorkspaceIndex.Match> entries) {
+
         int rank = 0;
         try (Database.Snapshot snapshot = database.createSnapshot()) {
             while (rank < entries.size() && shortlist.isWorthScoring(rank, candidates.getMinScore())) {
@@ -108,15 +119,13 @@ public final class VectorSearch {
                 rank = end;
             }
         }
-        context.metrics().scannedSignCodes.increment(shortlist.scannedCount());
-        context.metrics().scoredVectors.increment(rank);
-        return shortlist.complete();
+        return rank;
     }
 
     private void rerankMatches(DatabaseReader snapshot, List<WorkspaceIndex.Match> matches) {
         List<byte[]> keys = new ArrayList<>(matches.size());
         for (WorkspaceIndex.Match match : matches) {
-            keys.add(VectorRows.createKey(request.getWorkspaceKey().concat(match.documentSegment()), match.slot()));
+            keys.add(VectorRows.createKey(match.documentKey(), match.slot()));
         }
         List<byte @Nullable []> values = snapshot.getValues(VectorTables.VECTORS, keys);
         for (int index = 0; index < keys.size(); index++) {
@@ -124,7 +133,7 @@ public final class VectorSearch {
             byte[] value = values.get(index);
             float score = value == null ? 0 : query.scoreCode(value, VectorRows.CODE_OFFSET);
             if (value != null && score >= candidates.getMinScore()) {
-                ByteString documentKey = VectorRows.getDocumentKey(keys.get(index));
+                ByteString documentKey = matches.get(index).documentKey();
                 candidates.offerCandidate(
                         score,
                         documentKey,

@@ -20,23 +20,28 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The cached sign codes of one workspace in one replica, with what a filter needs of each document. Thread-safe.
+ * The sign codes of one workspace in one replica, with what a filter needs of each document and, while there is memory
+ * for them, the full codes. Thread-safe.
  *
- * <p>The replica's loop only queues its changes, so it never waits for a search. A search applies the queue before it
- * reads, and so sees every change that preceded it. Changes queue up in the same way while the index is loading.
+ * <p>The replica's loop never waits for a search: if the lock is taken, or the index is still loading, a change is
+ * queued. A search applies the queue before it reads, and so sees every change that preceded it.
  */
 final class WorkspaceIndex {
-    /** A document, its key and its slot array, its share of the map, and its entries' references to it. */
-    private static final int DOCUMENT_BYTES = 160;
+    private static final int FIXED_BYTES = 1024;
 
-    private static final int BYTE_STRING_OVERHEAD_BYTES = 40;
-    private static final int MAX_SHARED_ACCESS_COUNT = 1024;
+    /** A document, its key and its slot array, its share of the map, and its entries' references to it. */
+    private static final int DOCUMENT_BYTES = 192;
+
+    /** The header of a row's array, and the reference to it. */
+    private static final int ARRAY_OVERHEAD_BYTES = 24;
+
+    private static final int MAX_SHARED_ACCESS_COUNT = 256;
+    private static final int FILL_BATCH_SIZE = 1024;
 
     /** A maintenance step takes about as long as a search needs for this many unclustered entries. */
     private static final int ENTRIES_PER_STEP = 150_000;
@@ -45,21 +50,19 @@ final class WorkspaceIndex {
     private final VectorCodec codec;
     private final Queue<Runnable> queuedChanges = new ConcurrentLinkedQueue<>();
     private final AtomicInteger queuedCount = new AtomicInteger();
-    private final AtomicBoolean maintenanceScheduled = new AtomicBoolean();
     private final ReentrantReadWriteLock lock = new ReentrantReadWriteLock(true);
 
     // Guarded by lock, or confined to the loading thread until loaded is set.
     private final CodeIndex codes;
-    private final Map<ByteString, CachedDocument> documentsBySegment = new Object2ObjectOpenHashMap<>();
+    private final Map<ByteString, CachedDocument> documentsByKey = new Object2ObjectOpenHashMap<>();
     private final List<@Nullable CachedDocument> documentsByEntryId = new ArrayList<>();
-    private final Map<ByteString, ByteString> sharedAccesses = new HashMap<>();
+    private final Map<ByteString, CachedAccess> sharedAccesses = new HashMap<>();
     private long accessBytes;
 
+    private volatile @Nullable FullCodes fullCodes;
     private volatile boolean loaded;
     private volatile boolean dropped;
-    private volatile boolean clusteringDue;
-    private volatile int unclusteredCount;
-    private volatile long sizeBytes;
+    private volatile Statistics statistics = new Statistics(0, 0, 0, false);
 
     WorkspaceIndex(ByteString workspaceKey, VectorCodec codec, int clusteringThreshold) {
         this.workspaceKey = workspaceKey;
@@ -67,25 +70,20 @@ final class WorkspaceIndex {
         codes = new CodeIndex(codec, clusteringThreshold);
     }
 
-    static long estimateSizeBytes(VectorCodec codec, long chunkCount, long documentCount) {
-        return chunkCount * CodeIndex.estimateEntryBytes(codec) + documentCount * DOCUMENT_BYTES;
+    static long estimateSignBytes(VectorCodec codec, long chunkCount, long documentCount) {
+        return FIXED_BYTES + chunkCount * CodeIndex.estimateEntryBytes(codec) + documentCount * DOCUMENT_BYTES;
     }
 
-    ByteString getWorkspaceKey() {
-        return workspaceKey;
+    static long estimateFullCodeBytes(VectorCodec codec, long chunkCount) {
+        return chunkCount * (VectorRows.CODE_OFFSET + codec.getCodeBytes() + ARRAY_OVERHEAD_BYTES);
     }
 
-    long getSizeBytes() {
-        return sizeBytes;
+    Statistics getStatistics() {
+        return statistics;
     }
 
     int getQueuedCount() {
         return queuedCount.get();
-    }
-
-    /** Returns the number of entries that a search scans because they have yet to be clustered. */
-    int getUnclusteredCount() {
-        return clusteringDue ? unclusteredCount : 0;
     }
 
     boolean isLoaded() {
@@ -101,185 +99,254 @@ final class WorkspaceIndex {
         dropped = true;
     }
 
+    boolean keepsFullCodes() {
+        return fullCodes != null;
+    }
+
+    /**
+     * Keeps the full code of each vector that is added from now on. Call it on the replica's loop, and pass the result
+     * to {@link #fillFullCodes} unless {@link #loadSnapshot} is yet to run.
+     */
+    FullCodes startKeepingFullCodes() {
+        FullCodes started = new FullCodes();
+        fullCodes = started;
+        return started;
+    }
+
+    void dropFullCodes() {
+        fullCodes = null;
+    }
+
     /** Reads the workspace from {@code snapshot}, which must hold exactly the changes that preceded the queue. */
     void loadSnapshot(DatabaseReader snapshot) {
+        FullCodes target = fullCodes;
         try (DatabaseReader.Cursor cursor =
                 VectorTables.openPrefixCursor(snapshot, VectorTables.DOCUMENTS, workspaceKey)) {
             while (!dropped && cursor.advance()) {
-                putDocument(cursor.getKey(), new DocumentRow(cursor.getValue()), new BitSet());
+                putDocument(cursor.getKey(), cursor.getValue(), new BitSet());
             }
         }
-        byte[] value = new byte[VectorRows.CODE_OFFSET + codec.getCodeBytes()];
         try (DatabaseReader.Cursor cursor =
                 VectorTables.openPrefixCursor(snapshot, VectorTables.VECTORS, workspaceKey)) {
             while (!dropped && cursor.advance()) {
-                cursor.readValue(value);
-                putVector(cursor.getKey(), codec.readSignCode(value, VectorRows.CODE_OFFSET));
+                putVector(cursor.getKey(), cursor.getValue());
             }
+        }
+        if (target != null) {
+            target.complete = true;
         }
         publishStatistics();
         loaded = !dropped;
     }
 
-    /** Queues a new {@code row}, or the document's deletion if it is null. */
-    void queueDocument(byte[] key, byte @Nullable [] row, BitSet removedSlots) {
-        queueChange(() -> putDocument(key, row == null ? null : new DocumentRow(row), removedSlots));
+    /** Completes {@code target} from {@code snapshot}, which must be as old as it. */
+    void fillFullCodes(FullCodes target, DatabaseReader snapshot) {
+        try (DatabaseReader.Cursor cursor =
+                VectorTables.openPrefixCursor(snapshot, VectorTables.VECTORS, workspaceKey)) {
+            List<Map.Entry<byte[], byte[]>> rows = new ArrayList<>();
+            do {
+                if (dropped || !target.equals(fullCodes)) {
+                    return;
+                }
+                rows.clear();
+                while (rows.size() < FILL_BATCH_SIZE && cursor.advance()) {
+                    rows.add(Map.entry(cursor.getKey(), cursor.getValue()));
+                }
+                runExclusively(() -> rows.forEach(row -> fillFullCode(target, row.getKey(), row.getValue())));
+            } while (rows.size() == FILL_BATCH_SIZE);
+        }
+        target.complete = true;
     }
 
-    void queueVector(byte[] key, byte[] value) {
-        long[] signCode = codec.readSignCode(value, VectorRows.CODE_OFFSET);
-        queueChange(() -> putVector(key, signCode));
+    /** Applies a new {@code row}, or the document's deletion if it is null. It retains the arrays. */
+    void applyDocument(byte[] key, byte @Nullable [] row, BitSet removedSlots) {
+        applyChange(() -> putDocument(key, row, removedSlots));
     }
 
-    /** Returns true if the caller is now the one to call {@link #runMaintenance}. */
-    boolean claimMaintenance() {
-        return loaded && !maintenanceScheduled.get() && maintenanceScheduled.compareAndSet(false, true);
+    void applyVector(byte[] key, byte[] value) {
+        applyChange(() -> putVector(key, value));
     }
 
-    /** Applies the queue and clusters some entries. Returns true if the caller keeps its claim and must call again. */
-    boolean runMaintenance() {
-        lock.writeLock().lock();
-        try {
-            applyQueuedChanges();
+    /** Applies the queue and clusters some entries. */
+    void runMaintenance() {
+        runExclusively(() -> {
             // Searches run between calls, so the work of a call grows with their cost, or clustering would starve.
             int stepCount = 1 + codes.getUnclusteredCount() / ENTRIES_PER_STEP;
             for (int step = 0; step < stepCount && codes.needsMaintenance(); step++) {
                 codes.runMaintenanceStep();
             }
-            publishStatistics();
-        } finally {
-            lock.writeLock().unlock();
-        }
-        boolean repeated = clusteringDue && !dropped;
-        maintenanceScheduled.set(repeated);
-        return repeated;
+        });
     }
 
-    Matches findMatches(QueryVector query, int resultCount, AccessFilter filter) {
+    /** Offers the best vectors to {@code candidates} if their full codes are here, and otherwise returns them. */
+    Matches findMatches(QueryVector query, AccessFilter filter, TopCandidates candidates) {
         if (queuedCount.get() == 0) {
             lock.readLock().lock();
         } else {
-            lock.writeLock().lock();
-            try {
-                applyQueuedChanges();
-                lock.readLock().lock();
-            } finally {
-                lock.writeLock().unlock();
-            }
+            runExclusively(() -> lock.readLock().lock());
         }
         try {
             Shortlist shortlist = codes.findCandidates(
-                    query, resultCount, entryId -> filter.matchesAccess(getDocument(entryId).access));
-            List<Match> entries = new ArrayList<>(shortlist.entryIds().length);
+                    query, candidates.getCapacity(), entryId -> filter.matchesAccess(getDocument(entryId).access));
+            FullCodes cached = fullCodes;
+            if (cached != null && cached.complete) {
+                return new Matches(shortlist, scoreShortlist(shortlist, cached, query, candidates), List.of());
+            }
+            List<Match> unscored = new ArrayList<>(shortlist.entryIds().length);
             for (int entryId : shortlist.entryIds()) {
                 CachedDocument document = getDocument(entryId);
-                entries.add(new Match(document.segment, document.findSlot(entryId), document.version));
+                unscored.add(new Match(document.key, document.findSlot(entryId), document.version));
             }
-            return new Matches(shortlist, entries);
+            return new Matches(shortlist, 0, unscored);
         } finally {
             lock.readLock().unlock();
         }
     }
 
-    private void queueChange(Runnable change) {
-        queuedChanges.add(change);
-        queuedCount.incrementAndGet();
+    private int scoreShortlist(Shortlist shortlist, FullCodes cached, QueryVector query, TopCandidates candidates) {
+        int[] entryIds = shortlist.entryIds();
+        int rank = 0;
+        for (; rank < entryIds.length && shortlist.isWorthScoring(rank, candidates.getMinScore()); rank++) {
+            byte[] value = Objects.requireNonNull(cached.getValue(entryIds[rank]));
+            float score = query.scoreCode(value, VectorRows.CODE_OFFSET);
+            if (score >= candidates.getMinScore()) {
+                CachedDocument document = getDocument(entryIds[rank]);
+                candidates.offerCandidate(score, document.key, VectorRows.getHash(value), document.version);
+            }
+        }
+        return rank;
     }
 
-    private void applyQueuedChanges() {
-        int count = queuedCount.get();
-        for (int index = 0; index < count; index++) {
-            queuedChanges.remove().run();
+    private void applyChange(Runnable change) {
+        if (loaded && queuedCount.get() == 0 && lock.writeLock().tryLock()) {
+            try {
+                change.run();
+                publishStatistics();
+            } finally {
+                lock.writeLock().unlock();
+            }
+        } else {
+            queuedChanges.add(change);
+            queuedCount.incrementAndGet();
         }
-        queuedCount.addAndGet(-count);
+    }
+
+    /** Runs the queued changes and then {@code action} under the write lock. */
+    private void runExclusively(Runnable action) {
+        lock.writeLock().lock();
+        try {
+            int count = queuedCount.get();
+            for (int index = 0; index < count; index++) {
+                queuedChanges.remove().run();
+            }
+            queuedCount.addAndGet(-count);
+            action.run();
+            publishStatistics();
+        } finally {
+            lock.writeLock().unlock();
+        }
     }
 
     private void publishStatistics() {
-        clusteringDue = codes.needsMaintenance();
-        unclusteredCount = codes.getUnclusteredCount();
-        sizeBytes = estimateSizeBytes(codec, codes.getEntryCount(), documentsBySegment.size()) + accessBytes;
+        long signBytes = estimateSignBytes(codec, codes.getEntryCount(), documentsByKey.size()) + accessBytes;
+        statistics =
+                new Statistics(codes.getEntryCount(), codes.getUnclusteredCount(), signBytes, codes.needsMaintenance());
     }
 
     private CachedDocument getDocument(int entryId) {
         return Objects.requireNonNull(documentsByEntryId.get(entryId));
     }
 
-    private void putDocument(byte[] key, @Nullable DocumentRow row, BitSet removedSlots) {
-        ByteString segment = ByteString.copyFrom(key, workspaceKey.size(), key.length - workspaceKey.size());
-        CachedDocument document = documentsBySegment.computeIfAbsent(segment, CachedDocument::new);
+    private void putDocument(byte[] key, byte @Nullable [] rowBytes, BitSet removedSlots) {
+        CachedDocument document =
+                documentsByKey.computeIfAbsent(UnsafeByteOperations.unsafeWrap(key), CachedDocument::new);
         for (int slot = removedSlots.nextSetBit(0); slot >= 0; slot = removedSlots.nextSetBit(slot + 1)) {
             int entryId = document.entryIdsBySlot[slot];
             if (entryId >= 0) {
                 codes.removeEntry(entryId);
-                documentsByEntryId.set(entryId, null);
+                setEntry(entryId, null, null);
                 document.entryIdsBySlot[slot] = -1;
             }
         }
-        accessBytes -= document.ownAccessBytes;
-        if (row == null) {
-            documentsBySegment.remove(segment);
+        if (rowBytes == null) {
+            accessBytes -= document.ownAccessBytes;
+            documentsByKey.remove(document.key);
             return;
         }
+        DocumentRow row = new DocumentRow(rowBytes);
         document.resizeSlots(row.getSlotCount());
         document.version = row.getVersion();
-        ByteString access = sharedAccesses.get(row.getAccess());
-        document.ownAccessBytes = access == null ? row.getAccess().size() + BYTE_STRING_OVERHEAD_BYTES : 0;
-        accessBytes += document.ownAccessBytes;
+        if (!document.access.encoded().equals(row.getAccess())) {
+            setAccess(document, row.getAccess());
+        }
+    }
+
+    private void setAccess(CachedDocument document, ByteString encoded) {
+        accessBytes -= document.ownAccessBytes;
+        document.ownAccessBytes = 0;
+        CachedAccess access = sharedAccesses.get(encoded);
         if (access == null) {
-            access = UnsafeByteOperations.unsafeWrap(row.getAccess().toByteArray());
+            access = CachedAccess.decodeAccess(encoded);
             if (sharedAccesses.size() == MAX_SHARED_ACCESS_COUNT) {
                 sharedAccesses.clear();
             }
-            sharedAccesses.put(access, access);
+            sharedAccesses.put(access.encoded(), access);
+            document.ownAccessBytes = access.estimateSizeBytes();
+            accessBytes += document.ownAccessBytes;
         }
         document.access = access;
     }
 
-    private void putVector(byte[] key, long[] signCode) {
-        ByteString segment = VectorRows.getDocumentKey(key).substring(workspaceKey.size());
-        CachedDocument document = Objects.requireNonNull(documentsBySegment.get(segment));
-        int entryId = codes.addEntry(signCode);
+    private void putVector(byte[] key, byte[] value) {
+        CachedDocument document = Objects.requireNonNull(documentsByKey.get(VectorRows.getDocumentKey(key)));
+        int entryId = codes.addEntry(codec.readSignCode(value, VectorRows.CODE_OFFSET));
         document.entryIdsBySlot[VectorRows.getSlot(key)] = entryId;
+        setEntry(entryId, document, value);
+    }
+
+    private void setEntry(int entryId, @Nullable CachedDocument document, byte @Nullable [] value) {
         if (entryId == documentsByEntryId.size()) {
-            documentsByEntryId.add(document);
-        } else {
-            documentsByEntryId.set(entryId, document);
+            documentsByEntryId.add(null);
+        }
+        documentsByEntryId.set(entryId, document);
+        FullCodes cached = fullCodes;
+        if (cached != null) {
+            cached.setValue(entryId, value);
         }
     }
 
-    /** The vector in {@code slot} of the document whose key is the workspace key and {@code documentSegment}. */
-    record Match(ByteString documentSegment, int slot, long version) {}
+    /** An entry without a full code is older than the snapshot, so the snapshot's row in its slot is its own. */
+    private void fillFullCode(FullCodes target, byte[] key, byte[] value) {
+        CachedDocument document = documentsByKey.get(VectorRows.getDocumentKey(key));
+        int slot = VectorRows.getSlot(key);
+        int entryId = document == null || slot >= document.entryIdsBySlot.length ? -1 : document.entryIdsBySlot[slot];
+        if (entryId >= 0 && target.getValue(entryId) == null) {
+            target.setValue(entryId, value);
+        }
+    }
 
-    /** {@code entries} has one element for each entry of {@code shortlist}. */
-    record Matches(Shortlist shortlist, List<Match> entries) {}
+    /** {@code signBytes} is the size without the full codes. */
+    record Statistics(int entryCount, int unclusteredCount, long signBytes, boolean clusteringDue) {}
 
-    private static final class CachedDocument {
-        final ByteString segment;
-        ByteString access = ByteString.EMPTY;
-        int ownAccessBytes;
-        long version;
+    record Match(ByteString documentKey, int slot, long version) {}
 
-        /** -1 for a slot without a vector. */
-        int[] entryIdsBySlot = {};
+    /** {@code unscored} is empty, or has one element for each entry of {@code shortlist}. */
+    record Matches(Shortlist shortlist, int scoredCount, List<Match> unscored) {}
 
-        CachedDocument(ByteString segment) {
-            this.segment = segment;
+    /** The values of the vector table by entry ID. */
+    static final class FullCodes {
+        private byte[] @Nullable [] values = {};
+        private volatile boolean complete;
+
+        private byte @Nullable [] getValue(int entryId) {
+            return entryId < values.length ? values[entryId] : null;
         }
 
-        void resizeSlots(int slotCount) {
-            int previousCount = entryIdsBySlot.length;
-            if (slotCount != previousCount) {
-                entryIdsBySlot = Arrays.copyOf(entryIdsBySlot, slotCount);
-                Arrays.fill(entryIdsBySlot, Math.min(previousCount, slotCount), slotCount, -1);
+        private void setValue(int entryId, byte @Nullable [] value) {
+            if (entryId >= values.length) {
+                values = Arrays.copyOf(values, entryId + entryId / 4 + 16);
             }
-        }
-
-        int findSlot(int entryId) {
-            int slot = 0;
-            while (entryIdsBySlot[slot] != entryId) {
-                slot++;
-            }
-            return slot;
+            values[entryId] = value;
         }
     }
 }

@@ -1,0 +1,211 @@
+package com.worthwise.vector.search;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.index.VectorCodec;
+import com.worthwise.runtime.disk.Database;
+import com.worthwise.store.ReplicaHandle;
+import com.worthwise.vector.rows.VectorRows;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+
+/**
+ * Keeps one {@link WorkspaceIndex} within the node's memory budget and runs its background work. Thread-safe.
+ *
+ * <p>A workspace below the cache threshold is cached with its full codes or not at all. A larger one keeps its sign
+ * codes when it loses its full codes, and regains those when there is free memory or its searches have paid for it.
+ */
+final class CachedWorkspace {
+    /** The size from which a workspace is loaded without a search. Scanning it from the database takes 20 ms or more. */
+    static final int ESSENTIAL_CHUNK_COUNT = 48 * VectorRows.SAMPLE_INTERVAL;
+
+    private static final int TYPICAL_CHUNKS_PER_DOCUMENT = 8;
+    private static final int MAINTENANCE_INTERVAL = 256;
+    private static final int MAX_QUEUED_COUNT = 1 << 18;
+
+    private final SearchContext context;
+    private final IndexCache cache;
+    private final ReplicaHandle replica;
+    private final WorkspaceIndex index;
+    private final Consumer<CachedWorkspace> dropListener;
+    private final IndexCache.Reservation signReservation = new IndexCache.Reservation(this::dropIndex);
+    private final IndexCache.Reservation fullCodeReservation = new IndexCache.Reservation(this::dropFullCodes);
+    private final AtomicBoolean maintenanceScheduled = new AtomicBoolean();
+    private final AtomicLong databaseReadCount = new AtomicLong();
+
+    // Written under the cache's lock.
+    private volatile long reservedChunkCount;
+    private volatile long reservedSignBytes;
+    private volatile boolean refused;
+
+    private int changeCount;
+
+    CachedWorkspace(
+            SearchContext context,
+            ReplicaHandle replica,
+            ByteString workspaceKey,
+            Consumer<CachedWorkspace> dropListener) {
+        this.context = context;
+        this.cache = context.cache();
+        this.replica = replica;
+        this.dropListener = dropListener;
+        index = new WorkspaceIndex(workspaceKey, context.codec(), context.clusteringThreshold());
+    }
+
+    /** Returns the size of a workspace with its full codes. */
+    static long estimateTotalBytes(VectorCodec codec, long chunkCount) {
+        return estimateSignBytes(codec, chunkCount) + WorkspaceIndex.estimateFullCodeBytes(codec, chunkCount);
+    }
+
+    WorkspaceIndex getIndex() {
+        return index;
+    }
+
+    boolean isEssential() {
+        return reservedChunkCount >= ESSENTIAL_CHUNK_COUNT;
+    }
+
+    /** Returns true if the index was dropped because even an otherwise empty budget could not hold it. */
+    boolean wasRefused() {
+        return refused;
+    }
+
+    /** Loads about {@code chunkCount} vectors in the background. Call it on the replica's loop. */
+    void startLoad(long chunkCount, boolean withFullCodes, Runnable onCompletion) {
+        if (withFullCodes) {
+            index.startKeepingFullCodes();
+        }
+        reserveMemory(chunkCount, estimateSignBytes(context.codec(), chunkCount));
+        Database.Snapshot snapshot = replica.getDatabase().createSnapshot();
+        replica.runInBackground(() -> {
+            try (snapshot) {
+                index.loadSnapshot(snapshot);
+            } finally {
+                onCompletion.run();
+            }
+            if (index.isLoaded()) {
+                context.metrics().indexLoads.increment();
+                runMaintenance();
+            }
+        });
+    }
+
+    /** Call it on the replica's loop after each change of the index. */
+    void handleChange() {
+        int queuedCount = index.getQueuedCount();
+        if (queuedCount > MAX_QUEUED_COUNT) {
+            dropIndex();
+        } else if (index.isLoaded()) {
+            updateReservations();
+            // A small workspace must not hold a queue for long, since the budget does not count it.
+            boolean due = ++changeCount % MAINTENANCE_INTERVAL == 0
+                    ? queuedCount > 0 || index.getStatistics().clusteringDue()
+                    : queuedCount > 0 && isSmall();
+            if (due && maintenanceScheduled.compareAndSet(false, true)) {
+                replica.runInBackground(this::runMaintenance);
+            }
+        }
+    }
+
+    /** Records a search that read {@code readCount} full codes from the database. */
+    void recordSearch(int readCount) {
+        cache.recordUse(isSmall() ? fullCodeReservation : signReservation);
+        if (!isSmall()) {
+            cache.recordUse(fullCodeReservation);
+        }
+        if (readCount > 0 && !index.keepsFullCodes()) {
+            // A read by key costs about eight times as much as loading a row, which bounds the share of loading.
+            boolean paidFor = databaseReadCount.addAndGet(readCount) >= reservedChunkCount;
+            if (paidFor
+                    || cache.hasFreeMemory(WorkspaceIndex.estimateFullCodeBytes(context.codec(), reservedChunkCount))) {
+                databaseReadCount.set(0);
+                replica.getLoop().execute(this::loadFullCodes);
+            }
+        }
+    }
+
+    void dropIndex() {
+        synchronized (cache) {
+            if (!index.isDropped()) {
+                index.markDropped();
+                cache.releaseMemory(signReservation);
+                cache.releaseMemory(fullCodeReservation);
+                dropListener.accept(this);
+            }
+        }
+    }
+
+    private boolean isSmall() {
+        return reservedChunkCount < context.cacheThreshold();
+    }
+
+    private void dropFullCodes() {
+        index.dropFullCodes();
+        if (isSmall()) {
+            dropIndex();
+        }
+    }
+
+    private void loadFullCodes() {
+        if (index.keepsFullCodes()) {
+            return;
+        }
+        WorkspaceIndex.FullCodes target = index.startKeepingFullCodes();
+        reserveMemory(reservedChunkCount, reservedSignBytes);
+        if (index.keepsFullCodes()) {
+            Database.Snapshot snapshot = replica.getDatabase().createSnapshot();
+            replica.runInBackground(() -> {
+                try (snapshot) {
+                    index.fillFullCodes(target, snapshot);
+                }
+            });
+        }
+    }
+
+    private void runMaintenance() {
+        index.runMaintenance();
+        updateReservations();
+        boolean repeated = index.getStatistics().clusteringDue() && !index.isDropped();
+        maintenanceScheduled.set(repeated);
+        if (repeated) {
+            replica.runInBackground(this::runMaintenance);
+        }
+    }
+
+    private void updateReservations() {
+        WorkspaceIndex.Statistics statistics = index.getStatistics();
+        if (Math.abs(statistics.entryCount() - reservedChunkCount) > 8 + reservedChunkCount / 32
+                || Math.abs(statistics.signBytes() - reservedSignBytes) > 2048 + reservedSignBytes / 32) {
+            reserveMemory(statistics.entryCount(), statistics.signBytes());
+        }
+    }
+
+    private void reserveMemory(long chunkCount, long signBytes) {
+        synchronized (cache) {
+            if (index.isDropped()) {
+                return;
+            }
+            reservedChunkCount = chunkCount;
+            reservedSignBytes = signBytes;
+            cache.releaseMemory(signReservation);
+            cache.releaseMemory(fullCodeReservation);
+            IndexCache.Tier signTier =
+                    isEssential() ? IndexCache.Tier.ESSENTIAL_SIGN_CODES : IndexCache.Tier.SIGN_CODES;
+            if (!isSmall() && !cache.reserveMemory(signReservation, signTier, signBytes)) {
+                refused = true;
+                dropIndex();
+                return;
+            }
+            long fullCodeBytes =
+                    WorkspaceIndex.estimateFullCodeBytes(context.codec(), chunkCount) + (isSmall() ? signBytes : 0);
+            if (!index.keepsFullCodes()
+                    || !cache.reserveMemory(fullCodeReservation, IndexCache.Tier.FULL_CODES, fullCodeBytes)) {
+                dropFullCodes();
+            }
+        }
+    }
+
+    private static long estimateSignBytes(VectorCodec codec, long chunkCount) {
+        return WorkspaceIndex.estimateSignBytes(codec, chunkCount, chunkCount / TYPICAL_CHUNKS_PER_DOCUMENT);
+    }
+}
