@@ -29,6 +29,9 @@ final class BulkPages {
     /** The attribute that holds the number of a page. */
     static final String NUMBER_ATTRIBUTE = "number";
 
+    /** Shorter paragraphs would share a chunk, so they get padding, which takes no space after compression. */
+    private static final int MIN_PARAGRAPH_BYTES = 660;
+
     private static final int BATCH_SIZE = 200;
     private static final int GROUP_COUNT = 4;
     private static final Duration RETRY_DELAY = Duration.ofMillis(200);
@@ -71,7 +74,8 @@ final class BulkPages {
         return IntStream.range(0, PARAGRAPHS_PER_PAGE)
                 .mapToObj(index -> TextGenerator.createParagraph(
                         number, index == 0 ? revision * PARAGRAPHS_PER_PAGE : index, run.options.paragraphBytes))
-                .map(paragraph -> new String(paragraph, StandardCharsets.US_ASCII))
+                .map(paragraph -> new String(paragraph, StandardCharsets.US_ASCII)
+                        + ".".repeat(Math.max(0, MIN_PARAGRAPH_BYTES - paragraph.length)))
                 .collect(Collectors.joining("\n\n"));
     }
 
