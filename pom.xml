@@ -206,6 +206,9 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>-Xmx3g --add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+          <includes>
+            <include>**/*Test.java</include>
+          </includes>
           <forkCount>${test.forkCount}</forkCount>
           <properties>
             <configurationParameters>
