@@ -55,15 +55,15 @@ public final class CompareCommand implements Callable<Integer> {
 
     /** The peers, with the defaults that were tuned for each. See journal/peer-comparison.md. */
     enum PeerKind {
-        POSTGRESQL(5000, 200),
-        OPENSEARCH(2000, 200);
+        POSTGRESQL(5000, 5000),
+        OPENSEARCH(1500, 20_000);
 
         private final double editRate;
-        private final int efSearch;
+        private final long indexMinChunkCount;
 
-        PeerKind(double editRate, int efSearch) {
+        PeerKind(double editRate, long indexMinChunkCount) {
             this.editRate = editRate;
-            this.efSearch = efSearch;
+            this.indexMinChunkCount = indexMinChunkCount;
         }
     }
 
@@ -117,13 +117,19 @@ public final class CompareCommand implements Callable<Integer> {
     private boolean runsPeerOnly;
 
     @Option(
-            names = "--hnsw-min-chunks",
+            names = "--index-min-chunks",
             paramLabel = "N",
-            description = "Smallest workspace that gets an HNSW index in the peer.")
-    private long hnswMinChunkCount = 20_000;
+            description = "Smallest workspace that gets a vector index in the peer; by default, the best value found.")
+    private @Nullable Long indexMinChunkCount;
 
     @Option(names = "--hnsw-ef-search", paramLabel = "N", description = "Length of the peer's HNSW candidate list.")
-    private @Nullable Integer efSearch;
+    private int efSearch = 1000;
+
+    @Option(
+            names = "--ivf-probes",
+            paramLabel = "N",
+            description = "Lists that PostgreSQL's IVFFlat index scans. With 0, it uses HNSW instead.")
+    private int ivfProbeCount = 30;
 
     @Option(
             names = "--peer-set",
@@ -155,7 +161,8 @@ public final class CompareCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, SQLException, InterruptedException {
         requireRange("--rounds", roundCount, 1, 100);
-        requireRange("--hnsw-ef-search", getEfSearch(), 1, 1000);
+        requireRange("--hnsw-ef-search", efSearch, 1, peerKind == PeerKind.POSTGRESQL ? 1000 : 10_000);
+        requireRange("--ivf-probes", ivfProbeCount, 0, 32_768);
         RunPlan plan = createPlan(editRate);
         RunPlan peerPlan = createPlan(Objects.requireNonNullElse(peerEditRate, peerKind.editRate));
         PeerHost.requireMicromamba();
@@ -189,10 +196,12 @@ public final class CompareCommand implements Callable<Integer> {
 
     private JsonNode measurePeer(CorpusShape shape, RunPlan plan)
             throws IOException, SQLException, InterruptedException {
-        List<Integer> indexedWorkspaces = PeerSetup.findLargeWorkspaces(new Corpus(shape), hnswMinChunkCount);
-        PeerSetup peerSetup = new PeerSetup(chunkCount, DIMENSIONS, indexedWorkspaces, getEfSearch(), peerSettings);
+        List<Integer> indexedWorkspaces = PeerSetup.findLargeWorkspaces(
+                new Corpus(shape), Objects.requireNonNullElse(indexMinChunkCount, peerKind.indexMinChunkCount));
+        PeerSetup peerSetup =
+                new PeerSetup(chunkCount, DIMENSIONS, indexedWorkspaces, efSearch, ivfProbeCount, peerSettings);
         BenchmarkSetup setup = new BenchmarkSetup(shape, TrafficShape.REFERENCE, DIMENSIONS);
-        printProgress("Installing and starting the peer, with HNSW indexes on workspaces " + indexedWorkspaces);
+        printProgress("Installing and starting the peer, with vector indexes on workspaces " + indexedWorkspaces);
         try (PortRange ports = PortRange.reserveFreeRange();
                 PeerHost host = new PeerHost()) {
             Peer peer = switch (peerKind) {
@@ -204,6 +213,9 @@ public final class CompareCommand implements Callable<Integer> {
                 LoadedCorpus loaded = benchmark.loadCorpus(Worker.SINGLE, PeerDriver.WRITER_COUNT);
                 printProgress("Building the peer's indexes and replicas");
                 peer.finishLoad();
+                printProgress("The peer uses %,d bytes per chunk before the edits"
+                        .formatted(
+                                driver.readUsage().diskBytes() / loaded.load().chunkCount()));
                 RunMeasurements run = benchmark.measureRun(loaded, plan, null);
                 printProgress(peer.describeMaintenance());
                 return Json.MAPPER.valueToTree(BenchmarkReport.fromResults(
@@ -248,10 +260,6 @@ public final class CompareCommand implements Callable<Integer> {
 
     private RunPlan createPlan(double rate) {
         return new RunPlan(rate, rate * SEARCHES_PER_EDIT, warmup.toMillis(), duration.toMillis(), RECALL_SAMPLE_COUNT);
-    }
-
-    private int getEfSearch() {
-        return Objects.requireNonNullElse(efSearch, peerKind.efSearch);
     }
 
     private static int reportFailure(Exception error) throws Exception {

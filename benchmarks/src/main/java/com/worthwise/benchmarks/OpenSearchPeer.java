@@ -25,7 +25,7 @@ final class OpenSearchPeer implements Peer {
     private static final int MAX_BATCH_SIZE = 1000;
     private static final int SPARE_HIT_COUNT = 2;
     // The longest interval that leaves a margin to the 5 s from ack to searchable.
-    private static final String REFRESH_INTERVAL = "3s";
+    private static final String REFRESH_INTERVAL = "2s";
     private static final String PAGE_MAPPINGS = "{\"enabled\":false}";
     private static final String CHUNK_MAPPINGS = """
             {"dynamic":false,%s"properties":{

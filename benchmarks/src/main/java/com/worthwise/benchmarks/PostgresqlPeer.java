@@ -92,7 +92,11 @@ final class PostgresqlPeer implements Peer {
     @Override
     public void finishLoad() throws IOException, SQLException {
         for (String table : setup.listIndexedTables()) {
-            cluster.executeSql("CREATE INDEX ON " + table + " USING hnsw (embedding halfvec_ip_ops)");
+            long listCount = Math.round(Math.sqrt(Long.parseLong(cluster.executeSql("SELECT count(*) FROM " + table))));
+            String method = setup.ivfProbeCount() == 0
+                    ? "hnsw (embedding halfvec_ip_ops)"
+                    : "ivfflat (embedding halfvec_ip_ops) WITH (lists = " + listCount + ")";
+            cluster.executeSql("CREATE INDEX ON " + table + " USING " + method);
         }
         cluster.executeSql("VACUUM (FREEZE, ANALYZE)");
         cluster.startStandbys();
@@ -140,7 +144,7 @@ final class PostgresqlPeer implements Peer {
     @Override
     public List<Hit> searchChunks(Search search, float[] query) throws SQLException {
         int workspace = search.getWorkspace();
-        // The HNSW index does not match the sum.
+        // The vector index does not match the sum.
         String sql = SEARCH.formatted(
                 setup.getChunkTable(workspace), search.isExact() ? "(embedding <#> ?) + 0" : "embedding <#> ?");
         String[] principals = Objects.requireNonNullElse(search.listPrincipals(), List.of("*"))
