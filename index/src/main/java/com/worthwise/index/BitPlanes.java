@@ -18,25 +18,42 @@ record BitPlanes(long[] words, int planeCount, float scale) {
     static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     static final long LOWEST_BIT_OF_EACH_BYTE = 0x0101010101010101L;
 
+    /** The most bits at which the squares of 64 coordinates add up within an int. */
+    private static final int FIXED_POINT_BITS = 12;
+
     /** Quantizes {@code values}, a multiple of 64 finite numbers, to 1 to 8 planes. A zero vector gets scale 0. */
     static BitPlanes quantizeVector(float[] values, int planeCount) {
         int maxMagnitudeBits = 0;
         for (float value : values) {
             maxMagnitudeBits = Math.max(maxMagnitudeBits, Float.floatToRawIntBits(value) & Integer.MAX_VALUE);
         }
-        float halfRange = 1 << (planeCount - 1);
-        float levelsPerUnit = maxMagnitudeBits == 0 ? 0 : 0.9999f * halfRange / Float.intBitsToFloat(maxMagnitudeBits);
-        byte[] levels = new byte[values.length];
-        float squaredNorm = 0;
-        float innerProduct = 0;
-        for (int index = 0; index < values.length; index++) {
-            float scaled = values[index] * levelsPerUnit;
-            int level = (int) (scaled + halfRange);
-            levels[index] = (byte) level;
-            squaredNorm += scaled * scaled;
-            innerProduct += scaled * (2 * (level - halfRange) + 1);
+        // Fixed-point arithmetic, because the compiler vectorizes integer sums but not floating-point ones.
+        int halfRange = 1 << (FIXED_POINT_BITS - 1);
+        float stepsPerUnit =
+                maxMagnitudeBits == 0 ? 0 : 0.9999f * (float) halfRange / Float.intBitsToFloat(maxMagnitudeBits);
+        int[] steps = new int[values.length];
+        for (int index = 0; index < steps.length; index++) {
+            steps[index] = (int) (values[index] * stepsPerUnit + (float) halfRange);
         }
-        float scale = innerProduct > 0 ? (float) Math.sqrt(squaredNorm) / innerProduct : 0;
+        int shift = FIXED_POINT_BITS - planeCount;
+        byte[] levels = new byte[steps.length];
+        for (int index = 0; index < steps.length; index++) {
+            levels[index] = (byte) (steps[index] >> shift);
+        }
+        long squaredNorm = 0;
+        long innerProduct = 0;
+        for (int start = 0; start < steps.length; start += Long.SIZE) {
+            int partialNorm = 0;
+            int partialProduct = 0;
+            for (int index = start; index < start + Long.SIZE; index++) {
+                int value = 2 * (steps[index] - halfRange) + 1;
+                partialNorm += value * value;
+                partialProduct += value * (2 * (steps[index] >> shift) + 1 - (1 << planeCount));
+            }
+            squaredNorm += partialNorm;
+            innerProduct += partialProduct;
+        }
+        float scale = maxMagnitudeBits == 0 ? 0 : (float) (Math.sqrt((double) squaredNorm) / (double) innerProduct);
         return new BitPlanes(packLevels(levels, planeCount), planeCount, scale);
     }
 

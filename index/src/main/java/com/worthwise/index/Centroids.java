@@ -13,41 +13,48 @@ final class Centroids {
     private static final int MAX_BYTE_COUNT = 255;
 
     private final VectorCodec codec;
-    private final List<byte[]> codes = new ArrayList<>();
+    private final int codeBytes;
     private final CodeList signCodes;
+
+    /** The full codes, in one array so that ranking them reads memory sequentially. */
+    private byte[] codes = {};
+
     private long[] distances = {};
 
     Centroids(VectorCodec codec) {
         this.codec = codec;
+        codeBytes = codec.getCodeBytes();
         signCodes = new CodeList(codec.getWordsPerPlane());
     }
 
     /** Sets the centroid of {@code clusterIndex}, an existing index or the next one, to the mean of {@code members}. */
     void setCentroid(int clusterIndex, List<long[]> members) {
         byte[] code = computeMean(members);
-        if (clusterIndex == codes.size()) {
-            codes.add(code);
+        if (codes.length <= clusterIndex * codeBytes) {
+            codes = Arrays.copyOf(codes, (clusterIndex + clusterIndex / 4 + 1) * codeBytes);
+        }
+        System.arraycopy(code, 0, codes, clusterIndex * codeBytes, codeBytes);
+        if (clusterIndex == signCodes.getSize()) {
             signCodes.addEntry(0, codec.readSignCode(code, 0));
         } else {
-            codes.set(clusterIndex, code);
+
             signCodes.writeCode(clusterIndex, codec.readSignCode(code, 0));
         }
     }
 
     /** Moves the last centroid to {@code clusterIndex}. */
     void removeCentroid(int clusterIndex) {
-        codes.set(clusterIndex, codes.getLast());
-        codes.removeLast();
+        System.arraycopy(codes, (signCodes.getSize() - 1) * codeBytes, codes, clusterIndex * codeBytes, codeBytes);
         signCodes.removeEntry(clusterIndex);
     }
 
     float scoreCentroid(int clusterIndex, QueryVector query) {
-        return query.scoreCode(codes.get(clusterIndex), 0);
+        return query.scoreCode(codes, clusterIndex * codeBytes);
     }
 
     /** Returns the cluster nearest to {@code signCode}, or {@code currentIndex}, unless it is -1, if none is nearer. */
     int findNearestCluster(long[] signCode, int currentIndex) {
-        int count = codes.size();
+        int count = signCodes.getSize();
         if (distances.length < Kernels.roundUpToGroup(count)) {
             distances = new long[Kernels.roundUpToGroup(2 * count)];
         }
@@ -69,9 +76,10 @@ final class Centroids {
         }
         VectorCodec.CodeScorer scorer = createScorer(signCode);
         int bestIndex = currentIndex;
-        float bestScore = currentIndex < 0 ? Float.NEGATIVE_INFINITY : scorer.scoreCode(codes.get(currentIndex), 0);
+        float bestScore =
+                currentIndex < 0 ? Float.NEGATIVE_INFINITY : scorer.scoreCode(codes, currentIndex * codeBytes);
         for (long element : nearest) {
-            float score = scorer.scoreCode(codes.get((int) element), 0);
+            float score = scorer.scoreCode(codes, (int) element * codeBytes);
             if (score > bestScore) {
                 bestScore = score;
                 bestIndex = (int) element;

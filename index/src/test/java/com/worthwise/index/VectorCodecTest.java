@@ -48,7 +48,7 @@ class VectorCodecTest {
         assertThat(code).hasSize(580);
         assertThat(Arrays.hashCode(code))
                 .as("a change of this value is a change of the storage format")
-                .isEqualTo(440881197);
+                .isEqualTo(440970570);
     }
 
     @Test

@@ -127,6 +127,25 @@ class SearchTest {
     }
 
     @Test
+    void cachedReadersFilterAsStoredOnesDo() {
+        IntStream.range(0, 300).forEach(document -> putPage("w", document));
+        loadIndex("w");
+        for (int round = 0; round < 20; round++) {
+            for (int count = 0; count < 60; count++) {
+                cluster.log.patchReaders(
+                        "w", "page" + random.nextInt(300), count % 5 == 0 ? "*" : "user" + random.nextInt(100));
+            }
+            cluster.runFor(50);
+            SearchVectorsRequest.Builder search = createSearch("w", createText(round), 2000);
+            search.getFilterBuilder().clearPrincipals().addPrincipals(round % 2 == 0 ? "*" : "nobody");
+            random.ints(5, 0, 100).forEach(user -> search.getFilterBuilder().addPrincipals("user" + user));
+            assertThat(cluster.searchReplica(2, search).getCandidatesList())
+                    .isEqualTo(cluster.searchReplica(2, search.setExact(true)).getCandidatesList());
+        }
+        assertThat(cluster.getReplica(2).getMeter("searches.index")).isEqualTo(20);
+    }
+
+    @Test
     void copiesOfATemplateDoNotHideUniquePages() {
         String template = createText(0);
         for (int document = 0; document < 8000; document++) {

@@ -8,8 +8,9 @@ import java.util.List;
  * An encoded {@link DocumentAccess} with its readers decoded, since every search tests those.
  *
  * @param readers interned, because a workspace has few distinct ones
+ * @param signature see {@link AccessFilter#computeSignature}
  */
-record CachedAccess(ByteString encoded, List<String> readers) {
+record CachedAccess(ByteString encoded, List<String> readers, int signature) {
     private static final int OVERHEAD_BYTES = 96;
 
     /** Copies {@code encoded}. */
@@ -17,7 +18,8 @@ record CachedAccess(ByteString encoded, List<String> readers) {
         List<String> readers = AccessFilter.parseAccess(encoded).getReadersList();
         return new CachedAccess(
                 UnsafeByteOperations.unsafeWrap(encoded.toByteArray()),
-                List.of(readers.stream().map(String::intern).toArray(String[]::new)));
+                List.of(readers.stream().map(String::intern).toArray(String[]::new)),
+                AccessFilter.computeSignature(readers));
     }
 
     int estimateSizeBytes() {

@@ -6,7 +6,7 @@ import java.util.List;
 
 /** What a search needs of one document of a {@link WorkspaceIndex}, whose lock guards it. */
 final class CachedDocument {
-    private static final CachedAccess NO_ACCESS = new CachedAccess(ByteString.EMPTY, List.of());
+    private static final CachedAccess NO_ACCESS = new CachedAccess(ByteString.EMPTY, List.of(), 0);
 
     final ByteString key;
     CachedAccess access = NO_ACCESS;

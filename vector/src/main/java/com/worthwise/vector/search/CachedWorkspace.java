@@ -150,7 +150,7 @@ final class CachedWorkspace {
         if (index.keepsFullCodes()) {
             return;
         }
-        WorkspaceIndex.FullCodes target = index.startKeepingFullCodes();
+        FullCodes target = index.startKeepingFullCodes();
         reserveMemory(reservedChunkCount, reservedSignBytes);
         if (index.keepsFullCodes()) {
             Database.Snapshot snapshot = replica.getDatabase().createSnapshot();

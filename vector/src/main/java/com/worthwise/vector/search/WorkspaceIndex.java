@@ -10,9 +10,9 @@ import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.vector.rows.DocumentRow;
 import com.worthwise.vector.rows.VectorRows;
 import com.worthwise.vector.rows.VectorTables;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -34,13 +34,14 @@ import org.jspecify.annotations.Nullable;
 final class WorkspaceIndex {
     private static final int FIXED_BYTES = 1024;
 
-    /** A document, its key and its slot array, its share of the map, and its entries' references to it. */
-    private static final int DOCUMENT_BYTES = 192;
+    /** A document, its key and its slot array, its share of the map, and its entries' references and signatures. */
+    private static final int DOCUMENT_BYTES = 224;
 
     /** The header of a row's array, and the reference to it. */
     private static final int ARRAY_OVERHEAD_BYTES = 24;
 
     private static final int MAX_SHARED_ACCESS_COUNT = 256;
+    private static final int PREFETCH_COUNT = 16;
     private static final int FILL_BATCH_SIZE = 1024;
 
     /** A maintenance step takes about as long as a search needs for this many unclustered entries. */
@@ -56,6 +57,7 @@ final class WorkspaceIndex {
     private final CodeIndex codes;
     private final Map<ByteString, CachedDocument> documentsByKey = new Object2ObjectOpenHashMap<>();
     private final List<@Nullable CachedDocument> documentsByEntryId = new ArrayList<>();
+    private final IntArrayList signaturesByEntryId = new IntArrayList();
     private final Map<ByteString, CachedAccess> sharedAccesses = new HashMap<>();
     private long accessBytes;
 
@@ -186,8 +188,8 @@ final class WorkspaceIndex {
             runExclusively(() -> lock.readLock().lock());
         }
         try {
-            Shortlist shortlist = codes.findCandidates(
-                    query, candidates.getCapacity(), entryId -> filter.matchesAccess(getDocument(entryId).access));
+            Shortlist shortlist =
+                    codes.findCandidates(query, candidates.getCapacity(), entryId -> matchesFilter(entryId, filter));
             FullCodes cached = fullCodes;
             if (cached != null && cached.complete) {
                 return new Matches(shortlist, scoreShortlist(shortlist, cached, query, candidates), List.of());
@@ -203,10 +205,19 @@ final class WorkspaceIndex {
         }
     }
 
+    private boolean matchesFilter(int entryId, AccessFilter filter) {
+        int signature = signaturesByEntryId.getInt(entryId);
+        return filter.acceptsSignature(signature)
+                || (!filter.rejectsSignature(signature) && filter.matchesAccess(getDocument(entryId).access));
+    }
+
     private int scoreShortlist(Shortlist shortlist, FullCodes cached, QueryVector query, TopCandidates candidates) {
         int[] entryIds = shortlist.entryIds();
         int rank = 0;
         for (; rank < entryIds.length && shortlist.isWorthScoring(rank, candidates.getMinScore()); rank++) {
+            if (rank % PREFETCH_COUNT == 0) {
+                cached.prefetchValues(entryIds, rank, Math.min(entryIds.length, rank + PREFETCH_COUNT));
+            }
             byte[] value = Objects.requireNonNull(cached.getValue(entryIds[rank]));
             float score = query.scoreCode(value, VectorRows.CODE_OFFSET);
             if (score >= candidates.getMinScore()) {
@@ -295,6 +306,11 @@ final class WorkspaceIndex {
             accessBytes += document.ownAccessBytes;
         }
         document.access = access;
+        for (int entryId : document.entryIdsBySlot) {
+            if (entryId >= 0) {
+                signaturesByEntryId.set(entryId, access.signature());
+            }
+        }
     }
 
     private void putVector(byte[] key, byte[] value) {
@@ -307,8 +323,10 @@ final class WorkspaceIndex {
     private void setEntry(int entryId, @Nullable CachedDocument document, byte @Nullable [] value) {
         if (entryId == documentsByEntryId.size()) {
             documentsByEntryId.add(null);
+            signaturesByEntryId.add(0);
         }
         documentsByEntryId.set(entryId, document);
+        signaturesByEntryId.set(entryId, document == null ? 0 : document.access.signature());
         FullCodes cached = fullCodes;
         if (cached != null) {
             cached.setValue(entryId, value);
@@ -332,21 +350,4 @@ final class WorkspaceIndex {
 
     /** {@code unscored} is empty, or has one element for each entry of {@code shortlist}. */
     record Matches(Shortlist shortlist, int scoredCount, List<Match> unscored) {}
-
-    /** The values of the vector table by entry ID. */
-    static final class FullCodes {
-        private byte[] @Nullable [] values = {};
-        private volatile boolean complete;
-
-        private byte @Nullable [] getValue(int entryId) {
-            return entryId < values.length ? values[entryId] : null;
-        }
-
-        private void setValue(int entryId, byte @Nullable [] value) {
-            if (entryId >= values.length) {
-                values = Arrays.copyOf(values, entryId + entryId / 4 + 16);
-            }
-            values[entryId] = value;
-        }
-    }
 }
