@@ -110,6 +110,7 @@ final class TrackedPartition {
                         new ReplicaView(
                                 report.status().getState(),
                                 report.status().getChunkCount(),
+                                report.status().getPendingCount(),
                                 report.status().getSizeBytes(),
                                 report.requestRate().getValue(),
                                 nowMillis - report.stateSinceMillis(),

@@ -81,6 +81,7 @@ public record ClusterView(
     public record ReplicaView(
             StoreReplicaStatus.State state,
             long chunkCount,
+            long pendingCount,
             long sizeBytes,
             double requestsPerSecond,
             long stateMillis,

@@ -25,6 +25,8 @@ final class SplitRules {
     /** Load and spreading never split a shard below this size: halving a few hot documents gains nothing. */
     static final long MIN_SPLIT_CHUNKS = 1000;
 
+    private static final long MIN_IMPORT_BACKLOG_CHUNKS = 100_000;
+
     private SplitRules() {}
 
     static void planPendingSplits(Round round) {
@@ -145,7 +147,8 @@ final class SplitRules {
                 return false;
             }
         } else if (partition.busiestWorkspaceWritesPerSecond() > limits.hotWorkspaceWritesPerSecond()
-                && KeyRanges.containsKey(set.getRange(), partition.busiestWorkspaceKey())) {
+                && KeyRanges.containsKey(set.getRange(), partition.busiestWorkspaceKey())
+                && !isImporting(partition, limits)) {
             workspaceKey = partition.busiestWorkspaceKey();
             reason = (long) partition.busiestWorkspaceWritesPerSecond()
                     + " writes/s of one workspace exceed partition.hot_workspace_writes_per_second";
@@ -159,6 +162,16 @@ final class SplitRules {
         }
         round.addStep(new Step.StartSplit(set.getSubject(), role, set.getRange(), workspaceKey, reason));
         return true;
+    }
+
+    /**
+     * Isolating a workspace copies its shards twice without dividing them, and delays the splits by size that give an
+     * import more embedding owners. See journal/cluster-bottlenecks.md.
+     */
+    private static boolean isImporting(PartitionView partition, PlannerLimits limits) {
+        return partition.replicas().values().stream()
+                .anyMatch(replica -> replica.pendingCount() > MIN_IMPORT_BACKLOG_CHUNKS
+                        || replica.chunkCount() > limits.maxShardChunks());
     }
 
     /** Splits the largest sets while there are too few for every node to be near the mean, once the pool is quiet. */

@@ -132,7 +132,14 @@ final class PlannerHarness {
                 if (isUp(replica.getAddress())) {
                     replicas.put(
                             replica.getReplicaId(),
-                            new ReplicaView(status.getState(), status.getChunkCount(), status.getSizeBytes(), 0, 0, 0));
+                            new ReplicaView(
+                                    status.getState(),
+                                    status.getChunkCount(),
+                                    status.getPendingCount(),
+                                    status.getSizeBytes(),
+                                    0,
+                                    0,
+                                    0));
                 }
             });
             partitions.add(viewFilter.apply(new PartitionView(

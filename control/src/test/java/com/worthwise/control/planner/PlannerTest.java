@@ -145,6 +145,17 @@ class PlannerTest {
     }
 
     @Test
+    void postponesTheIsolationOfAWorkspaceDuringItsImport() {
+        PlannerHarness harness = PlannerHarness.createCluster(3, 6);
+        harness.runUntilQuiet();
+        harness.viewFilter = view -> {
+            view.replicas().replaceAll((_, replica) -> new ReplicaView(replica.state(), 0, 500_000, 0, 0, 0, 0));
+            return new PartitionView(view.descriptor(), view.group(), view.replicas(), 0, 3000, WORKSPACE_KEY, 3000);
+        };
+        assertThat(harness.planSteps()).isEmpty();
+    }
+
+    @Test
     void splitsAHotShardUnlessItIsTiny() {
         PlannerHarness harness = PlannerHarness.createCluster(3, 6);
         harness.runUntilQuiet();
@@ -153,7 +164,7 @@ class PlannerTest {
         harness.viewFilter = view -> {
             view.replicas()
                     .replaceAll(
-                            (_, replica) -> new ReplicaView(replica.state(), replica.chunkCount(), 0, 20_000, 0, 0));
+                            (_, replica) -> new ReplicaView(replica.state(), replica.chunkCount(), 0, 0, 20_000, 0, 0));
             return view;
         };
         assertThat(harness.planSteps())
