@@ -131,7 +131,7 @@ class OwnershipTest {
     void followerEmbedsForAnOwnerThatIsCutOffFromTheLog() {
         cluster.getReplica(1).feedPaused = true;
         writeDocumentsFor(500);
-        cluster.waitUntilEmbedded(2, Duration.ofSeconds(13));
+        cluster.waitUntilEmbedded(2, Duration.ofSeconds(10));
         cluster.getReplica(1).feedPaused = false;
         cluster.assertConverged();
     }

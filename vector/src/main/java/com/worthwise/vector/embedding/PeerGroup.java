@@ -35,7 +35,7 @@ final class PeerGroup {
     private static final Logger LOGGER = LoggerFactory.getLogger(PeerGroup.class);
     private static final RpcMethod<PullVectorsRequest, PullVectorsResponse> METHOD = PullServer.PULL_VECTORS;
     /** An owner that answers but applies no changes is usually just overloaded, so it gets this many timeouts. */
-    private static final int LAGGING_OWNER_FACTOR = 4;
+    private static final int LAGGING_OWNER_FACTOR = 3;
 
     private static final Duration PROBE_INTERVAL = Duration.ofMillis(250);
     private static final long NEVER = Long.MAX_VALUE;
