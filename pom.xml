@@ -249,6 +249,13 @@
   </build>
 
   <profiles>
+    <!-- Runs a real embedding model, which is not part of the program. See docs/embedders.md. -->
+    <profile>
+      <id>real-embedder</id>
+      <modules>
+        <module>real-embedder-tests</module>
+      </modules>
+    </profile>
     <profile>
       <id>protobuf</id>
       <activation>

@@ -1,0 +1,325 @@
+package com.worthwise.realembedder;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import ai.onnxruntime.OrtException;
+import com.worthwise.client.WorthwiseClient;
+import com.worthwise.client.model.BatchResult;
+import com.worthwise.client.model.ClusterStatus;
+import com.worthwise.client.model.DocumentWrite;
+import com.worthwise.client.model.SearchRequest;
+import com.worthwise.client.model.SearchResponse;
+import com.worthwise.client.model.WriteOperation;
+import com.worthwise.embedder.fake.FakeEmbedding;
+import com.worthwise.launcher.ClusterSpec;
+import com.worthwise.launcher.LocalCluster;
+import com.worthwise.launcher.Polling;
+import com.worthwise.launcher.PortRange;
+import com.worthwise.launcher.TemporaryCluster;
+import com.worthwise.testkit.workload.BruteForceSearch;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Embeds part of the Linux kernel's documentation with a real model, and prints the figures of docs/embedders.md. */
+final class RealEmbedderTest {
+    private static final Path CORPUS_DIRECTORY =
+            Path.of(System.getProperty("corpusDirectory", "/usr/share/doc/linux-doc-6.1/html/_sources"));
+    private static final List<String> SECTIONS =
+            List.of("admin-guide", "core-api", "dev-tools", "filesystems", "networking", "process");
+    private static final String SUFFIX = ".rst.txt";
+    private static final String WORKSPACE_ID = "kernel";
+    private static final Duration TIMEOUT = Duration.ofMinutes(30);
+    private static final int EXCERPT_COUNT = 270;
+    private static final int EXCERPT_WORD_COUNT = 12;
+
+    private static PortRange ports;
+    private static ModelServer server;
+    private static TemporaryCluster temporary;
+    private static WorthwiseClient client;
+    private static long textBytes;
+
+    /** The distinct chunks of each document, because a search returns a repeated one once. */
+    private static final List<String> chunkTexts = new ArrayList<>();
+
+    private static final List<String> chunkDocumentIds = new ArrayList<>();
+
+    private record Question(String documentId, String text) {}
+
+    @BeforeAll
+    static void loadCorpus(@TempDir Path directory) throws IOException, OrtException {
+        assertThat(CORPUS_DIRECTORY)
+                .as("install the Debian package linux-doc-6.1, or set -DcorpusDirectory to its html/_sources")
+                .isDirectory();
+        String embedderKey = UUID.randomUUID().toString();
+        ports = PortRange.reserveFreeRange();
+        server = new ModelServer(new MiniLmModel(), embedderKey, ports.getBasePort());
+        temporary = TemporaryCluster.startCluster(ClusterSpec.parseNodes("all=3")
+                .withSettings(Map.of(
+                        "embedder.document_url", server.getUrl(),
+                        "embedder.api_key_file",
+                                Files.writeString(directory.resolve("key"), embedderKey)
+                                        .toString(),
+                        "embedder.model", MiniLmModel.NAME,
+                        "embedder.dimensions", Integer.toString(MiniLmModel.DIMENSIONS),
+                        "embedder.max_batch_inputs", Integer.toString(ModelServer.MAX_BATCH_INPUTS))));
+        client = temporary.getCluster().createClient();
+
+        List<WriteOperation> puts = new ArrayList<>();
+        Map<String, String> documents = readDocuments();
+        documents.forEach((documentId, text) -> {
+            textBytes += text.getBytes(UTF_8).length;
+            puts.add(WriteOperation.put(
+                    WORKSPACE_ID, documentId, DocumentWrite.ofText(text).withSourceVersion(1)));
+        });
+        assertThat(client.writeBatch(puts)).allMatch(BatchResult::isAcknowledged);
+        assertThat(Polling.waitUntil(
+                        TIMEOUT,
+                        () -> client.getWorkspace(WORKSPACE_ID)
+                                        .orElseThrow()
+                                        .freshness()
+                                        .lagMs()
+                                == 0))
+                .as("every chunk is embedded")
+                .isTrue();
+        for (String documentId : documents.keySet()) {
+            client.getDocument(WORKSPACE_ID, documentId).orElseThrow().chunks().stream()
+                    .map(chunk -> chunk.text())
+                    .distinct()
+                    .forEach(text -> {
+                        chunkTexts.add(text);
+                        chunkDocumentIds.add(documentId);
+                    });
+        }
+        System.out.printf(
+                "corpus: documents=%d chunks=%d text_bytes=%d%n", documents.size(), chunkTexts.size(), textBytes);
+    }
+
+    @AfterAll
+    static void stopProcesses() throws Exception {
+        for (AutoCloseable resource : Arrays.asList(client, temporary, server, ports)) {
+            if (resource != null) {
+                resource.close();
+            }
+        }
+    }
+
+    @Test
+    void paraphrasedQuestionsFindTheirPages() throws IOException {
+        List<Question> questions = readQuestions();
+        int firstHitCount = 0;
+        int foundCount = 0;
+        for (Question question : questions) {
+            assertThat(client.getDocument(WORKSPACE_ID, question.documentId()))
+                    .as(question.documentId())
+                    .isPresent();
+            List<String> documentIds = searchCorpus(question.text(), 10).stream()
+                    .map(SearchResponse.Hit::documentId)
+                    .toList();
+            int index = documentIds.indexOf(question.documentId());
+            firstHitCount += index == 0 ? 1 : 0;
+            foundCount += index >= 0 ? 1 : 0;
+            if (index < 0) {
+                System.out.printf("missed: %s, first hit %s%n", question, documentIds.getFirst());
+            }
+        }
+        long exactCount = countFoundByBruteForce(questions, server::embedText);
+        long lexicalCount =
+                countFoundByBruteForce(questions, text -> FakeEmbedding.embedText(text, MiniLmModel.DIMENSIONS));
+        System.out.printf(
+                "questions: count=%d first_hit=%d top_10=%d float32_top_10=%d fake_embedder_top_10=%d%n",
+                questions.size(), firstHitCount, foundCount, exactCount, lexicalCount);
+        // What the model misses in float32 is not the cluster's failure. Quantization can swap the tenth hit.
+        assertThat((long) foundCount)
+                .isGreaterThanOrEqualTo(exactCount - 1)
+                .isGreaterThan(lexicalCount)
+                .isGreaterThan(questions.size() / 2);
+    }
+
+    /** Returns the number of {@code questions} whose document has one of the 10 closest chunks. */
+    private static long countFoundByBruteForce(List<Question> questions, Function<String, float[]> embedder) {
+        List<float[]> vectors = chunkTexts.stream().map(embedder).toList();
+        return questions.stream()
+                .filter(question -> {
+                    float[] query = embedder.apply(question.text());
+                    return IntStream.range(0, vectors.size())
+                            .boxed()
+                            .sorted(Comparator.comparingDouble(
+                                    index -> -BruteForceSearch.computeDotProduct(query, vectors.get(index))))
+                            .limit(10)
+                            .anyMatch(index -> chunkDocumentIds.get(index).equals(question.documentId()));
+                })
+                .count();
+    }
+
+    /** The thresholds select the tier: the corpus has between 2,000 and 100,000 chunks. */
+    @ParameterizedTest
+    @CsvSource({"scan, 100000, 100000", "cached codes, 2000, 100000", "inverted file, 2000, 2000"})
+    void recallMatchesBruteForce(String tier, String cacheThreshold, String clusteringThreshold) throws IOException {
+        restartCluster(Map.of(
+                "vector.cache_threshold_chunks",
+                cacheThreshold,
+                "vector.clustering_threshold_chunks",
+                clusteringThreshold));
+        List<String> queries = createQueries();
+        // The first searches load and cluster the index.
+        queries.forEach(query -> searchCorpus(query, 10));
+        double initialIndexSearchCount = sumMetric("worthwise_vector_searches_index_total");
+        double initialCodeCount = sumMetric("worthwise_vector_searches_scanned_sign_codes_total");
+        for (int topK : List.of(10, 50)) {
+            double recall = queries.stream()
+                    .mapToDouble(query -> measureRecall(query, topK))
+                    .average()
+                    .orElseThrow();
+            System.out.printf("recall: tier=%s top_k=%d queries=%d recall=%.4f%n", tier, topK, queries.size(), recall);
+            assertThat(recall).isGreaterThanOrEqualTo(0.95);
+        }
+        double indexSearchCount = sumMetric("worthwise_vector_searches_index_total") - initialIndexSearchCount;
+        double codeCount = sumMetric("worthwise_vector_searches_scanned_sign_codes_total") - initialCodeCount;
+        System.out.printf(
+                "index: tier=%s searches=%.0f codes_per_search=%.0f%n",
+                tier, indexSearchCount, codeCount / Math.max(1, indexSearchCount));
+        assertThat(indexSearchCount >= 2 * queries.size())
+                .as("searches used cached codes")
+                .isEqualTo(!tier.equals("scan"));
+    }
+
+    @Test
+    void compactedStoresAreSmallerThanTheirInput() throws InterruptedException {
+        assertThat(client.getAdmin()
+                        .waitForOperation(client.getAdmin().startCompaction(null), TIMEOUT)
+                        .isSucceeded())
+                .isTrue();
+        // After a restart, every reported size is that of flushed files.
+        restartCluster(Map.of());
+        Map<String, Double> bytesPerChunk = new TreeMap<>();
+        assertThat(Polling.waitUntil(TIMEOUT, () -> {
+                    bytesPerChunk.putAll(client.getAdmin().getClusterStatus(WORKSPACE_ID).shards().stream()
+                            .collect(Collectors.groupingBy(
+                                    ClusterStatus.Shard::store,
+                                    Collectors.summingDouble(RealEmbedderTest::computeBytesPerChunk))));
+                    return bytesPerChunk.values().stream().allMatch(size -> size > 0);
+                }))
+                .isTrue();
+        System.out.printf("disk: bytes_per_chunk_in_one_replica=%s%n", bytesPerChunk);
+        assertThat(bytesPerChunk.get("text")).isLessThan((double) textBytes / chunkTexts.size());
+        assertThat(bytesPerChunk.get("vector")).isLessThan(MiniLmModel.DIMENSIONS * Float.BYTES);
+    }
+
+    private static double computeBytesPerChunk(ClusterStatus.Shard shard) {
+        return shard.replicas().stream()
+                        .mapToLong(ClusterStatus.Replica::sizeBytes)
+                        .max()
+                        .orElseThrow()
+                / (double) chunkTexts.size();
+    }
+
+    /** Returns the share of the hits whose float32 score is among the {@code topK} highest of all chunks. */
+    private static double measureRecall(String query, int topK) {
+        float[] queryVector = server.embedText(query);
+        double[] scores = chunkTexts.stream()
+                .mapToDouble(text -> BruteForceSearch.computeDotProduct(queryVector, server.embedText(text)))
+                .sorted()
+                .toArray();
+        int foundCount = 0;
+        for (SearchResponse.Hit hit : searchCorpus(query, topK)) {
+            float score = BruteForceSearch.computeDotProduct(queryVector, server.embedText(hit.text()));
+            assertThat(Math.abs(hit.score() - score)).as("error of the score").isLessThanOrEqualTo(0.01);
+            foundCount += score >= scores[scores.length - topK] ? 1 : 0;
+        }
+        return (double) foundCount / topK;
+    }
+
+    private static List<SearchResponse.Hit> searchCorpus(String query, int topK) {
+        SearchResponse response = client.searchWorkspace(
+                WORKSPACE_ID, SearchRequest.ofQuery(query).withTopK(topK).withTimeout(Duration.ofMinutes(1)));
+        assertThat(response.partial()).isFalse();
+        assertThat(response.hits()).hasSize(topK);
+        return response.hits();
+    }
+
+    private static void restartCluster(Map<String, String> settings) {
+        LocalCluster cluster = temporary.getCluster();
+        cluster.stopCluster();
+        cluster.updateSettings(settings);
+        cluster.startCluster();
+    }
+
+    private static double sumMetric(String name) throws IOException {
+        double sum = 0;
+        for (String url : temporary.getCluster().readClusterFile().gateways()) {
+            try (InputStream input = URI.create(url + "/metrics").toURL().openStream()) {
+                sum += new String(input.readAllBytes(), UTF_8)
+                        .lines()
+                        .filter(line -> line.startsWith(name + " "))
+                        .mapToDouble(line -> Double.parseDouble(line.substring(name.length())))
+                        .sum();
+            }
+        }
+        return sum;
+    }
+
+    /** Returns the questions, and excerpts of consecutive words from random chunks. */
+    private static List<String> createQueries() throws IOException {
+        Random random = new Random(1);
+        Stream<String> excerpts = Stream.generate(() -> chunkTexts.get(random.nextInt(chunkTexts.size())))
+                .map(text -> Arrays.stream(text.split("\\P{Alpha}+"))
+                        .filter(word -> !word.isEmpty())
+                        .toList())
+                .filter(words -> words.size() > EXCERPT_WORD_COUNT)
+                .map(words -> words.stream()
+                        .skip(random.nextInt(words.size() - EXCERPT_WORD_COUNT))
+                        .limit(EXCERPT_WORD_COUNT)
+                        .collect(Collectors.joining(" ")))
+                .limit(EXCERPT_COUNT);
+        return Stream.concat(readQuestions().stream().map(Question::text), excerpts)
+                .toList();
+    }
+
+    private static List<Question> readQuestions() throws IOException {
+        try (InputStream input = RealEmbedderTest.class.getResourceAsStream("/questions.txt")) {
+            return new String(input.readAllBytes(), UTF_8)
+                    .lines()
+                    .filter(line -> !line.startsWith("#"))
+                    .map(line -> line.split(" ", 2))
+                    .map(fields -> new Question(fields[0], fields[1]))
+                    .toList();
+        }
+    }
+
+    private static Map<String, String> readDocuments() throws IOException {
+        Map<String, String> documents = new TreeMap<>();
+        for (String section : SECTIONS) {
+            try (Stream<Path> paths = Files.walk(CORPUS_DIRECTORY.resolve(section))) {
+                for (Path file :
+                        paths.filter(path -> path.toString().endsWith(SUFFIX)).toList()) {
+                    documents.put(
+                            CORPUS_DIRECTORY.relativize(file).toString().replace(SUFFIX, ""), Files.readString(file));
+                }
+            }
+        }
+        return documents;
+    }
+}
