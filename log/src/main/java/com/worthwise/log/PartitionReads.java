@@ -35,7 +35,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
- * Serves the reads of one replica. Thread-safe. Rows are read from snapshots on the worker pool, so a read waits for the
+ * Serves the reads of one replica. Thread-safe. Rows are read on the worker pool, so a read waits for the
  * group's event loop only during its read barrier.
  */
 final class PartitionReads {
@@ -68,8 +68,8 @@ final class PartitionReads {
     }
 
     CompletableFuture<CheckVersionsResponse> checkVersions(CheckVersionsRequest request) {
-        return readLinearizably(request.getWorkspaceKey(), reader -> {
-            CheckVersionsResponse.Builder response = PartitionQueries.checkVersions(reader, request);
+        return readAfterBarrier(() -> {
+            CheckVersionsResponse.Builder response = state.checkVersions(request);
             AppliedState applied = state.getApplied();
             // A split that was applied during the read has taken the workspace's shards out of this descriptor.
             applied.requireKey(request.getWorkspaceKey());
@@ -139,6 +139,10 @@ final class PartitionReads {
     }
 
     private <R> CompletableFuture<R> readLinearizably(ByteString key, Function<PartitionReader, R> query) {
+        return readAfterBarrier(() -> state.readSnapshot(applied -> applied.requireKey(key), query));
+    }
+
+    private <R> CompletableFuture<R> readAfterBarrier(Supplier<R> read) {
         CompletableFuture<R> result = admitRead();
         group.awaitReadBarrier().whenComplete((_, failure) -> {
             if (failure != null) {
@@ -146,10 +150,7 @@ final class PartitionReads {
                 result.completeExceptionally(RpcException.fromFailure(failure));
                 return;
             }
-            context.getEnvironment()
-                    .getWorkerExecutor()
-                    .execute(() ->
-                            runRead(result, () -> state.readSnapshot(applied -> applied.requireKey(key), query)));
+            context.getEnvironment().getWorkerExecutor().execute(() -> runRead(result, read));
         });
         return result;
     }

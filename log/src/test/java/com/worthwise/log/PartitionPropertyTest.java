@@ -228,8 +228,7 @@ final class PartitionPropertyTest {
                 .setWorkspaceKey(workspaceKey)
                 .addAllDocumentKeys(keys)
                 .build();
-        CheckVersionsResponse versions = replica.read(reader -> PartitionQueries.checkVersions(reader, check))
-                .build();
+        CheckVersionsResponse versions = replica.state.checkVersions(check).build();
         assertThat(versions.getWorkspace()).isEqualTo(model.getWorkspaceState(workspaceKey));
         assertThat(versions.getVersionsList())
                 .isEqualTo(keys.stream().map(model::getLiveVersion).toList());

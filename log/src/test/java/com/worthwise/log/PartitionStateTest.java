@@ -129,6 +129,18 @@ final class PartitionStateTest {
     }
 
     @Test
+    void omitsTextOfPatchOnRequestWithoutSkippingIt() {
+        replica.write(
+                List.of(createPut(LOWER_KEY, "old"), createPatch(LOWER_KEY, "title"), createPut(LOWER_KEY, "new")));
+
+        FetchChangesResponse batch =
+                replica.fetch(createFetch(PARTITION_ID, LOWER_RANGE, 0).setOmitUnchangedText(true));
+
+        assertThat(batch.getChangesList()).map(change -> change.hasPageText()).containsExactly(true, false, true);
+        assertThat(batch.getMayHaveSkipped()).isFalse();
+    }
+
+    @Test
     void batchThatOmitsASupersededPutRaisesTheBarrier() {
         replica.write(List.of(
                 createPut(LOWER_KEY, "x"), createPut(createKey(0, "other"), "y"), createPatch(LOWER_KEY, "title")));

@@ -51,7 +51,7 @@ public final class Node {
         }
         List<StoreFactory> stores = new ArrayList<>();
         if (roles.contains(Role.TEXT)) {
-            stores.add(new TextStoreFactory());
+            stores.add(new TextStoreFactory(environment.getDisk().createValueCache()));
         }
         if (roles.contains(Role.METADATA)) {
             stores.add(new MetadataStoreFactory());

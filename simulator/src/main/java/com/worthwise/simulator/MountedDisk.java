@@ -5,6 +5,7 @@ import com.worthwise.runtime.disk.Disk;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.DiskFile;
 import com.worthwise.runtime.disk.Table;
+import com.worthwise.runtime.disk.ValueCache;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
@@ -41,6 +42,11 @@ final class MountedDisk implements Disk {
     @Override
     public Optional<byte[]> readRecord(String path) {
         return Optional.ofNullable((RecordContents) contents.entries.get(path)).map(RecordContents::readContent);
+    }
+
+    @Override
+    public ValueCache createValueCache() {
+        return new SimulatedValueCache();
     }
 
     @Override

@@ -28,7 +28,16 @@ final class ChangeApplier {
     private long appliedChangeCount;
 
     /** The last change of one document in a batch, and the first one. */
-    private record ChangeSpan(Change first, Change last) {}
+    private record ChangeSpan(Change first, Change last) {
+        /** A change that keeps the text can come without it, and then takes over that of the change that it replaces. */
+        ChangeSpan appendChange(Change next) {
+            boolean keepsText =
+                    !next.hasPageText() && last.hasPageText() && next.getTextVersion() == last.getTextVersion();
+            return new ChangeSpan(
+                    first,
+                    keepsText ? next.toBuilder().setPageText(last.getPageText()).build() : next);
+        }
+    }
 
     ChangeApplier(
             ReplicaDatabase database, KeyRange range, Store store, WorkspaceDeleter deleter, StoreMetrics metrics) {
@@ -106,7 +115,9 @@ final class ChangeApplier {
                 deletionVersions.put(change.getKey(), change.getVersion());
             } else {
                 ChangeSpan earlier = spans.remove(change.getKey());
-                spans.put(change.getKey(), new ChangeSpan(earlier == null ? change : earlier.first(), change));
+                spans.put(
+                        change.getKey(),
+                        earlier == null ? new ChangeSpan(change, change) : earlier.appendChange(change));
             }
         }
         return spans.values();

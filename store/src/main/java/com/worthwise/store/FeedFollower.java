@@ -3,6 +3,7 @@ package com.worthwise.store;
 import com.worthwise.protocol.LogMethods;
 import com.worthwise.protocol.message.FetchChangesRequest;
 import com.worthwise.protocol.message.FetchChangesResponse;
+import com.worthwise.protocol.message.ReplicaCheckpoint;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.routing.PartitionRoute;
 import com.worthwise.runtime.EventLoop;
@@ -120,12 +121,16 @@ final class FeedFollower {
         PartitionRoute route = tracker.getRoute();
         Role role = context.factory().getRole();
         int waitMillis = idle ? IDLE_WAIT_MILLIS : BUSY_WAIT_MILLIS;
+        ReplicaCheckpoint checkpoint = database.getCheckpoint();
+        boolean hasEveryDocument =
+                afterVersion == checkpoint.getAppliedVersion() && afterVersion >= checkpoint.getBarrierVersion();
         FetchChangesRequest request = FetchChangesRequest.newBuilder()
                 .setPartitionId(route.getPartitionId())
                 .setStore(role)
                 .setRange(tracker.getRange())
                 .setAfterVersion(afterVersion)
                 .setIncludeText(store.needsPageText())
+                .setOmitUnchangedText(hasEveryDocument)
                 .setMaxBytes(batchBytes)
                 .setMaxWaitMillis(waitMillis)
                 .setKnownEpoch(tracker.getDescriptor().getEpoch())

@@ -95,8 +95,10 @@ final class FakePartition {
                 throughVersion++) {
             Change change = history.get((int) throughVersion);
             if (isInRange(change, request.getRange()) && change.equals(state.get(change.getKey()))) {
+                boolean omitsText =
+                        request.getOmitUnchangedText() && change.getTextVersion() <= request.getAfterVersion();
                 response.addChanges(
-                        request.getIncludeText()
+                        request.getIncludeText() && !omitsText
                                 ? change
                                 : change.toBuilder().clearPageText().build());
                 byteCount += change.getSerializedSize();

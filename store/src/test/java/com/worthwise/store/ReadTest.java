@@ -23,6 +23,7 @@ import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.disk.WriteBatch;
 import com.worthwise.runtime.rpc.RpcStatus;
 import com.worthwise.runtime.settings.Settings;
+import com.worthwise.simulator.SimulatedValueCache;
 import com.worthwise.store.ChangeBatch.DocumentChange;
 import com.worthwise.store.text.TextStoreFactory;
 import java.util.List;
@@ -55,11 +56,24 @@ class ReadTest {
     }
 
     @Test
+    void returnsCachedChunkForItsOwnDocumentOnly() {
+        StoreCluster cluster = new StoreCluster(1, Settings.DEFAULTS, createShard(Role.TEXT, ALL_KEYS, 1));
+        cluster.log.putDocument(X, "read", "unread");
+        cluster.waitUntilInSync();
+        assertThat(cluster.readChunks(1, X, "read")).containsExactly("read");
+        cluster.log.putDocument(X, "new");
+        cluster.waitUntilInSync();
+
+        assertThat(cluster.readChunks(1, X, "unread", "read", "new")).containsExactly("", "read", "new");
+        assertThat(cluster.readChunks(1, createKey("other"), "read")).containsExactly("");
+    }
+
+    @Test
     void patchDoesNotRewritePage() {
         StoreCluster cluster = new StoreCluster(1, Settings.DEFAULTS, createShard(Role.TEXT, ALL_KEYS, 1));
         cluster.log.putDocument(X, "text");
         cluster.waitUntilInSync();
-        TextStoreFactory factory = new TextStoreFactory();
+        TextStoreFactory factory = new TextStoreFactory(new SimulatedValueCache());
         byte[] row = cluster.getHandle(1).getDatabase().getValue(factory.getDocumentTable(), X.toByteArray());
         cluster.log.patchTitle(X, "patched");
         Change patched = Objects.requireNonNull(cluster.log.getPartition(X).findDocument(X));

@@ -40,6 +40,7 @@ import com.worthwise.runtime.rpc.RpcMethod;
 import com.worthwise.runtime.rpc.Transport;
 import com.worthwise.runtime.settings.Settings;
 import com.worthwise.simulator.SimulatedNode;
+import com.worthwise.simulator.SimulatedValueCache;
 import com.worthwise.simulator.Simulation;
 import com.worthwise.store.metadata.MetadataStoreFactory;
 import com.worthwise.store.text.TextStoreFactory;
@@ -136,7 +137,9 @@ final class StoreCluster {
                 List.of(FakeLog.CONTROLLER_ADDRESS));
         StoreService service = new StoreService(
                 context,
-                List.of(new ObservedFactory(new TextStoreFactory()), new ObservedFactory(new MetadataStoreFactory())));
+                List.of(
+                        new ObservedFactory(new TextStoreFactory(new SimulatedValueCache())),
+                        new ObservedFactory(new MetadataStoreFactory())));
         handles.remove(replicaId);
         nodes.put(replicaId, node);
         services.put(replicaId, service);

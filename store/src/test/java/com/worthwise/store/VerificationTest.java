@@ -17,6 +17,7 @@ import com.worthwise.runtime.disk.Table;
 import com.worthwise.runtime.disk.WriteBatch;
 import com.worthwise.runtime.rpc.RpcStatus;
 import com.worthwise.runtime.settings.Settings;
+import com.worthwise.simulator.SimulatedValueCache;
 import com.worthwise.store.metadata.MetadataStoreFactory;
 import com.worthwise.store.text.TextStoreFactory;
 import java.util.List;
@@ -26,8 +27,9 @@ import org.junit.jupiter.api.Test;
 
 class VerificationTest {
     private static final List<ByteString> KEYS = createKeys(WORKSPACE, 20);
-    private static final Table TEXT_DOCUMENTS = new TextStoreFactory().getDocumentTable();
-    private static final Table PAGES = new TextStoreFactory().getDetailTables().getFirst();
+    private static final Table TEXT_DOCUMENTS = new TextStoreFactory(new SimulatedValueCache()).getDocumentTable();
+    private static final Table PAGES =
+            new TextStoreFactory(new SimulatedValueCache()).getDetailTables().getFirst();
     private static final Table METADATA = new MetadataStoreFactory().getDocumentTable();
 
     private final StoreCluster cluster = new StoreCluster(

@@ -15,7 +15,6 @@ import com.worthwise.protocol.message.DocumentHeader;
 import com.worthwise.protocol.message.FetchChangesRequest;
 import com.worthwise.protocol.message.FetchChangesResponse;
 import com.worthwise.protocol.message.Role;
-import java.util.function.Function;
 
 /** Builds the answer to one feed request, with bounded work. For use by one thread. */
 public final class FeedBatch {
@@ -48,7 +47,7 @@ public final class FeedBatch {
         if (batch.response.getThroughVersion() == applied.getAppliedVersion()) {
             batch.response.setThroughLogTimeMillis(applied.position().getLogTimeMillis());
         } else if (batch.response.getThroughVersion() == request.getAfterVersion()) {
-            batch.readSnapshot(batch::addFromIndex);
+            state.readSnapshot(current -> current.requireRange(request.getRange()), batch::addFromIndex);
         }
         if (applied.partition().getEpoch() > request.getKnownEpoch()) {
             batch.response.setPartition(applied.partition());
@@ -84,19 +83,20 @@ public final class FeedBatch {
     }
 
     private void addTailChange(Change change) {
-        if (change.getKind() != Change.Kind.DOCUMENT || change.hasPageText() || !request.getIncludeText()) {
+        if (change.getKind() != Change.Kind.DOCUMENT
+                || change.hasPageText()
+                || !request.getIncludeText()
+                || request.getOmitUnchangedText()) {
             addChange(change);
             return;
         }
         // A patch does not carry the text. If a later change has replaced that text, the patch is skipped.
-        readSnapshot(reader -> {
-            ByteString key = change.getKey();
-            if (reader.readDocument(key).getTextVersion() == change.getTextVersion()) {
-                return addChange(
-                        change.toBuilder().setPageText(reader.readText(key)).build());
-            }
-            return markSkipped(reader);
-        });
+        ByteString text = state.findText(change);
+        if (text == null) {
+            markSkipped(state.readStoredVersion(request.getRange()));
+        } else {
+            addChange(change.toBuilder().setPageText(text).build());
+        }
     }
 
     private FetchChangesResponse.Builder addFromIndex(PartitionReader reader) {
@@ -105,7 +105,9 @@ public final class FeedBatch {
                     addIndexChange(reader, version, key, row);
                     return remainingBytes > 0;
                 });
-        return markSkipped(reader).setThroughVersion(end.throughVersion()).setThroughLogTimeMillis(end.logTimeMillis());
+        return markSkipped(reader.readPosition().getAppliedVersion())
+                .setThroughVersion(end.throughVersion())
+                .setThroughLogTimeMillis(end.logTimeMillis());
     }
 
     private void addIndexChange(PartitionReader reader, long version, ByteString key, DocumentRow row) {
@@ -120,9 +122,8 @@ public final class FeedBatch {
         }
     }
 
-    private FetchChangesResponse.Builder markSkipped(PartitionReader reader) {
-        return response.setMayHaveSkipped(true)
-                .setSourceAppliedVersion(reader.readPosition().getAppliedVersion());
+    private FetchChangesResponse.Builder markSkipped(long sourceAppliedVersion) {
+        return response.setMayHaveSkipped(true).setSourceAppliedVersion(sourceAppliedVersion);
     }
 
     private FetchChangesResponse.Builder addChange(Change change) {
@@ -143,9 +144,5 @@ public final class FeedBatch {
             change.setHeader(header.toBuilder().clearTitle());
         }
         return change.build();
-    }
-
-    private void readSnapshot(Function<PartitionReader, FetchChangesResponse.Builder> query) {
-        state.readSnapshot(applied -> applied.requireRange(request.getRange()), query);
     }
 }

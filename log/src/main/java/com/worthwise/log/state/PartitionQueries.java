@@ -19,7 +19,6 @@ import com.worthwise.protocol.message.ScanDocumentsResponse;
 import com.worthwise.runtime.disk.DatabaseReader;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Answers reads by key from one state. The caller has checked the range. Each answer takes bounded work. */
 public final class PartitionQueries {
@@ -36,18 +35,15 @@ public final class PartitionQueries {
                 : Math.min(Integer.toUnsignedLong(requestedBytes), MAX_RESPONSE_BYTES);
     }
 
-    public static CheckVersionsResponse.Builder checkVersions(PartitionReader reader, CheckVersionsRequest request) {
-        List<byte[]> keys = new ArrayList<>(1 + request.getDocumentKeysCount());
-        keys.add(request.getWorkspaceKey().toByteArray());
+    static CheckVersionsResponse.Builder checkVersions(PartitionReader reader, CheckVersionsRequest request) {
+        WorkspaceRow workspace = reader.readWorkspace(request.getWorkspaceKey());
+        List<byte[]> keys = new ArrayList<>(request.getDocumentKeysCount());
         for (int index = 0; index < request.getDocumentKeysCount(); index++) {
             keys.add(request.getDocumentKeys(index).toByteArray());
         }
-        List<byte @Nullable []> values = reader.getDatabase().getValues(LogTables.ROWS, keys);
-        WorkspaceRow workspace = LogTables.parseValue(WorkspaceRow.parser(), values.getFirst());
         CheckVersionsResponse.Builder response =
                 CheckVersionsResponse.newBuilder().setWorkspace(Changes.createWorkspaceState(workspace));
-        for (int index = 1; index < values.size(); index++) {
-            byte[] value = values.get(index);
+        for (byte[] value : reader.getDatabase().getValues(LogTables.ROWS, keys)) {
             long version = value == null ? 0 : LogTables.decodeLong(value);
             response.addVersions(version > workspace.getDeletedVersion() ? version : 0);
         }

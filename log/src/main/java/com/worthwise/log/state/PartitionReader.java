@@ -12,6 +12,7 @@ import com.worthwise.protocol.message.PartitionDescriptor;
 import com.worthwise.runtime.disk.DatabaseReader;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the rows of one unchanging state, for one request on one thread. An absent row is the default message. */
 public final class PartitionReader {
@@ -53,11 +54,17 @@ public final class PartitionReader {
 
     /** Returns the compressed text of a live document. */
     public ByteString readText(ByteString documentKey) {
-        byte[] text = database.getValue(LogTables.TEXTS, documentKey.toByteArray());
+        ByteString text = findText(documentKey);
         if (text == null) {
             throw new IllegalStateException("live document has no text: key=" + KeyRanges.formatKey(documentKey));
         }
-        return UnsafeByteOperations.unsafeWrap(text);
+        return text;
+    }
+
+    @Nullable
+    ByteString findText(ByteString documentKey) {
+        byte[] text = database.getValue(LogTables.TEXTS, documentKey.toByteArray());
+        return text == null ? null : UnsafeByteOperations.unsafeWrap(text);
     }
 
     /**

@@ -5,7 +5,11 @@ import com.worthwise.consensus.Membership;
 import com.worthwise.log.message.CopyPage;
 import com.worthwise.log.message.LogCommand;
 import com.worthwise.log.message.PositionRow;
+import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.ChangePartitionRequest;
+import com.worthwise.protocol.message.CheckVersionsRequest;
+import com.worthwise.protocol.message.CheckVersionsResponse;
+import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.PartitionDescriptor;
 import com.worthwise.protocol.message.Replica;
 import com.worthwise.runtime.disk.Database;
@@ -15,11 +19,12 @@ import com.worthwise.runtime.rpc.RpcStatus;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The deterministic state machine of one partition replica. Each command is one write batch that includes the applied
- * index. The group's event loop calls the methods that write; {@link #getApplied}, {@link #readSnapshot} and {@link
- * #readCopyPage} are thread-safe.
+ * index. The group's event loop calls the methods that write; those that read are thread-safe, except for
+ * {@link #createLoopReader}.
  */
 public final class PartitionState {
     /** More versions than a replica can be behind by, and few enough for 2^17 forced recoveries below 2^53. */
@@ -129,13 +134,46 @@ public final class PartitionState {
         AppliedState before = applied;
         before.requireReadable();
         try (Database.Snapshot snapshot = database.createSnapshot()) {
-            AppliedState after = applied;
-            if (after.copyPageCount() != before.copyPageCount()) {
-                throw new RpcException(RpcStatus.UNAVAILABLE, "partitionId=" + partitionId + " began a state copy");
-            }
-            rangeCheck.accept(after);
+            checkStateSince(before, rangeCheck);
             return query.apply(new PartitionReader(snapshot));
         }
+    }
+
+    /** Answers a version check from one state that is at least as recent as {@link #getApplied} was at the call. */
+    public CheckVersionsResponse.Builder checkVersions(CheckVersionsRequest request) {
+        ByteString workspaceKey = request.getWorkspaceKey();
+        Consumer<AppliedState> rangeCheck = state -> state.requireKey(workspaceKey);
+        AppliedState before = applied;
+        before.requireReadable();
+        // Every change of a document raises its workspace's latest version, so equal versions enclose a single state.
+        CheckVersionsResponse.Builder response = PartitionQueries.checkVersions(new PartitionReader(database), request);
+        long latestVersion =
+                new PartitionReader(database).readWorkspace(workspaceKey).getLatestVersion();
+        checkStateSince(before, rangeCheck);
+        return latestVersion == response.getWorkspace().getLatestVersion()
+                ? response
+                : readSnapshot(rangeCheck, reader -> PartitionQueries.checkVersions(reader, request));
+    }
+
+    /** Returns the text of the applied change {@code document}, or null if a later change has replaced that text. */
+    public @Nullable ByteString findText(Change document) {
+        AppliedState before = applied;
+        before.requireReadable();
+        // A text version never returns, so a row that still has it vouches for the text that was read before the row.
+        PartitionReader reader = new PartitionReader(database);
+        ByteString text = reader.findText(document.getKey());
+        long textVersion = reader.readDocument(document.getKey()).getTextVersion();
+        checkStateSince(before, state -> state.requireKey(document.getKey()));
+        return textVersion == document.getTextVersion() ? text : null;
+    }
+
+    /** Returns the version of the rows of {@code range}, which can be above that of {@link #getApplied}. */
+    public long readStoredVersion(KeyRange range) {
+        AppliedState before = applied;
+        before.requireReadable();
+        long version = new PartitionReader(database).readPosition().getAppliedVersion();
+        checkStateSince(before, state -> state.requireRange(range));
+        return version;
     }
 
     /** Returns a reader of the current rows, for use within one task of the group's event loop. */
@@ -163,6 +201,15 @@ public final class PartitionState {
             listener.onPurgeQueued();
         }
         return !applied.copying();
+    }
+
+    /** Throws unless the rows that were read since {@code before} are of no state copy and pass {@code rangeCheck}. */
+    private void checkStateSince(AppliedState before, Consumer<AppliedState> rangeCheck) {
+        AppliedState after = applied;
+        if (after.copyPageCount() != before.copyPageCount()) {
+            throw new RpcException(RpcStatus.UNAVAILABLE, "partitionId=" + partitionId + " began a state copy");
+        }
+        rangeCheck.accept(after);
     }
 
     private AppliedState loadAppliedState(long copyPageCount) {

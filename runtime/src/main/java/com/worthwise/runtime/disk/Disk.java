@@ -20,6 +20,9 @@ public interface Disk {
     /** Opens or creates a database. After a crash it holds the writes up to some flush, as whole batches. */
     Database openDatabase(String path, List<Table> tables);
 
+    /** Returns an empty cache, whose memory all caches of the node share. */
+    ValueCache createValueCache();
+
     /** Returns the sorted names of the entries in {@code directory}, or none if it does not exist. */
     List<String> listDirectory(String directory);
 

@@ -27,17 +27,20 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LocalDisk implements Disk {
     private static final String TEMPORARY_SUFFIX = ".tmp";
+    private static final long WRITE_BACK_BYTES = 4 << 20;
 
     private final Path root;
     private final File rootFile;
-    private final long memoryBytes;
+    private final long rocksMemoryBytes;
+    private final RowMemory rowMemory;
     private @Nullable RocksResources rocksResources;
 
-    /** All databases share {@code memoryBytes} for write buffers and the block cache. */
+    /** All databases share {@code memoryBytes} for the row caches, the memtables and the block cache. */
     public LocalDisk(Path root, long memoryBytes) {
         this.root = root.toAbsolutePath();
         this.rootFile = this.root.toFile();
-        this.memoryBytes = memoryBytes;
+        rocksMemoryBytes = memoryBytes - memoryBytes / 3;
+        rowMemory = new RowMemory(memoryBytes / 3, memoryBytes / 16);
         try {
             createDirectories(this.root);
         } catch (IOException e) {
@@ -100,7 +103,18 @@ public final class LocalDisk implements Disk {
         } catch (IOException e) {
             throw createFailure("create", directory, e);
         }
-        return RocksDatabase.openDatabase(root, directory, tables, getRocksResources());
+        // Each scan would drain the write-back buffer, so a database that is mostly scanned has none.
+        boolean scanned = tables.stream().anyMatch(table -> table.layout() == Table.Layout.SCANNED_VALUES);
+        return new CachingDatabase(
+                RocksDatabase.openDatabase(root, directory, tables, getRocksResources()),
+                tables,
+                rowMemory,
+                scanned ? 0 : WRITE_BACK_BYTES);
+    }
+
+    @Override
+    public ValueCache createValueCache() {
+        return rowMemory.createValueCache();
     }
 
     @Override
@@ -230,7 +244,7 @@ public final class LocalDisk implements Disk {
 
     private synchronized RocksResources getRocksResources() {
         if (rocksResources == null) {
-            rocksResources = new RocksResources(memoryBytes);
+            rocksResources = new RocksResources(rocksMemoryBytes);
         }
         return rocksResources;
     }

@@ -13,6 +13,7 @@ import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
+import org.rocksdb.DataBlockIndexType;
 import org.rocksdb.Env;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
@@ -29,6 +30,10 @@ final class RocksResources {
     static final double BLOB_AGE_CUTOFF = 0.25;
 
     private static final long MIB = 1 << 20;
+    /** The Bloom filter of a memtable, as a share of its size. Each memtable allocates it, so it is kept small. */
+    private static final double SMALL_ROW_FILTER_RATIO = 0.002;
+
+    private static final double LARGE_ROW_FILTER_RATIO = 0.0005;
 
     static {
         loadNativeLibrary();
@@ -88,17 +93,28 @@ final class RocksResources {
                 .setLevel0StopWritesTrigger(50)
                 .setMaxBytesForLevelBase(128 * MIB);
         switch (layout) {
-            case SMALL_VALUES, QUEUE -> format.setBlockSize(4096);
+            case SMALL_VALUES -> tuneForPointReads(options, format, SMALL_ROW_FILTER_RATIO);
+            case QUEUE -> format.setBlockSize(4096);
             case SCANNED_VALUES -> format.setBlockSize(16_384);
             case LARGE_VALUES ->
-                options.setEnableBlobFiles(true)
+                tuneForPointReads(options, format, LARGE_ROW_FILTER_RATIO)
+                        .setEnableBlobFiles(true)
                         .setMinBlobSize(256)
+                        .setBlobCompactionReadaheadSize(MIB / 4)
                         .setBlobFileSize(64 * MIB)
                         .setEnableBlobGarbageCollection(true)
                         .setBlobGarbageCollectionAgeCutoff(BLOB_AGE_CUTOFF)
                         .setBlobGarbageCollectionForceThreshold(0.3);
         }
         return options.setTableFormatConfig(format);
+    }
+
+    private static ColumnFamilyOptions tuneForPointReads(
+            ColumnFamilyOptions options, BlockBasedTableConfig format, double filterRatio) {
+        format.setBlockSize(4096)
+                .setBlockRestartInterval(4)
+                .setDataBlockIndexType(DataBlockIndexType.kDataBlockBinaryAndHash);
+        return options.setMemtableWholeKeyFiltering(true).setMemtablePrefixBloomSizeRatio(filterRatio);
     }
 
     /** Deletes the extracted library once it is mapped, so that a killed process leaves no copy behind. */

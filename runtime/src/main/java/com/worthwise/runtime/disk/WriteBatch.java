@@ -15,6 +15,7 @@ public final class WriteBatch {
     public record DeleteRange(Table table, byte[] startKey, byte[] endKey) implements Mutation {}
 
     private final List<Mutation> mutations = new ArrayList<>();
+    private boolean hasRangeDeletion;
 
     public void put(Table table, byte[] key, byte[] value) {
         mutations.add(new Put(table, key, value));
@@ -30,6 +31,11 @@ public final class WriteBatch {
      */
     public void deleteRange(Table table, byte[] startKey, byte[] endKey) {
         mutations.add(new DeleteRange(table, startKey, endKey));
+        hasRangeDeletion = true;
+    }
+
+    boolean hasRangeDeletion() {
+        return hasRangeDeletion;
     }
 
     public List<Mutation> getMutations() {

@@ -9,7 +9,9 @@ import com.worthwise.protocol.PageText;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.ChunkReference;
 import com.worthwise.runtime.disk.DatabaseReader;
+import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.Table;
+import com.worthwise.runtime.disk.ValueCache;
 import com.worthwise.runtime.disk.WriteBatch;
 import com.worthwise.store.ChangeBatch;
 import com.worthwise.store.ChangeBatch.DocumentChange;
@@ -38,6 +40,8 @@ final class TextStore implements Store {
     static final Table PAGES = new Table("pages", Table.Layout.LARGE_VALUES);
 
     private final DatabaseReader database;
+    /** Text by document key and chunk hash. The hash determines the text, so a write invalidates nothing. */
+    private final ValueCache chunkCache;
 
     /** A parsed row of the page table. It shares the bytes of the row. */
     private record Page(ChunkList chunks, PageText text) {
@@ -49,8 +53,9 @@ final class TextStore implements Store {
         }
     }
 
-    TextStore(DatabaseReader database) {
+    TextStore(DatabaseReader database, ValueCache chunkCache) {
         this.database = database;
+        this.chunkCache = chunkCache;
     }
 
     @Override
@@ -68,6 +73,14 @@ final class TextStore implements Store {
             mutations.put(DOCUMENTS, change.key(), row);
             byte[] previousRow = change.previousRow();
             if (previousRow == null || getTextVersion(previousRow) != document.getTextVersion()) {
+                if (!document.hasPageText()) {
+                    // The log omits only a text that this replica must have.
+                    throw new DiskException(
+                            DiskException.Kind.CORRUPT,
+                            "no stored page has textVersion=" + document.getTextVersion() + ": documentKey="
+                                    + KeyRanges.formatKey(document.getKey()),
+                            null);
+                }
                 mutations.put(PAGES, change.key(), encodePage(document));
             }
         }
@@ -100,8 +113,41 @@ final class TextStore implements Store {
         return true;
     }
 
-    /** Returns the text of each chunk, or an empty string for one that is absent. It reads each page once. */
+    /** Returns the text of each chunk. That of a chunk which its document no longer has is empty unless it is cached. */
     List<ByteString> readChunks(List<ChunkReference> chunks) {
+        List<byte[]> cacheKeys = new ArrayList<>(chunks.size());
+        chunks.forEach(chunk -> cacheKeys.add(createCacheKey(chunk)));
+        List<byte @Nullable []> cachedTexts = chunkCache.findValues(cacheKeys);
+        List<ChunkReference> missingChunks = new ArrayList<>();
+        for (int index = 0; index < chunks.size(); index++) {
+            if (cachedTexts.get(index) == null) {
+                missingChunks.add(chunks.get(index));
+            }
+        }
+        byte[][] storedTexts = readStoredChunks(missingChunks);
+        List<ByteString> texts = new ArrayList<>(chunks.size());
+        for (int index = 0, storedIndex = 0; index < chunks.size(); index++) {
+            byte[] text = cachedTexts.get(index);
+            if (text == null) {
+                text = storedTexts[storedIndex++];
+                if (text.length > 0) {
+                    chunkCache.putValue(cacheKeys.get(index), text);
+                }
+            }
+            texts.add(UnsafeByteOperations.unsafeWrap(text));
+        }
+        return texts;
+    }
+
+    private static byte[] createCacheKey(ChunkReference chunk) {
+        byte[] key = new byte[ChunkHash.BYTES + chunk.getDocumentKey().size()];
+        chunk.getChunkHash().copyTo(key, 0);
+        chunk.getDocumentKey().copyTo(key, ChunkHash.BYTES);
+        return key;
+    }
+
+    /** Returns the text of each chunk, or an empty array for one that is absent. It reads each page once. */
+    private byte[][] readStoredChunks(List<ChunkReference> chunks) {
         Map<ByteString, List<Integer>> requestIndexesByDocument = LinkedHashMap.newLinkedHashMap(chunks.size());
         for (int index = 0; index < chunks.size(); index++) {
             requestIndexesByDocument
@@ -111,8 +157,8 @@ final class TextStore implements Store {
         List<byte[]> keys = new ArrayList<>(requestIndexesByDocument.size());
         requestIndexesByDocument.keySet().forEach(key -> keys.add(key.toByteArray()));
         List<byte @Nullable []> rows = database.getValues(PAGES, keys);
-        ByteString[] texts = new ByteString[chunks.size()];
-        Arrays.fill(texts, ByteString.EMPTY);
+        byte[][] texts = new byte[chunks.size()][];
+        Arrays.fill(texts, new byte[0]);
         int rowIndex = 0;
         for (List<Integer> requestIndexes : requestIndexesByDocument.values()) {
             byte[] row = rows.get(rowIndex++);
@@ -120,12 +166,12 @@ final class TextStore implements Store {
                 readPageChunks(Page.parseRow(row), chunks, requestIndexes, texts);
             }
         }
-        return Arrays.asList(texts);
+        return texts;
     }
 
     /** Reads the requested chunks of one page in text order, so that it decompresses each block once. */
     private static void readPageChunks(
-            Page page, List<ChunkReference> chunks, List<Integer> requestIndexes, ByteString[] texts) {
+            Page page, List<ChunkReference> chunks, List<Integer> requestIndexes, byte[][] texts) {
         // The high half of an element is the index in the page, and the low half the index in the request.
         long[] indexPairs = new long[requestIndexes.size()];
         for (int pairIndex = 0; pairIndex < indexPairs.length; pairIndex++) {
@@ -137,8 +183,7 @@ final class TextStore implements Store {
         Arrays.sort(indexPairs);
         for (long indexPair : indexPairs) {
             if (indexPair >= 0) {
-                byte[] text = page.text().readChunk(page.chunks(), (int) (indexPair >> Integer.SIZE));
-                texts[(int) indexPair] = UnsafeByteOperations.unsafeWrap(text);
+                texts[(int) indexPair] = page.text().readChunk(page.chunks(), (int) (indexPair >> Integer.SIZE));
             }
         }
     }

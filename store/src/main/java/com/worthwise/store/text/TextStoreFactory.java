@@ -8,6 +8,7 @@ import com.worthwise.protocol.message.GetChunkTextsResponse;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.runtime.disk.Table;
+import com.worthwise.runtime.disk.ValueCache;
 import com.worthwise.runtime.rpc.Transport;
 import com.worthwise.store.ReadAdmission;
 import com.worthwise.store.ReadOperation;
@@ -18,6 +19,13 @@ import java.util.List;
 
 /** Plugs the text store into the replica runtime. */
 public final class TextStoreFactory implements StoreFactory {
+    private final ValueCache chunkCache;
+
+    /** All replicas of the node share {@code chunkCache}. */
+    public TextStoreFactory(ValueCache chunkCache) {
+        this.chunkCache = chunkCache;
+    }
+
     @Override
     public Role getRole() {
         return Role.TEXT;
@@ -43,7 +51,7 @@ public final class TextStoreFactory implements StoreFactory {
 
     @Override
     public Store openStore(ReplicaHandle replica) {
-        return new TextStore(replica.getDatabase());
+        return new TextStore(replica.getDatabase(), chunkCache);
     }
 
     private record ChunkRead(List<ChunkReference> chunks) implements ReadOperation<TextStore, GetChunkTextsResponse> {
