@@ -6,7 +6,7 @@ import com.worthwise.gateway.metrics.GatewayMetrics;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Bounds the requests of one kind that are in flight, by count and by body size. Thread-safe. */
+/** Bounds the requests of one kind that are in flight, by count and by the size of their bodies and responses. Thread-safe. */
 final class AdmissionPool {
     private final String name;
     private final int maxRequestCount;
@@ -29,28 +29,15 @@ final class AdmissionPool {
             throw new ApiException(ErrorCode.UNAVAILABLE, "the gateway is stopping");
         }
         if (requestCount >= maxRequestCount || (requestCount > 0 && bodyBytes + requestBytes > maxBodyBytes)) {
-            throw new ApiException(
-                    ErrorCode.OVERLOADED,
-                    "the gateway has too many " + name + " requests in flight: request_count=" + requestCount
-                            + " body_bytes=" + bodyBytes);
+            throw createOverloadError();
         }
     }
 
-    synchronized void admitRequest(long requestBytes) {
+    synchronized Permit admitRequest(long requestBytes) {
         requireCapacity(requestBytes);
         requestCount++;
         bodyBytes += requestBytes;
-    }
-
-    void releaseRequest(long requestBytes) {
-        synchronized (this) {
-            requestCount--;
-            bodyBytes -= requestBytes;
-            if (!closed || requestCount > 0) {
-                return;
-            }
-        }
-        drained.complete(null);
+        return new Permit(requestBytes);
     }
 
     /** Refuses further requests, and returns a future that completes when the admitted ones have been released. */
@@ -59,11 +46,49 @@ final class AdmissionPool {
         return requestCount == 0 ? CompletableFuture.completedFuture(null) : drained;
     }
 
-    private synchronized int getRequestCount() {
+    synchronized int getRequestCount() {
         return requestCount;
     }
 
     private synchronized long getBodyBytes() {
         return bodyBytes;
+    }
+
+    private ApiException createOverloadError() {
+        return new ApiException(
+                ErrorCode.OVERLOADED,
+                "the gateway has too many " + name + " requests in flight: request_count=" + requestCount
+                        + " body_bytes=" + bodyBytes);
+    }
+
+    /** The share of the pool that one admitted request holds. */
+    final class Permit {
+        private long reservedBytes;
+
+        private Permit(long reservedBytes) {
+            this.reservedBytes = reservedBytes;
+        }
+
+        /** Adds {@code byteCount} to the share, or throws a refusal. The pool's only request is never refused. */
+        void reserveBytes(long byteCount) {
+            synchronized (AdmissionPool.this) {
+                if (requestCount > 1 && bodyBytes + byteCount > maxBodyBytes) {
+                    throw createOverloadError();
+                }
+                bodyBytes += byteCount;
+                reservedBytes += byteCount;
+            }
+        }
+
+        void release() {
+            synchronized (AdmissionPool.this) {
+                requestCount--;
+                bodyBytes -= reservedBytes;
+                if (!closed || requestCount > 0) {
+                    return;
+                }
+            }
+            drained.complete(null);
+        }
     }
 }

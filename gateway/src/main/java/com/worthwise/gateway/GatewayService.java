@@ -38,6 +38,9 @@ public final class GatewayService implements RoleService, HttpHandler {
 
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(15);
 
+    private static final HttpResponse NO_CPU_RESPONSE =
+            new ApiException(ErrorCode.OVERLOADED, "the gateway's network threads are overloaded").toResponse();
+
     private final NodeContext context;
     private final Clock clock;
     private final Authenticator authenticator;
@@ -94,6 +97,16 @@ public final class GatewayService implements RoleService, HttpHandler {
     }
 
     @Override
+    public @Nullable HttpResponse shedRequest(String method, String uri) {
+        Route route = uri.startsWith(API_PREFIX) ? routes.findRoute(method, splitApiPath(uri)) : null;
+        if (route == null || !routes.isSheddable(route)) {
+            return null;
+        }
+        countError(route, ErrorCode.OVERLOADED);
+        return NO_CPU_RESPONSE;
+    }
+
+    @Override
     public CompletableFuture<HttpResponse> handleRequest(HttpRequest request) {
         if (request.method().equals("GET") && request.uri().equals(OPENAPI_PATH)) {
             return CompletableFuture.completedFuture(HttpResponse.ofJson(200, readOpenApiDocument()));
@@ -124,14 +137,15 @@ public final class GatewayService implements RoleService, HttpHandler {
 
     private CompletableFuture<HttpResponse> runHandler(
             Route route, ApiRequest request, Permissions permissions, int bodyBytes) {
-        route.pool().admitRequest(bodyBytes);
+        AdmissionPool.Permit permit = route.pool().admitRequest(bodyBytes);
+        request.setByteReserver(permit::reserveBytes);
         long startNanos = clock.getMonotonicNanos();
         Executor executor =
                 bodyBytes > MAX_INLINE_BODY_BYTES ? context.environment().getWorkerExecutor() : Runnable::run;
         return CompletableFuture.completedFuture(request)
                 .thenComposeAsync(admitted -> route.handler().handleRequest(admitted, permissions), executor)
                 .handle((response, failure) -> {
-                    route.pool().releaseRequest(bodyBytes);
+                    permit.release();
                     route.timer().record(clock.getMonotonicNanos() - startNanos, TimeUnit.NANOSECONDS);
                     return failure == null ? response : createErrorResponse(route, ApiException.fromFailure(failure));
                 });
@@ -153,11 +167,15 @@ public final class GatewayService implements RoleService, HttpHandler {
     }
 
     private HttpResponse createErrorResponse(@Nullable Route route, ApiException error) {
-        metrics.countError(error.getCode());
-        if (route != null && route.scope() == ApiKey.Scope.WRITE) {
-            metrics.countFailedWrite(error.getCode());
-        }
+        countError(route, error.getCode());
         return error.toResponse();
+    }
+
+    private void countError(@Nullable Route route, ErrorCode code) {
+        metrics.countError(code);
+        if (route != null && route.scope() == ApiKey.Scope.WRITE) {
+            metrics.countFailedWrite(code);
+        }
     }
 
     private static String[] splitApiPath(String uri) {

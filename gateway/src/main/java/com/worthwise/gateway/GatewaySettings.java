@@ -36,8 +36,8 @@ public final class GatewaySettings {
     public static final Setting<Long> MAX_IN_FLIGHT_BYTES = Setting.ofSize(
             "gateway.max_in_flight_bytes",
             "128MiB",
-            "Body bytes of puts and batches in flight, above which they get 429. Deletes and patches, and reads, each have"
-                    + " a separate limit of a quarter of this size.");
+            "Body bytes of puts and batches in flight, above which they get 429. Reads have a separate limit of this"
+                    + " size, which counts their responses too, and deletes and patches one of a quarter of it.");
 
     public static final List<Setting<?>> ALL = List.of(
             WRITE_LINGER,

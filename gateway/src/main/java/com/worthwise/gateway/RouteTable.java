@@ -28,6 +28,9 @@ final class RouteTable {
     private static final int MAX_ADMIN_REQUEST_COUNT = 256;
     private static final long MAX_ADMIN_BODY_BYTES = 4 << 20;
 
+    /** With fewer requests in flight, the machine is slow for another reason, and refusals would not help. */
+    private static final int MIN_SHEDDING_REQUEST_COUNT = 64;
+
     private final GatewayMetrics metrics;
     private final List<Route> routes = new ArrayList<>();
 
@@ -44,7 +47,7 @@ final class RouteTable {
         long maxBytes = settings.get(GatewaySettings.MAX_IN_FLIGHT_BYTES);
         putPool = new AdmissionPool("put", maxWriteCount, maxBytes, metrics);
         updatePool = new AdmissionPool("update", maxWriteCount, maxBytes / 4, metrics);
-        readPool = new AdmissionPool("read", settings.get(GatewaySettings.MAX_CONCURRENT_READS), maxBytes / 4, metrics);
+        readPool = new AdmissionPool("read", settings.get(GatewaySettings.MAX_CONCURRENT_READS), maxBytes, metrics);
         adminPool = new AdmissionPool("admin", MAX_ADMIN_REQUEST_COUNT, MAX_ADMIN_BODY_BYTES, metrics);
 
         addWriteRoutes(new LogWriter(
@@ -70,6 +73,12 @@ final class RouteTable {
             }
         }
         return null;
+    }
+
+    /** Returns true if a request may be refused to relieve a network thread. Deletes and patches never are. */
+    boolean isSheddable(Route route) {
+        return (route.pool().equals(putPool) || route.pool().equals(readPool))
+                && putPool.getRequestCount() + readPool.getRequestCount() >= MIN_SHEDDING_REQUEST_COUNT;
     }
 
     List<String> listMethods(String[] path) {

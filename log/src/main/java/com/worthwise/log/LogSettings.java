@@ -33,6 +33,12 @@ public final class LogSettings {
             "Versions by which the best replica of a store shard may trail its log partition. At the bound, a put that"
                     + " adds a chunk to that shard gets 429.");
 
+    public static final Setting<Duration> MAX_STORE_LAG = Setting.ofDuration(
+            "backlog.max_store_lag",
+            "1s",
+            "When the best replica of a store shard keeps advancing, but trails by more than this time for 2 s, puts to"
+                    + " that shard are slowed to its rate, and the excess gets 429. A shard that is down is exempt.");
+
     public static final Setting<Duration> LINGER = Setting.ofDuration(
             "log.linger",
             "10ms",
@@ -54,6 +60,7 @@ public final class LogSettings {
             MAX_CHUNKS_PER_WORKSPACE,
             MAX_CHUNKS_PER_PARTITION,
             MAX_STORE_LAG_VERSIONS,
+            MAX_STORE_LAG,
             LINGER,
             MAX_QUEUED_BYTES,
             FEED_CACHE_BYTES,
@@ -67,6 +74,7 @@ public final class LogSettings {
                 settings.get(MAX_QUEUED_BYTES),
                 settings.get(MAX_CHUNKS_PER_WORKSPACE),
                 settings.get(MAX_CHUNKS_PER_PARTITION),
-                settings.get(MAX_STORE_LAG_VERSIONS));
+                settings.get(MAX_STORE_LAG_VERSIONS),
+                settings.get(MAX_STORE_LAG));
     }
 }

@@ -46,6 +46,12 @@ final class NodeEndpoints implements HttpHandler {
     }
 
     @Override
+    public @Nullable HttpResponse shedRequest(String method, String uri) {
+        HttpHandler gateway = node.getGateway();
+        return gateway == null ? null : gateway.shedRequest(method, uri);
+    }
+
+    @Override
     public @Nullable HttpResponse screenRequest(String method, String uri, HttpHeaders headers) {
         HttpHandler gateway = node.getGateway();
         return gateway == null ? NO_GATEWAY : gateway.screenRequest(method, uri, headers);

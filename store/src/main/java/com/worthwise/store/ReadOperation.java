@@ -16,12 +16,9 @@ public interface ReadOperation<S extends Store, R> {
         return true;
     }
 
-    /**
-     * Returns how long the read may wait for a thread of the scan pool before it is refused as OVERLOADED, or 0 if it
-     * is a short read for the worker pool.
-     */
-    default long getMaxScanQueueMillis() {
-        return 0;
+    /** Returns true if the read is long enough to belong in the scan pool. */
+    default boolean isScan() {
+        return false;
     }
 
     /** Reads on a worker thread. {@code freshness} was read just before the call. */

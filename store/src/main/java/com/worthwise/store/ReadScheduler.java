@@ -10,7 +10,6 @@ import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -27,12 +26,17 @@ final class ReadScheduler implements ReadAdmission {
     private final StoreContext context;
     private final ReplicaRegistry registry;
     private final int maxReadCount;
+    private final ReadQueue scanQueue;
+    private final ReadQueue lookupQueue;
     private final AtomicInteger readCount = new AtomicInteger();
 
     ReadScheduler(StoreContext context, ReplicaRegistry registry) {
         this.context = context;
         this.registry = registry;
-        maxReadCount = context.environment().getSettings().get(StoreSettings.MAX_QUEUED_READS);
+        NodeEnvironment environment = context.environment();
+        maxReadCount = environment.getSettings().get(StoreSettings.MAX_QUEUED_READS);
+        scanQueue = new ReadQueue(environment.getClock(), environment.getScanExecutor());
+        lookupQueue = new ReadQueue(environment.getClock(), environment.getWorkerExecutor());
     }
 
     @Override
@@ -62,7 +66,7 @@ final class ReadScheduler implements ReadAdmission {
             StoreReplica replica = registry.getReplica(replicaId);
             S store = getStore(replica, storeClass);
             acquireSlot();
-            runRead(context.environment().getWorkerExecutor(), replica, () -> read.apply(store), result);
+            context.environment().getWorkerExecutor().execute(() -> runRead(replica, () -> read.apply(store), result));
         } catch (RpcException e) {
             result.completeExceptionally(e);
         }
@@ -121,11 +125,9 @@ final class ReadScheduler implements ReadAdmission {
     }
 
     /** Runs a read that holds a slot, and releases the slot. */
-    private <R> void runRead(Executor executor, StoreReplica replica, Supplier<R> read, CompletableFuture<R> result) {
-        executor.execute(() -> {
-            completeWithRead(replica, read, result);
-            readCount.decrementAndGet();
-        });
+    private <R> void runRead(StoreReplica replica, Supplier<R> read, CompletableFuture<R> result) {
+        completeWithRead(replica, read, result);
+        readCount.decrementAndGet();
     }
 
     /** A read that holds a slot, from its epoch check until it runs or is refused. */
@@ -172,7 +174,12 @@ final class ReadScheduler implements ReadAdmission {
         public void tryResume() {
             try {
                 if (isReady() && claimDecision()) {
-                    submitToPool();
+                    long maxQueueMillis = Integer.toUnsignedLong(target.getMaxQueueMillis());
+                    ReadQueue queue = operation.isScan() ? scanQueue : lookupQueue;
+                    queue.addRead(
+                            maxQueueMillis == 0 ? Long.MAX_VALUE : maxQueueMillis,
+                            () -> runRead(replica, this::readRows, result),
+                            this::refuseExpiredRead);
                 }
             } catch (RpcException e) {
                 if (claimDecision()) {
@@ -216,28 +223,11 @@ final class ReadScheduler implements ReadAdmission {
             }
         }
 
-        /** Refusing a scan that has waited too long leaves the threads to those that can still meet their deadline. */
-        private void submitToPool() {
-            NodeEnvironment environment = context.environment();
-            long maxQueueMillis = operation.getMaxScanQueueMillis();
-            if (maxQueueMillis == 0) {
-                runRead(environment.getWorkerExecutor(), replica, this::readRows, result);
-                return;
-            }
-            long deadlineMillis = environment.getClock().getMonotonicMillis() + maxQueueMillis;
-            runRead(
-                    environment.getScanExecutor(),
-                    replica,
-                    () -> {
-                        if (environment.getClock().getMonotonicMillis() > deadlineMillis) {
-                            context.metrics().refusedReads.increment();
-                            throw new RpcException(
-                                    RpcStatus.OVERLOADED,
-                                    "the scan waited over " + maxQueueMillis + " ms for a thread");
-                        }
-                        return readRows();
-                    },
-                    result);
+        private void refuseExpiredRead() {
+            readCount.decrementAndGet();
+            context.metrics().refusedReads.increment();
+            result.completeExceptionally(new RpcException(
+                    RpcStatus.OVERLOADED, "replicaId=" + replica.getReplicaId() + " had no free thread in time"));
         }
 
         private R readRows() {

@@ -185,8 +185,8 @@ public final class VectorStoreFactory implements StoreFactory {
         }
 
         @Override
-        public long getMaxScanQueueMillis() {
-            return request.getCandidateCount() == 0 ? 0 : Integer.toUnsignedLong(request.getTimeoutMillis()) / 4;
+        public boolean isScan() {
+            return request.getCandidateCount() > 0;
         }
 
         @Override

@@ -114,7 +114,7 @@ public final class BatchApi {
 
     /** The fields of one element of {@code operations}, which can come in any order. */
     private static final class Element {
-        private final OperationFields fields = new OperationFields();
+        private final OperationFields fields = new OperationFields(true);
         private @Nullable String kind;
         private @Nullable String workspaceId;
         private @Nullable String documentId;

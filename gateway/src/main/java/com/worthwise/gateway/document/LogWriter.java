@@ -1,5 +1,6 @@
 package com.worthwise.gateway.document;
 
+import com.google.protobuf.ByteString;
 import com.worthwise.gateway.metrics.GatewayMetrics;
 import com.worthwise.protocol.message.WriteOperation;
 import com.worthwise.routing.NodeContext;
@@ -32,6 +33,14 @@ public final class LogWriter {
         this.metrics = metrics;
         this.linger = linger;
         this.timeout = timeout;
+    }
+
+    /** Throws the refusal of a put of {@code documentKey} if its partition is overloaded. */
+    void requirePutCapacity(ByteString documentKey) {
+        PartitionRoute route = context.router().findRoute(documentKey);
+        if (route != null) {
+            getQueue(route).requirePutCapacity(documentKey);
+        }
     }
 
     /** Returns the version of {@code operation} once it is durable, or fails with its {@link ApiException}. */
@@ -96,11 +105,15 @@ public final class LogWriter {
     }
 
     private PartitionWriteQueue enqueueWrite(PartitionRoute route, PendingWrite write) {
-        PartitionWriteQueue queue = queuesByPartitionId.computeIfAbsent(
-                route.getPartitionId(),
-                _ -> new PartitionWriteQueue(context, route, metrics, linger, timeout, this::handleFailure));
+        PartitionWriteQueue queue = getQueue(route);
         queue.addWrite(write);
         return queue;
+    }
+
+    private PartitionWriteQueue getQueue(PartitionRoute route) {
+        return queuesByPartitionId.computeIfAbsent(
+                route.getPartitionId(),
+                _ -> new PartitionWriteQueue(context, route, metrics, linger, timeout, this::handleFailure));
     }
 
     private long getNowMillis() {

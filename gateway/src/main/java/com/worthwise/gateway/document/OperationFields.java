@@ -33,12 +33,18 @@ final class OperationFields {
     private static final StringList DEFAULT_READERS =
             StringList.newBuilder().addValues("*").build();
 
+    private final boolean bulk;
     private byte @Nullable [] text;
     private @Nullable ByteString title;
     private @Nullable StringList readers;
     private @Nullable List<Attribute> attributes;
     private @Nullable Long sourceVersion;
     private @Nullable Long ifVersion;
+
+    /** {@code bulk} is true for an element of a batch. */
+    OperationFields(boolean bulk) {
+        this.bulk = bulk;
+    }
 
     void readField(JsonInput input, String name) throws IOException {
         switch (name) {
@@ -106,7 +112,7 @@ final class OperationFields {
     }
 
     private WriteOperation.Builder createBuilder(ByteString documentKey) {
-        WriteOperation.Builder operation = WriteOperation.newBuilder().setKey(documentKey);
+        WriteOperation.Builder operation = WriteOperation.newBuilder().setKey(documentKey).setBulk(bulk);
         if (ifVersion != null) {
             operation.setIfVersion(ifVersion);
         }

@@ -1,5 +1,6 @@
 package com.worthwise.gateway.document;
 
+import com.google.protobuf.ByteString;
 import com.worthwise.gateway.metrics.GatewayMetrics;
 import com.worthwise.gateway.partition.FlushTrigger;
 import com.worthwise.gateway.partition.PartitionReader;
@@ -31,11 +32,19 @@ import org.jspecify.annotations.Nullable;
  * <p>A write that reaches a paused or partitioned leader ends with an unknown outcome. So when a request stalls, the
  * queue holds further writes until a linearizable read has found a working leader or a write has succeeded. A write
  * that expires in the queue is a definite refusal.
+ *
+ * <p>Single writes go ahead of those of batches. A put that the leader refuses for a lagging store is deferred and sent
+ * again, so a client that waits for its responses slows down instead of failing.
  */
 final class PartitionWriteQueue {
     private static final int MAX_REQUEST_BYTES = 1 << 20;
     private static final int MAX_REQUEST_OPERATION_COUNT = 1024;
     private static final int MAX_IN_FLIGHT_REQUEST_COUNT = 16;
+    private static final int MAX_IN_FLIGHT_BULK_REQUEST_COUNT = 8;
+    private static final Duration DEFERRAL = Duration.ofMillis(100);
+    /** A put with less time left is refused instead of deferred. */
+    private static final long MIN_DEFERRED_REMAINING_MILLIS = 1000;
+
     private static final Duration STALL_TIMEOUT = Duration.ofMillis(150);
     private static final long PROBE_TIMEOUT_MILLIS = 3000;
 
@@ -50,10 +59,13 @@ final class PartitionWriteQueue {
     private final BiConsumer<PendingWrite, RpcException> onFailure;
     private final FlushTrigger trigger;
     private final EventLoop timer;
+    private final PutThrottle throttle;
 
-    private final Deque<PendingWrite> queue = new ArrayDeque<>();
+    private final Deque<PendingWrite> singleWrites = new ArrayDeque<>();
+    private final Deque<PendingWrite> bulkWrites = new ArrayDeque<>();
     private long queuedBytes;
     private int inFlightRequestCount;
+    private int inFlightBulkRequestCount;
     private boolean holding;
     private @Nullable CompletableFuture<?> leaderProbe;
 
@@ -71,11 +83,23 @@ final class PartitionWriteQueue {
         this.onFailure = onFailure;
         reader = new PartitionReader(context);
         timer = context.environment().getTimer();
+        throttle = new PutThrottle(context.environment().getClock());
         trigger = new FlushTrigger(context.environment(), linger, this::flushQueue);
     }
 
+    /** See {@link PutThrottle#requireCapacity}. */
+    void requirePutCapacity(ByteString documentKey) {
+        throttle.requireCapacity(documentKey);
+    }
+
     synchronized void addWrite(PendingWrite write) {
-        queue.add(write);
+        write.setEnqueuedMillis(getNowMillis());
+        if (write.isBulk()) {
+            bulkWrites.add(write);
+        } else {
+            singleWrites.add(write);
+            throttle.recordEnqueuedWrite();
+        }
         queuedBytes += write.getSizeBytes();
     }
 
@@ -83,11 +107,12 @@ final class PartitionWriteQueue {
         boolean probeNeeded;
         boolean requestFull;
         synchronized (this) {
-            if (queue.isEmpty()) {
+            int writeCount = singleWrites.size() + bulkWrites.size();
+            if (writeCount == 0) {
                 return;
             }
             probeNeeded = holding;
-            requestFull = queuedBytes >= MAX_REQUEST_BYTES || queue.size() >= MAX_REQUEST_OPERATION_COUNT;
+            requestFull = queuedBytes >= MAX_REQUEST_BYTES || writeCount >= MAX_REQUEST_OPERATION_COUNT;
         }
         if (probeNeeded) {
             probeLeader();
@@ -110,31 +135,48 @@ final class PartitionWriteQueue {
     }
 
     private synchronized @Nullable PendingWrite pollExpiredWrite() {
-        long nowMillis = context.environment().getClock().getMonotonicMillis();
-        return queue.isEmpty() || !queue.getFirst().isExpired(nowMillis) ? null : removeWrite();
+        long nowMillis = getNowMillis();
+        if (!singleWrites.isEmpty() && singleWrites.getFirst().isExpired(nowMillis)) {
+            throttle.recordFailedWrites(1);
+            return removeWrite(singleWrites);
+        }
+        return bulkWrites.isEmpty() || !bulkWrites.getFirst().isExpired(nowMillis) ? null : removeWrite(bulkWrites);
     }
 
-    private PendingWrite removeWrite() {
+    private PendingWrite removeWrite(Deque<PendingWrite> queue) {
         PendingWrite write = queue.removeFirst();
         queuedBytes -= write.getSizeBytes();
         return write;
     }
 
+    /** Returns the writes of the next request, the single ones first. */
     private synchronized List<PendingWrite> takeWrites() {
-        if (queue.isEmpty() || holding || inFlightRequestCount >= MAX_IN_FLIGHT_REQUEST_COUNT) {
+        if (findNextQueue() == null || holding || inFlightRequestCount >= MAX_IN_FLIGHT_REQUEST_COUNT) {
             return List.of();
         }
         inFlightRequestCount++;
         List<PendingWrite> writes = new ArrayList<>();
         int sizeBytes = 0;
         int operationCount = 0;
-        while (!queue.isEmpty() && sizeBytes < MAX_REQUEST_BYTES && operationCount < MAX_REQUEST_OPERATION_COUNT) {
-            PendingWrite write = removeWrite();
+        for (Deque<PendingWrite> queue = findNextQueue();
+                queue != null && sizeBytes < MAX_REQUEST_BYTES && operationCount < MAX_REQUEST_OPERATION_COUNT;
+                queue = findNextQueue()) {
+            PendingWrite write = removeWrite(queue);
             writes.add(write);
             sizeBytes += write.getSizeBytes();
             operationCount += write.getOperations().size();
         }
+        if (writes.getLast().isBulk()) {
+            inFlightBulkRequestCount++;
+        }
         return writes;
+    }
+
+    private @Nullable Deque<PendingWrite> findNextQueue() {
+        if (!singleWrites.isEmpty()) {
+            return singleWrites;
+        }
+        return bulkWrites.isEmpty() || inFlightBulkRequestCount >= MAX_IN_FLIGHT_BULK_REQUEST_COUNT ? null : bulkWrites;
     }
 
     private void sendWrites(List<PendingWrite> writes) {
@@ -151,11 +193,15 @@ final class PartitionWriteQueue {
             stallCheck.cancel();
             synchronized (this) {
                 inFlightRequestCount--;
+                inFlightBulkRequestCount -= writes.getLast().isBulk() ? 1 : 0;
                 holding &= failure != null;
             }
+            int singleCount = countSingleWrites(writes);
             if (failure == null) {
+                throttle.recordAnsweredWrites(singleCount, writes.getFirst().getEnqueuedMillis());
                 handleResponse(writes, response);
             } else {
+                throttle.recordFailedWrites(singleCount);
                 context.router().learnFromFailure(failure);
                 writes.forEach(write -> onFailure.accept(write, RpcException.fromFailure(failure)));
             }
@@ -167,29 +213,57 @@ final class PartitionWriteQueue {
         if (response.hasPartition()) {
             context.router().learnDescriptor(response.getPartition());
         }
+        List<PendingWrite> deferred = new ArrayList<>();
         int resultIndex = 0;
         for (PendingWrite write : writes) {
             List<WriteResult> results = response.getResultsList()
                     .subList(resultIndex, resultIndex + write.getOperations().size());
             resultIndex += results.size();
             // The operations have one key and one entry, so the range check treats them alike. Admission can refuse
-            // some
-            // of them before that check, and those had no effect either.
-            if (hasMovedResult(results)) {
+            // some of them before that check, and those had no effect either.
+            if (countResults(results, WriteResult.Outcome.MOVED) > 0) {
                 onFailure.accept(write, new RpcException(RpcStatus.MOVED, "the workspace moved to another partition"));
+            } else if (countResults(results, WriteResult.Outcome.STORE_LAGGING) == results.size()
+                    && !write.isExpired(getNowMillis() + MIN_DEFERRED_REMAINING_MILLIS)
+                    && (write.isBulk() || throttle.tryDeferPut(response.getLaggingRangesList()))) {
+                deferred.add(write);
             } else {
                 write.completeWithResults(results);
             }
         }
+        if (!deferred.isEmpty()) {
+            timer.schedule(DEFERRAL, () -> resumeWrites(deferred));
+        }
     }
 
-    private static boolean hasMovedResult(List<WriteResult> results) {
-        for (WriteResult result : results) {
-            if (result.getOutcome() == WriteResult.Outcome.MOVED) {
-                return true;
+    private void resumeWrites(List<PendingWrite> deferred) {
+        for (PendingWrite write : deferred) {
+            if (!write.isBulk()) {
+                throttle.releaseDeferredPut();
             }
+            addWrite(write);
         }
-        return false;
+        requestFlush();
+    }
+
+    private static int countSingleWrites(List<PendingWrite> writes) {
+        int count = 0;
+        while (count < writes.size() && !writes.get(count).isBulk()) {
+            count++;
+        }
+        return count;
+    }
+
+    private static int countResults(List<WriteResult> results, WriteResult.Outcome outcome) {
+        int count = 0;
+        for (WriteResult result : results) {
+            count += result.getOutcome() == outcome ? 1 : 0;
+        }
+        return count;
+    }
+
+    private long getNowMillis() {
+        return context.environment().getClock().getMonotonicMillis();
     }
 
     private void handleStall(CompletableFuture<WriteResponse> call, String originalLeaderAddress) {

@@ -20,6 +20,7 @@ final class PendingWrite {
     private long deadlineMillis;
     private final CompletableFuture<List<WriteOutcome>> outcomes = new CompletableFuture<>();
     private int retryCount;
+    private long enqueuedMillis;
 
     /** Why the outcome of an earlier attempt is unknown, or null if no attempt can have taken effect. */
     private @Nullable String unknownOutcomeCause;
@@ -40,6 +41,18 @@ final class PendingWrite {
 
     ByteString getKey() {
         return operations.getFirst().getKey();
+    }
+
+    boolean isBulk() {
+        return operations.getFirst().getBulk();
+    }
+
+    long getEnqueuedMillis() {
+        return enqueuedMillis;
+    }
+
+    void setEnqueuedMillis(long enqueuedMillis) {
+        this.enqueuedMillis = enqueuedMillis;
     }
 
     int getSizeBytes() {

@@ -37,7 +37,7 @@ public final class ReadApi {
     /** Bounds the work for one page of a workspace that consists mostly of tombstones. */
     private static final int MAX_READS_PER_PAGE = 64;
 
-    private static final int MAX_INLINE_PAGE_BYTES = 32 << 10;
+    private static final int MAX_INLINE_RESPONSE_BYTES = 128 << 10;
 
     private final PartitionReader reader;
     private final FreshnessReader freshnessReader;
@@ -69,13 +69,12 @@ public final class ReadApi {
                                 "document " + ApiException.quoteInput(documentId) + " does not exist");
                     }
                     Change document = response.getDocument();
-                    boolean large = document.getPageText().size()
-                                    + document.getHeader().getChunkList().size()
-                            > MAX_INLINE_PAGE_BYTES;
+                    long responseBytes = estimateResponseBytes(document);
+                    request.reserveResponseBytes(responseBytes);
                     return CompletableFuture.supplyAsync(
                             () -> JsonOutput.createVersionedResponse(
                                     document.getVersion(), json -> writeDocument(json, documentId, response)),
-                            large ? workerExecutor : Runnable::run);
+                            responseBytes > MAX_INLINE_RESPONSE_BYTES ? workerExecutor : Runnable::run);
                 });
     }
 
@@ -136,6 +135,14 @@ public final class ReadApi {
                                 response.hasNextAfterKey() ? encodeCursor(response.getNextAfterKey()) : null);
                     }));
                 });
+    }
+
+    /** The response holds the text twice: whole and in chunks. */
+    private static long estimateResponseBytes(Change document) {
+        ChunkList chunks = new ChunkList(document.getHeader().getChunkList());
+        int lastIndex = chunks.getChunkCount() - 1;
+        long textBytes = lastIndex < 0 ? 0 : (long) chunks.getStartByte(lastIndex) + chunks.getLengthBytes(lastIndex);
+        return document.getSerializedSize() + 2 * textBytes;
     }
 
     private static void writeEntry(JsonGenerator json, ListDocumentsResponse.Entry entry) throws IOException {

@@ -1,5 +1,6 @@
 package com.worthwise.gateway.document;
 
+import com.google.protobuf.ByteString;
 import com.worthwise.gateway.http.ApiRequest;
 import com.worthwise.gateway.http.JsonInput;
 import com.worthwise.gateway.http.JsonOutput;
@@ -19,7 +20,9 @@ public final class WriteApi {
     }
 
     public CompletableFuture<HttpResponse> putDocument(ApiRequest request) {
-        WriteOperation operation = parseFields(request).buildPut(request.createDocumentKey());
+        ByteString key = request.createDocumentKey();
+        writer.requirePutCapacity(key);
+        WriteOperation operation = parseFields(request).buildPut(key);
         int chunkCount = ChunkList.countChunks(operation.getPut().getHeader().getChunkList());
         return writer.writeOperation(operation)
                 .thenApply(version -> JsonOutput.createVersionedResponse(version, json -> {
@@ -34,7 +37,7 @@ public final class WriteApi {
 
     public CompletableFuture<HttpResponse> deleteDocument(ApiRequest request) {
         request.requireEmptyBody();
-        OperationFields fields = new OperationFields();
+        OperationFields fields = new OperationFields(false);
         fields.setIfVersion(request.findIfMatchVersion());
         fields.setSourceVersion(request.findIntegerParameter("source_version", 0, JsonInput.MAX_VERSION));
         return writeOperation(fields.buildDelete(request.createDocumentKey()));
@@ -67,7 +70,7 @@ public final class WriteApi {
     }
 
     private static OperationFields parseFields(ApiRequest request) {
-        OperationFields fields = new OperationFields();
+        OperationFields fields = new OperationFields(false);
         fields.setIfVersion(request.findIfMatchVersion());
         request.parseBody(fields::readField);
         return fields;

@@ -40,9 +40,14 @@ sealed interface WriteOutcome {
                         "the backlog of changes that wait to become searchable is at its bound");
             case DISK_FULL ->
                 createFailure(ErrorCode.OVERLOADED, "the disk of the workspace's log partition is nearly full");
+            case STORE_LAGGING -> new Failed(createStoreLagError());
             case MOVED, UNRECOGNIZED ->
                 new Failed(ApiException.ofUnknownOutcome("unexpected outcome " + result.getOutcomeValue(), false));
         };
+    }
+
+    static ApiException createStoreLagError() {
+        return new ApiException(ErrorCode.OVERLOADED, "a store applies the workspace's changes more slowly than they arrive");
     }
 
     private static WriteOutcome createFailure(ErrorCode code, String detail) {

@@ -2,6 +2,7 @@ package com.worthwise.gateway.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.function.LongConsumer;
 import com.google.protobuf.ByteString;
 import com.worthwise.protocol.Keys;
 import com.worthwise.runtime.http.HttpRequest;
@@ -23,6 +24,7 @@ public final class ApiRequest {
 
     private final HttpRequest request;
     private final Map<String, String> parameters = new HashMap<>();
+    private LongConsumer byteReserver = _ -> {};
 
     /**
      * @param encodedPathParameters the percent-encoded IDs in the path, by name
@@ -41,6 +43,16 @@ public final class ApiRequest {
         if (queryStart >= 0) {
             parseQuery(request.uri().substring(queryStart + 1), acceptedInputs);
         }
+    }
+
+    /** Sets the function that charges memory to the pool which admitted this request. */
+    public void setByteReserver(LongConsumer byteReserver) {
+        this.byteReserver = byteReserver;
+    }
+
+    /** Reserves memory for a response of about {@code byteCount}, or throws a refusal. */
+    public void reserveResponseBytes(long byteCount) {
+        byteReserver.accept(byteCount);
     }
 
     public String getPathParameter(String name) {

@@ -26,6 +26,7 @@ public final class SearchApi {
     private static final Duration MIN_VERSION_POLL_INTERVAL = Duration.ofMillis(50);
 
     private static final int MAX_INLINE_HIT_COUNT = 100;
+    private static final long TYPICAL_HIT_BYTES = 1024;
 
     private final SearchContext context;
     private final QueryEmbedder queryEmbedder;
@@ -50,6 +51,7 @@ public final class SearchApi {
 
     public CompletableFuture<HttpResponse> searchWorkspace(ApiRequest request) {
         SearchQuery query = SearchQuery.parseRequest(request, dimensions);
+        request.reserveResponseBytes(TYPICAL_HIT_BYTES * query.getTopK());
         long deadlineMillis = context.getNowMillis() + query.getTimeoutMillis();
         SearchVectorsRequest.Builder template = SearchVectorsRequest.newBuilder()
                 .setWorkspaceKey(request.createWorkspaceKey())

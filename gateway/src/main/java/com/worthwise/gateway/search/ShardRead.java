@@ -25,6 +25,9 @@ final class ShardRead<Q extends MessageLite, R extends MessageLite> {
     /** How long a replica waits for {@code minVersion} in one attempt. */
     private static final int MAX_WAIT_MILLIS = 200;
 
+    /** A read may wait for a thread for half of its time, which leaves time for another replica, or for this long. */
+    private static final int MIN_QUEUE_MILLIS = 100;
+
     /** A responsive node gets this many hedge delays before a budgeted hedge. */
     private static final int SLOW_READ_DELAY_COUNT = 4;
 
@@ -126,6 +129,7 @@ final class ShardRead<Q extends MessageLite, R extends MessageLite> {
                 .setShardEpoch(shard.getEpoch())
                 .setMinVersion(minVersion)
                 .setMaxWaitMillis((int) Math.min(MAX_WAIT_MILLIS, remainingMillis / 2))
+.setMaxQueueMillis((int) Math.max(MIN_QUEUE_MILLIS, remainingMillis / 2))
                 .build();
         context.environment()
                 .getTransport()

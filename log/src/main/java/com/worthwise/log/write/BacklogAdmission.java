@@ -10,11 +10,14 @@ import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.WriteOperation;
+import com.worthwise.protocol.message.WriteResult.Outcome;
+import com.worthwise.routing.CongestionWindow;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides, before an entry is proposed, which of its puts the backlog bounds refuse. Owned by the group's event loop.
@@ -31,6 +34,11 @@ final class BacklogAdmission {
      */
     private static final long UNUSED_CAPACITY_FACTOR = 4;
 
+    /** A congested store shard may have this share of the allowed lag waiting. */
+    private static final long WINDOW_PERCENT = 80;
+    /** Smaller, so that an import leaves room for edits. */
+    private static final long BULK_WINDOW_PERCENT = 60;
+
     private final WriteLimits limits;
     private final PartitionState state;
     private final BacklogTracker tracker;
@@ -43,13 +51,16 @@ final class BacklogAdmission {
     }
 
     /** Starts the admission of one entry. Release the result when the entry has applied or failed. */
-    Reservation openReservation() {
+    Reservation openReservation(long nowMillis) {
         long partitionChunkCount = tracker.getChunkCount();
+        long version = state.getApplied().getAppliedVersion();
         for (Reservation reservation : reservations) {
             partitionChunkCount += reservation.chunkCount;
+            version += reservation.operationCount;
         }
         long minVersion = state.getApplied().getAppliedVersion() - limits.maxStoreLagVersions() + 1;
-        Reservation reservation = new Reservation(partitionChunkCount, tracker.listLaggingRanges(minVersion));
+        Reservation reservation =
+                new Reservation(partitionChunkCount, version, tracker.listLaggingRanges(minVersion), nowMillis);
         reservations.addLast(reservation);
         return reservation;
     }
@@ -69,18 +80,59 @@ final class BacklogAdmission {
     /** The chunks that the admitted puts of one unapplied entry can add. */
     final class Reservation {
         private final long earlierChunkCount;
+        private final long earlierVersion;
         private final List<KeyRange> laggingRanges;
+        private final long nowMillis;
+        private final List<ShardBacklog> congestedShards;
         private final Map<ByteString, Long> chunkCountsByWorkspace = new HashMap<>();
         private final Map<ByteString, ByteString> chunkListsByDocument = new HashMap<>();
         private long chunkCount;
+        private int operationCount;
 
-        private Reservation(long earlierChunkCount, List<KeyRange> laggingRanges) {
+        private Reservation(long earlierChunkCount, long earlierVersion, List<KeyRange> laggingRanges, long nowMillis) {
+            this.earlierVersion = earlierVersion;
+            this.nowMillis = nowMillis;
+            congestedShards = tracker.listCongestedShards(nowMillis);
             this.earlierChunkCount = earlierChunkCount;
             this.laggingRanges = laggingRanges;
         }
 
+        /** Returns the refusal of {@code operation}, or null after counting it. */
+        @Nullable
+        Outcome admitOperation(WriteOperation operation) {
+            if (operation.hasPut() && !fitsCongestionWindows(operation)) {
+                return Outcome.STORE_LAGGING;
+            }
+            if (!reserveChunks(operation)) {
+                return Outcome.BACKLOG_FULL;
+            }
+            operationCount++;
+            return null;
+        }
+
+        List<KeyRange> listCongestedRanges() {
+            return congestedShards.stream()
+                    .map(shard -> shard.getShard().getRange())
+                    .distinct()
+                    .toList();
+        }
+
+        private boolean fitsCongestionWindows(WriteOperation put) {
+            for (ShardBacklog shard : congestedShards) {
+                CongestionWindow window = shard.getWindow();
+                long waitingCount = earlierVersion + operationCount - window.getCompletedCount();
+                long windowMillis =
+                        limits.maxStoreLag().toMillis() * (put.getBulk() ? BULK_WINDOW_PERCENT : WINDOW_PERCENT) / 100;
+                if (KeyRanges.containsKey(shard.getShard().getRange(), put.getKey())
+                        && !window.admitWork(waitingCount, windowMillis, nowMillis)) {
+                    return false;
+                }
+            }
+            return true;
+        }
+
         /** Returns false if {@code operation} is a put that adds a chunk to a full backlog. */
-        boolean admitOperation(WriteOperation operation) {
+        private boolean reserveChunks(WriteOperation operation) {
             if (!operation.hasPut() && !operation.hasDelete()) {
                 return true;
             }

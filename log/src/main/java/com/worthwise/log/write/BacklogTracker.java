@@ -12,6 +12,8 @@ import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.ReportBacklogRequest;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.ShardDescriptor;
+import com.worthwise.routing.CounterHistory;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,9 +29,11 @@ final class BacklogTracker {
     private static final int MAX_SEARCHED_PAIR_COUNT = 4096;
 
     private final NavigableMap<ByteString, ShardBacklog> vectorShardsByStartKey = new TreeMap<>(Keys::compareKeys);
+    private final CounterHistory appliedVersions;
     private Map<Long, ShardBacklog> shardsById = new LinkedHashMap<>();
 
-    BacklogTracker(AppliedState applied) {
+    BacklogTracker(AppliedState applied, Duration maxStoreLag) {
+        appliedVersions = new CounterHistory(maxStoreLag.toMillis(), applied.getAppliedVersion());
         updateShards(applied);
     }
 
@@ -75,6 +79,8 @@ final class BacklogTracker {
                 && backlog.getShard().getReplicasList().stream()
                         .anyMatch(replica -> replica.getReplicaId() == report.getReplicaId())) {
             backlog.handleReport(report, nowMillis);
+            boolean late = report.getAppliedVersion() < appliedVersions.getEarlierValue(nowMillis);
+            backlog.getWindow().recordProgress(report.getAppliedVersion(), late, nowMillis);
         }
     }
 
@@ -84,7 +90,10 @@ final class BacklogTracker {
     }
 
     /** Adds the new chunks of applied puts, and cancels the backlog of deleted workspaces. */
-    void recordWrites(AppliedWrites writes) {
+    void recordWrites(AppliedWrites writes, long nowMillis) {
+        if (!writes.changes().isEmpty()) {
+            appliedVersions.recordValue(writes.changes().getLast().getVersion(), nowMillis);
+        }
         for (int index = 0; index < writes.changes().size(); index++) {
             Change change = writes.changes().get(index);
             if (change.getKind() == Change.Kind.WORKSPACE_DELETION) {
@@ -123,6 +132,17 @@ final class BacklogTracker {
             chunkCount += Math.max(0, shard.getChunkCount(workspaceKey));
         }
         return chunkCount;
+    }
+
+    /** Returns the shards, of any store, that apply changes more slowly than they arrive. */
+    List<ShardBacklog> listCongestedShards(long nowMillis) {
+        List<ShardBacklog> congested = new ArrayList<>();
+        for (ShardBacklog shard : shardsById.values()) {
+            if (shard.getWindow().isCongested(nowMillis)) {
+                congested.add(shard);
+            }
+        }
+        return congested;
     }
 
     /** Returns the ranges of the shards, of any store, whose best replica has not applied {@code minVersion}. */

@@ -68,7 +68,7 @@ public final class LeaderWriter {
         clock = context.clock();
         queue = new WriteQueue(context.limits().maxQueuedBytes());
         statistics = new WriteStatistics(clock.getMonotonicMillis());
-        tracker = new BacklogTracker(state.getApplied());
+        tracker = new BacklogTracker(state.getApplied(), context.limits().maxStoreLag());
         admission = new BacklogAdmission(context.limits(), state, tracker);
         lastProposalNanos = clock.getMonotonicNanos() - MIN_TICK_INTERVAL_NANOS;
         if (state.getApplied().position().getNearBacklogBound()) {
@@ -111,7 +111,7 @@ public final class LeaderWriter {
 
     /** Accounts for the writes of a command that has just been applied. */
     public void recordWrites(AppliedWrites writes) {
-        tracker.recordWrites(writes);
+        tracker.recordWrites(writes, clock.getMonotonicMillis());
         for (Change change : writes.changes()) {
             statistics.recordWrite(Keys.getWorkspaceKey(change.getKey()));
         }
@@ -174,7 +174,7 @@ public final class LeaderWriter {
     }
 
     private void proposeEntry(List<QueuedWrite> writes) {
-        BacklogAdmission.Reservation reservation = admission.openReservation();
+        BacklogAdmission.Reservation reservation = admission.openReservation(clock.getMonotonicMillis());
         LogCommand.Builder command = LogCommand.newBuilder();
         // For each operation in order, its refusal, or null if it is in the command.
         List<@Nullable Outcome> refusals = new ArrayList<>();
@@ -196,7 +196,7 @@ public final class LeaderWriter {
         }
         if (command.getOperationsCount() == 0) {
             reservation.release();
-            completeWrites(writes, refusals, List.of());
+            completeWrites(writes, refusals, List.of(), reservation);
             return;
         }
         context.metrics().recordEntry(command.getOperationsCount());
@@ -207,7 +207,7 @@ public final class LeaderWriter {
             if (failure == null) {
                 // The tracker has just counted these chunks, and no admission may count them twice.
                 reservation.release();
-                completeWrites(writes, refusals, applied.results());
+                completeWrites(writes, refusals, applied.results(), reservation);
             } else {
                 failWrites(writes, RpcException.fromFailure(failure));
             }
@@ -230,7 +230,7 @@ public final class LeaderWriter {
         if (operation.hasPut() && context.diskNearlyFull().getAsBoolean()) {
             return Outcome.DISK_FULL;
         }
-        return reservation.admitOperation(operation) ? null : Outcome.BACKLOG_FULL;
+        return reservation.admitOperation(operation);
     }
 
     private <R> CompletableFuture<R> proposeCommand(LogCommand.Builder command, Class<R> resultType) {
@@ -241,7 +241,11 @@ public final class LeaderWriter {
         return group.proposeCommand(command.build().toByteString(), resultType);
     }
 
-    private void completeWrites(List<QueuedWrite> writes, List<@Nullable Outcome> refusals, List<WriteResult> results) {
+    private void completeWrites(
+            List<QueuedWrite> writes,
+            List<@Nullable Outcome> refusals,
+            List<WriteResult> results,
+            BacklogAdmission.Reservation reservation) {
         AppliedState applied = state.getApplied();
         Iterator<@Nullable Outcome> nextRefusal = refusals.iterator();
         Iterator<WriteResult> nextResult = results.iterator();
@@ -256,6 +260,8 @@ public final class LeaderWriter {
                 context.metrics().recordOutcome(result.getOutcome());
                 if (result.getOutcome() == Outcome.MOVED) {
                     response.setPartition(applied.partition());
+                } else if (result.getOutcome() == Outcome.STORE_LAGGING && response.getLaggingRangesCount() == 0) {
+                    response.addAllLaggingRanges(reservation.listCongestedRanges());
                 }
             }
             write.response().complete(response.build());

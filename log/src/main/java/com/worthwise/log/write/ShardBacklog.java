@@ -3,6 +3,7 @@ package com.worthwise.log.write;
 import com.google.protobuf.ByteString;
 import com.worthwise.protocol.message.ReportBacklogRequest;
 import com.worthwise.protocol.message.ShardDescriptor;
+import com.worthwise.routing.CongestionWindow;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
@@ -26,6 +27,7 @@ final class ShardBacklog {
     private final Deque<Addition> additions = new ArrayDeque<>();
     private final Map<ByteString, Long> addedCountsByWorkspace = new HashMap<>();
     private final Map<ByteString, Long> reportedCountsByWorkspace = new HashMap<>();
+    private final CongestionWindow window = new CongestionWindow(0);
     private ShardDescriptor shard;
     private long addedCount;
     private long reportedCount;
@@ -48,6 +50,11 @@ final class ShardBacklog {
 
     void setShard(ShardDescriptor newShard) {
         shard = newShard;
+    }
+
+    /** Returns the window whose completed count is the highest version that any replica has reported. */
+    CongestionWindow getWindow() {
+        return window;
     }
 
     boolean hasReport() {

@@ -8,4 +8,5 @@ public record WriteLimits(
         long maxQueuedBytes,
         long maxWorkspaceChunkCount,
         long maxPartitionChunkCount,
-        long maxStoreLagVersions) {}
+        long maxStoreLagVersions,
+        Duration maxStoreLag) {}

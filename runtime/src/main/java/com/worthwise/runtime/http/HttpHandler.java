@@ -19,4 +19,12 @@ public interface HttpHandler {
     default @Nullable HttpResponse screenRequest(String method, String uri, HttpHeaders headers) {
         return null;
     }
+
+    /**
+     * Returns a response that refuses a request, or null for one that must be served even now. The server calls this
+     * before it reads the body, and only while its network thread is overloaded.
+     */
+    default @Nullable HttpResponse shedRequest(String method, String uri) {
+        return null;
+    }
 }

@@ -1,6 +1,7 @@
 package com.worthwise.runtime.http;
 
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -17,6 +18,7 @@ import io.netty.handler.timeout.IdleStateEvent;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +32,9 @@ import org.slf4j.LoggerFactory;
 final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject> {
     private static final Logger LOGGER = LoggerFactory.getLogger(HttpServerConnection.class);
     private static final int SCREENED_BODY_BYTES = 64 << 10;
+    /** A smaller response fits the socket's send buffer or the channel's write limit. */
+    private static final int TRACKED_RESPONSE_BYTES = 64 << 10;
+
     private static final int MAX_PIPELINED_REQUEST_COUNT = 16;
     private static final HttpResponse MALFORMED = HttpResponse.ofProblem(
             400,
@@ -46,6 +51,7 @@ final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject>
             HttpResponse.ofProblem(504, "outcome_unknown", "the server failed while it handled the request", false);
 
     private final HttpServerConnections server;
+    private final ThreadLoad load;
     private final boolean admitted;
     private final Queue<Exchange> queuedExchanges = new ArrayDeque<>();
     private @Nullable Exchange receivingExchange;
@@ -71,7 +77,8 @@ final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject>
     }
 
     /** A connection that is not {@code admitted} answers its first request with 429 and closes. */
-    HttpServerConnection(HttpServerConnections server, boolean admitted) {
+    HttpServerConnection(HttpServerConnections server, ThreadLoad load, boolean admitted) {
+        this.load = load;
         this.admitted = admitted;
         this.server = server;
     }
@@ -139,7 +146,11 @@ final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject>
             return;
         }
         long contentLength = HttpUtil.getContentLength(exchange.head, 0L);
-        if (contentLength > SCREENED_BODY_BYTES || HttpUtil.isTransferEncodingChunked(exchange.head)) {
+        if (isExcessRequest(context)) {
+            exchange.refusal = server.getHandler().shedRequest(exchange.method, exchange.uri);
+        }
+        if (exchange.refusal == null
+                && (contentLength > SCREENED_BODY_BYTES || HttpUtil.isTransferEncodingChunked(exchange.head))) {
             exchange.refusal =
                     server.getHandler().screenRequest(exchange.method, exchange.uri, exchange.head.headers());
         }
@@ -156,6 +167,22 @@ final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject>
         if (expectsContinue) {
             context.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
         }
+    }
+
+    private boolean isExcessRequest(ChannelHandlerContext context) {
+        long nowMillis = getNowMillis();
+        if (load.startProbe(nowMillis)) {
+            context.executor()
+                    .schedule(
+                            () -> load.finishProbe(getNowMillis()),
+                            ThreadLoad.PROBE_INTERVAL_MILLIS,
+                            TimeUnit.MILLISECONDS);
+        }
+        return load.countRequest(nowMillis);
+    }
+
+    private static long getNowMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
     }
 
     /** Raises the reservation of {@code exchange} to {@code bodyBytes}, or returns the refusal. */
@@ -214,13 +241,18 @@ final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject>
                 Unpooled.wrappedBuffer(response.body()));
         response.headers().forEach(message.headers()::add);
         message.headers().setInt(HttpHeaderNames.CONTENT_LENGTH, response.body().length);
+        HttpUtil.setKeepAlive(message, keepAlive);
+        boolean tracked = response.body().length > TRACKED_RESPONSE_BYTES;
+        ChannelFuture write =
+                context.writeAndFlush(message, keepAlive && !tracked ? context.voidPromise() : context.newPromise());
+        if (tracked) {
+            server.getUnsentResponses().trackWrite(write, response.body().length);
+        }
         if (keepAlive) {
-            context.writeAndFlush(message, context.voidPromise());
             responding = false;
             serveNextRequest(context);
         } else {
-            HttpUtil.setKeepAlive(message, false);
-            context.writeAndFlush(message).addListener(ChannelFutureListener.CLOSE);
+            write.addListener(ChannelFutureListener.CLOSE);
         }
     }
 }

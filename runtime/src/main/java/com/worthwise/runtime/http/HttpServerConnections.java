@@ -7,11 +7,14 @@ import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.timeout.IdleStateHandler;
+import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** What the HTTP connections of one server share: the handler, and the memory budget for request bodies. */
+/** What the HTTP connections of one server share: the handler, the memory budgets and the load of threads. */
 public final class HttpServerConnections {
     private static final int IDLE_TIMEOUT_SECONDS = 120;
     private static final int MAX_HEAD_BYTES = 32 << 10;
@@ -22,6 +25,8 @@ public final class HttpServerConnections {
             Math.max(2L * HttpHandler.MAX_BODY_BYTES, Runtime.getRuntime().maxMemory() / 8);
     private final int maxConnectionCount = ProcessResources.getMaxConnectionCount();
     private final AtomicLong bufferedBytes = new AtomicLong();
+    private final UnsentResponses unsentResponses = new UnsentResponses(2 * maxBufferedBytes);
+    private final Map<EventExecutor, ThreadLoad> loadsByThread = new ConcurrentHashMap<>();
     private volatile boolean draining;
 
     public HttpServerConnections(HttpHandler handler) {
@@ -37,7 +42,10 @@ public final class HttpServerConnections {
                         .setMaxInitialLineLength(MAX_HEAD_BYTES)
                         .setMaxHeaderSize(MAX_HEAD_BYTES)
                         .setMaxChunkSize(HttpHandler.MAX_BODY_BYTES)),
-                new HttpServerConnection(this, channels.size() <= maxConnectionCount));
+                new HttpServerConnection(
+                        this,
+                        loadsByThread.computeIfAbsent(pipeline.channel().eventLoop(), _ -> new ThreadLoad()),
+                        channels.size() <= maxConnectionCount));
     }
 
     /**
@@ -56,6 +64,10 @@ public final class HttpServerConnections {
 
     HttpHandler getHandler() {
         return handler;
+    }
+
+    UnsentResponses getUnsentResponses() {
+        return unsentResponses;
     }
 
     boolean isDraining() {

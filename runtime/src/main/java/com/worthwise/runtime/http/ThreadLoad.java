@@ -1,0 +1,76 @@
+package com.worthwise.runtime.http;
+
+/**
+ * Detects that a network thread has more requests than it can serve. Confined to that thread.
+ *
+ * <p>Such requests wait in socket buffers, where no admission limit sees them, and they delay the RPCs of the same
+ * thread, Raft's included. So a probe task measures how late the thread runs it. When every probe has been late for a
+ * second, the requests that are read while a probe is overdue should be refused, which keeps each pass over the sockets
+ * short. That ends with a second in which few were.
+ */
+final class ThreadLoad {
+    static final long PROBE_INTERVAL_MILLIS = 10;
+
+    private static final long LATE_PROBE_MILLIS = 80;
+    private static final long OBSERVATION_MILLIS = 1000;
+    /** One long pause, such as a garbage collection, is not an overload. */
+    private static final int MIN_LATE_PROBE_COUNT = 4;
+
+    private static final int MIN_EXCESS_PERCENT = 5;
+
+    private boolean probePending;
+    private long probeDueMillis;
+    private int lateProbeCount;
+    private boolean overloaded;
+    private long periodStartMillis;
+    private int requestCount;
+    private int excessCount;
+
+    /** Returns true if the caller must call {@link #finishProbe} after {@link #PROBE_INTERVAL_MILLIS}. */
+    boolean startProbe(long nowMillis) {
+        if (probePending) {
+            return false;
+        }
+        if (nowMillis - probeDueMillis > OBSERVATION_MILLIS && !overloaded) {
+            lateProbeCount = 0;
+        }
+        probePending = true;
+        probeDueMillis = nowMillis + PROBE_INTERVAL_MILLIS;
+        return true;
+    }
+
+    void finishProbe(long nowMillis) {
+        probePending = false;
+        if (overloaded) {
+            if (nowMillis - periodStartMillis >= OBSERVATION_MILLIS) {
+                overloaded = 100L * excessCount >= (long) MIN_EXCESS_PERCENT * requestCount;
+                startPeriod(nowMillis);
+            }
+        } else if (nowMillis - probeDueMillis < LATE_PROBE_MILLIS) {
+            lateProbeCount = 0;
+        } else if (lateProbeCount++ == 0) {
+            periodStartMillis = nowMillis;
+        } else if (lateProbeCount >= MIN_LATE_PROBE_COUNT && nowMillis - periodStartMillis >= OBSERVATION_MILLIS) {
+            overloaded = true;
+            startPeriod(nowMillis);
+        }
+    }
+
+    /** Counts a request that is read after {@link #startProbe}, and returns true if it exceeds the capacity. */
+    boolean countRequest(long nowMillis) {
+        if (!overloaded) {
+            return false;
+        }
+        boolean excess = nowMillis > probeDueMillis;
+        requestCount++;
+        excessCount += excess ? 1 : 0;
+        return excess;
+    }
+
+    private void startPeriod(long nowMillis) {
+        periodStartMillis = nowMillis;
+        lateProbeCount = 0;
+        requestCount = 0;
+        excessCount = 0;
+    }
+}

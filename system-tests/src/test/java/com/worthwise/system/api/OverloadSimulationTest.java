@@ -1,0 +1,171 @@
+package com.worthwise.system.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.worthwise.protocol.message.FetchChangesResponse;
+import com.worthwise.protocol.message.WriteRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Offers three times what one stage can do. The network delays each message by the time of its work. */
+class OverloadSimulationTest {
+    private static final int CAPACITY_PER_SECOND = 250;
+    private static final int TICKS_PER_SECOND = 10;
+    private static final long OPERATION_NANOS = 1_000_000_000 / CAPACITY_PER_SECOND;
+
+    private final SimulatedApi api =
+            new SimulatedApi(3, Map.of("log.initial_partition_count", "1", "store.batch_size", "4KiB"));
+    private final TestWorkspace workspace = api.workspace;
+    private final List<CompletableFuture<Reply>> allPuts = new ArrayList<>();
+    private int pageCount;
+    private long logBusyUntilNanos;
+
+    /** The responses to an interval of traffic. */
+    private record Traffic(List<CompletableFuture<Reply>> puts, List<CompletableFuture<Reply>> updates) {}
+
+    @Test
+    void slowTextStoreLimitsPutsToItsRateAndStaysCurrent() {
+        limitTextStore();
+        sendTraffic(3 * CAPACITY_PER_SECOND, 20);
+        Traffic overload = sendTraffic(3 * CAPACITY_PER_SECOND, 5);
+
+        long startMillis = api.getNowMillis();
+        long version = workspace.patchDocument("first", "{'title': 'new'}").getVersion();
+        waitForFreshness(version);
+        assertThat(api.getNowMillis() - startMillis).isLessThan(2500);
+        assertSteadyOverload(overload, 5);
+        assertRecovery();
+    }
+
+    @Test
+    void slowLogLimitsPutsToItsRate() {
+        workspace.putText("first", "apple");
+        api.simulation.getNetwork().setInterceptor((message, deliver) -> {
+            if (message.payload() instanceof WriteRequest request) {
+                long nowNanos = api.simulation.getNowNanos();
+                logBusyUntilNanos =
+                        Math.max(logBusyUntilNanos, nowNanos) + request.getOperationsCount() * OPERATION_NANOS;
+                api.simulation.schedule(Duration.ofNanos(logBusyUntilNanos - nowNanos), () -> deliver.accept(request));
+            } else {
+                deliver.accept(message.payload());
+            }
+        });
+        sendTraffic(3 * CAPACITY_PER_SECOND, 20);
+        Traffic overload = sendTraffic(3 * CAPACITY_PER_SECOND, 5);
+
+        long startMillis = api.getNowMillis();
+        workspace.patchDocument("first", "{'title': 'new'}").requireSuccess();
+        assertThat(api.getNowMillis() - startMillis).isLessThan(2000);
+        assertSteadyOverload(overload, 5);
+        assertRecovery();
+    }
+
+    @Test
+    void importSlowsDownWithoutRefusalsAndLeavesRoomForEdits() {
+        limitTextStore();
+        long startMillis = api.getNowMillis();
+        int batchCount = 40;
+        for (int batch = 0; batch < batchCount; batch++) {
+            List<Map<String, Object>> operations = IntStream.range(0, 100)
+                    .mapToObj(_ -> workspace.createOperation("put", "page-" + pageCount++, "text", "apple"))
+                    .toList();
+            CompletableFuture<Reply> reply =
+                    api.client.startRequest("POST", "/v1/batch", Map.of("operations", operations));
+            workspace.putText("first", "edit " + batch);
+            assertThat(api.client.waitForReply(reply).requireSuccess().path("results"))
+                    .allMatch(result -> result.path("status").asInt() == 200);
+            api.simulation.runFor(Duration.ofMillis(100));
+        }
+
+        long storeMillis = 1000L * pageCount / CAPACITY_PER_SECOND;
+        assertThat(api.getNowMillis() - startMillis).isBetween(storeMillis - 2000, storeMillis * 3 / 2);
+    }
+
+    @Test
+    void storeThatAppliesNothingRefusesNoPut() {
+        workspace.putText("first", "apple");
+        api.stallFeed("text");
+
+        assertThat(countAcknowledged(sendTraffic(CAPACITY_PER_SECOND, 10).puts()))
+                .isEqualTo(pageCount);
+    }
+
+    private void limitTextStore() {
+        workspace.putText("first", "apple");
+        api.simulation.getNetwork().setInterceptor((message, deliver) -> {
+            if (message.payload() instanceof FetchChangesResponse batch
+                    && message.receiver().startsWith("text")) {
+                api.simulation.schedule(
+                        Duration.ofNanos(batch.getChangesCount() * OPERATION_NANOS), () -> deliver.accept(batch));
+            } else {
+                deliver.accept(message.payload());
+            }
+        });
+    }
+
+    /** Sends puts of new pages, and in each tick one patch or delete, without waiting for responses. */
+    private Traffic sendTraffic(int putsPerSecond, int seconds) {
+        Traffic traffic = new Traffic(new ArrayList<>(), new ArrayList<>());
+        for (int tick = 0; tick < seconds * TICKS_PER_SECOND; tick++) {
+            traffic.updates()
+                    .add(
+                            tick % 2 == 0
+                                    ? api.client.startRequest("DELETE", workspace.getDocumentPath("absent"), "")
+                                    : api.client.startRequest(
+                                            "PATCH", workspace.getDocumentPath("first"), "{'title': 'a'}"));
+            for (int index = 0; index < putsPerSecond / TICKS_PER_SECOND; index++) {
+                String path = workspace.getDocumentPath("page-" + pageCount++);
+                traffic.puts().add(api.client.startRequest("PUT", path, "{'text': 'apple'}"));
+                api.simulation.runFor(Duration.ofSeconds(1).dividedBy(putsPerSecond));
+            }
+        }
+        allPuts.addAll(traffic.puts());
+        return traffic;
+    }
+
+    private void assertSteadyOverload(Traffic traffic, int seconds) {
+        assertThat(countAcknowledged(traffic.puts()) / seconds)
+                .isBetween(CAPACITY_PER_SECOND * 7 / 10, CAPACITY_PER_SECOND * 5 / 4);
+        traffic.updates().forEach(update -> api.client.waitForReply(update).requireSuccess());
+    }
+
+    private void assertRecovery() {
+        sendTraffic(CAPACITY_PER_SECOND / 2, 3);
+        List<CompletableFuture<Reply>> puts =
+                sendTraffic(CAPACITY_PER_SECOND / 2, 3).puts();
+        assertThat(countAcknowledged(puts)).isEqualTo(puts.size());
+        assertThat(workspace
+                        .getWorkspace()
+                        .requireSuccess()
+                        .path("document_count")
+                        .asInt())
+                .as("a refused put writes nothing")
+                .isEqualTo(1 + countAcknowledged(allPuts));
+    }
+
+    /** Also requires that every other response is 429 with Retry-After. */
+    private int countAcknowledged(List<CompletableFuture<Reply>> puts) {
+        int count = 0;
+        for (CompletableFuture<Reply> put : puts) {
+            Reply reply = api.client.waitForReply(put);
+            if (reply.status() == 200) {
+                count++;
+            } else {
+                reply.requireProblem(429, "overloaded");
+            }
+        }
+        return count;
+    }
+
+    private void waitForFreshness(long version) {
+        for (int attempt = 0; workspace.getWorkspace().getFreshness("searchable_version") < version; attempt++) {
+            assertThat(attempt).isLessThan(1000);
+            api.simulation.runFor(Duration.ofMillis(100));
+        }
+    }
+}
