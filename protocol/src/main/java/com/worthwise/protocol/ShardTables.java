@@ -4,6 +4,7 @@ import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.PartitionDescriptor;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.ShardDescriptor;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 
@@ -15,9 +16,13 @@ public final class ShardTables {
 
     /** Returns the current shards of {@code store} that overlap {@code range}. */
     public static List<ShardDescriptor> findShards(PartitionDescriptor partition, Role store, KeyRange range) {
-        return partition.getShardsList().stream()
-                .filter(shard -> shard.getStore() == store && KeyRanges.isOverlapping(shard.getRange(), range))
-                .toList();
+        List<ShardDescriptor> shards = new ArrayList<>(1);
+        for (ShardDescriptor shard : partition.getShardsList()) {
+            if (shard.getStoreValue() == store.getNumber() && KeyRanges.isOverlapping(shard.getRange(), range)) {
+                shards.add(shard);
+            }
+        }
+        return shards;
     }
 
     /** Returns the name of {@code role} in the HTTP API, the command line and metrics. */

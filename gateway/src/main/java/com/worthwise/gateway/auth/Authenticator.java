@@ -7,6 +7,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.gateway.http.ApiException;
 import com.worthwise.gateway.http.ErrorCode;
 import com.worthwise.protocol.message.ApiKey;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -16,16 +17,31 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
-/** Maps bearer tokens to permissions. Thread-safe. Lookups are by hash, so their timing reveals nothing about a key. */
+/** Maps bearer tokens to permissions. Thread-safe. Lookups are by hash and comparisons take constant time, so their timing does not reveal a key. */
 public final class Authenticator {
     private static final String BEARER_PREFIX = "Bearer ";
     private static final String KEY_PREFIX = "wwk_";
     private static final int SECRET_BYTES = 32;
 
+    private static final int RECENT_KEY_COUNT = 256;
+
     private final ByteString administratorKeyHash;
+    private final AtomicReferenceArray<@Nullable RecentKey> recentKeys = new AtomicReferenceArray<>(RECENT_KEY_COUNT);
     private volatile @Nullable Map<ByteString, Permissions> permissionsByHash;
+
+    /** An accepted key with its hash. It saves the hashing only: permissions are looked up for every request. */
+    private static final class RecentKey {
+        final byte[] key;
+        final ByteString hash;
+
+        RecentKey(byte[] key, ByteString hash) {
+            this.key = key;
+            this.hash = hash;
+        }
+    }
 
     public Authenticator(String administratorKey) {
         if (administratorKey.isBlank()) {
@@ -69,12 +85,24 @@ public final class Authenticator {
     }
 
     public Permissions authenticateRequest(HttpHeaders headers) {
-        String authorization = headers.get("authorization");
+        String authorization = headers.get(HttpHeaderNames.AUTHORIZATION);
         if (authorization == null || !authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
             throw new ApiException(ErrorCode.UNAUTHORIZED, "the header Authorization: Bearer KEY is required");
         }
         String key = authorization.substring(BEARER_PREFIX.length()).strip();
+        byte[] keyBytes = key.getBytes(UTF_8);
+        int slot = Math.floorMod(key.hashCode(), RECENT_KEY_COUNT);
+        RecentKey recent = recentKeys.get(slot);
+        if (recent != null && MessageDigest.isEqual(keyBytes, recent.key)) {
+            return getPermissions(key, recent.hash);
+        }
         ByteString hash = hashKey(key);
+        Permissions permissions = getPermissions(key, hash);
+        recentKeys.set(slot, new RecentKey(keyBytes, hash));
+        return permissions;
+    }
+
+    private Permissions getPermissions(String key, ByteString hash) {
         if (hash.equals(administratorKeyHash)) {
             return Permissions.ADMINISTRATOR;
         }

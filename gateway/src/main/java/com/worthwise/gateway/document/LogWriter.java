@@ -45,7 +45,9 @@ public final class LogWriter {
 
     /** Returns the version of {@code operation} once it is durable, or fails with its {@link ApiException}. */
     CompletableFuture<Long> writeOperation(WriteOperation operation) {
-        return writeGroups(List.of(List.of(operation))).getFirst().thenApply(outcomes -> switch (outcomes.getFirst()) {
+        PendingWrite write = new PendingWrite(List.of(operation), getNowMillis() + timeout.toMillis());
+        routeWrite(write);
+        return write.getOutcomes().thenApply(outcomes -> switch (outcomes.getFirst()) {
             case WriteOutcome.Acknowledged acknowledged -> {
                 metrics.countEvent(GatewayMetrics.Event.ACKNOWLEDGED_WRITE);
                 yield acknowledged.version();
@@ -94,6 +96,11 @@ public final class LogWriter {
     }
 
     private void routeWrite(PendingWrite write) {
+        PartitionRoute knownRoute = context.router().findRoute(write.getKey());
+        if (knownRoute != null) {
+            enqueueWrite(knownRoute, write).requestFlush();
+            return;
+        }
         context.router().resolveRoute(write.getKey()).whenComplete((route, failure) -> {
             if (failure == null) {
                 enqueueWrite(route, write).requestFlush();

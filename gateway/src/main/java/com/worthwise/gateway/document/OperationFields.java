@@ -112,7 +112,8 @@ final class OperationFields {
     }
 
     private WriteOperation.Builder createBuilder(ByteString documentKey) {
-        WriteOperation.Builder operation = WriteOperation.newBuilder().setKey(documentKey).setBulk(bulk);
+        WriteOperation.Builder operation =
+                WriteOperation.newBuilder().setKey(documentKey).setBulk(bulk);
         if (ifVersion != null) {
             operation.setIfVersion(ifVersion);
         }

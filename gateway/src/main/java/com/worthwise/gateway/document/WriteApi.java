@@ -9,6 +9,7 @@ import com.worthwise.protocol.message.DeleteWorkspace;
 import com.worthwise.protocol.message.PutWorkspace;
 import com.worthwise.protocol.message.WriteOperation;
 import com.worthwise.runtime.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.util.concurrent.CompletableFuture;
 
 /** The requests that write one document or workspace. */
@@ -25,10 +26,8 @@ public final class WriteApi {
         WriteOperation operation = parseFields(request).buildPut(key);
         int chunkCount = ChunkList.countChunks(operation.getPut().getHeader().getChunkList());
         return writer.writeOperation(operation)
-                .thenApply(version -> JsonOutput.createVersionedResponse(version, json -> {
-                    json.writeNumberField("version", version);
-                    json.writeNumberField("chunk_count", chunkCount);
-                }));
+                .thenApply(version ->
+                        createResponse(version, "{\"version\":" + version + ",\"chunk_count\":" + chunkCount + "}"));
     }
 
     public CompletableFuture<HttpResponse> patchDocument(ApiRequest request) {
@@ -65,8 +64,12 @@ public final class WriteApi {
 
     private CompletableFuture<HttpResponse> writeOperation(WriteOperation operation) {
         return writer.writeOperation(operation)
-                .thenApply(version ->
-                        JsonOutput.createVersionedResponse(version, json -> json.writeNumberField("version", version)));
+                .thenApply(version -> createResponse(version, "{\"version\":" + version + "}"));
+    }
+
+    /** These bodies hold only integers, and setting up a JSON generator would cost more than the rest of the response. */
+    private static HttpResponse createResponse(long version, String body) {
+        return JsonOutput.createVersionedResponse(version, body.getBytes(StandardCharsets.US_ASCII));
     }
 
     private static OperationFields parseFields(ApiRequest request) {

@@ -47,7 +47,8 @@ sealed interface WriteOutcome {
     }
 
     static ApiException createStoreLagError() {
-        return new ApiException(ErrorCode.OVERLOADED, "a store applies the workspace's changes more slowly than they arrive");
+        return new ApiException(
+                ErrorCode.OVERLOADED, "a store applies the workspace's changes more slowly than they arrive");
     }
 
     private static WriteOutcome createFailure(ErrorCode code, String detail) {

@@ -2,10 +2,10 @@ package com.worthwise.gateway.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.function.LongConsumer;
 import com.google.protobuf.ByteString;
 import com.worthwise.protocol.Keys;
 import com.worthwise.runtime.http.HttpRequest;
+import io.netty.util.AsciiString;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -13,14 +13,21 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A request that was matched to a route, with its path and query parameters decoded. */
 public final class ApiRequest {
     public static final String IF_MATCH = "If-Match";
 
-    private static final List<String> CONDITIONAL_HEADERS =
-            List.of(IF_MATCH, "If-None-Match", "If-Modified-Since", "If-Unmodified-Since", "If-Range");
+    /** An {@link AsciiString} caches its hash, whereas a header lookup hashes a String each time. */
+    private static final AsciiString IF_MATCH_NAME = AsciiString.cached(IF_MATCH);
+
+    private static final List<AsciiString> CONDITIONAL_HEADERS = Stream.of(
+                    IF_MATCH, "If-None-Match", "If-Modified-Since", "If-Unmodified-Since", "If-Range")
+            .map(AsciiString::cached)
+            .toList();
 
     private final HttpRequest request;
     private final Map<String, String> parameters = new HashMap<>();
@@ -34,8 +41,8 @@ public final class ApiRequest {
         this.request = request;
         encodedPathParameters.forEach((name, encoded) ->
                 parameters.put(name, Identifiers.requireValid(decodeComponent(encoded, name), name)));
-        for (String header : CONDITIONAL_HEADERS) {
-            if (request.headers().contains(header) && !acceptedInputs.contains(header)) {
+        for (AsciiString header : CONDITIONAL_HEADERS) {
+            if (request.headers().contains(header) && !acceptedInputs.contains(header.toString())) {
                 throw ApiException.ofInvalidRequest("this request does not support the conditional header " + header);
             }
         }
@@ -78,7 +85,7 @@ public final class ApiRequest {
 
     /** Returns the version in the If-Match header, or null without one. */
     public @Nullable Long findIfMatchVersion() {
-        if (!request.headers().contains(IF_MATCH)) {
+        if (!request.headers().contains(IF_MATCH_NAME)) {
             return null;
         }
         String value = String.join(", ", request.headers().getAll(IF_MATCH)).strip();
@@ -133,6 +140,9 @@ public final class ApiRequest {
     private static String decodeComponent(String encoded, String name) {
         // The server maps each byte of the request line to one char.
         byte[] bytes = encoded.getBytes(StandardCharsets.ISO_8859_1);
+        if (encoded.indexOf('%') < 0 && JsonStrings.isAscii(bytes)) {
+            return encoded;
+        }
         int length = 0;
         for (int index = 0; index < bytes.length; index++) {
             byte value = bytes[index];

@@ -2,15 +2,12 @@ package com.worthwise.gateway.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
-import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.google.protobuf.UnsafeByteOperations;
-import com.worthwise.runtime.http.HttpHandler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
@@ -31,16 +28,7 @@ public final class JsonInput {
     /** The largest version and source version, 2^53 - 1. */
     public static final long MAX_VERSION = (1L << 53) - 1;
 
-    private static final JsonFactory FACTORY = JsonFactory.builder()
-            .disable(JsonFactory.Feature.CHARSET_DETECTION)
-            .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
-            .enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER)
-            .streamReadConstraints(StreamReadConstraints.builder()
-                    .maxStringLength(HttpHandler.MAX_BODY_BYTES)
-                    .build())
-            .build();
-
-    private final JsonParser parser;
+    private final BodyParser parser;
 
     /** Consumes the value of the field {@code name}. */
     @FunctionalInterface
@@ -48,14 +36,14 @@ public final class JsonInput {
         void readField(JsonInput input, String name) throws IOException;
     }
 
-    private JsonInput(JsonParser parser) {
+    private JsonInput(BodyParser parser) {
         this.parser = parser;
     }
 
     /** Passes each field of the object in {@code body} to {@code reader}. */
     public static void parseBody(byte[] body, FieldReader reader) {
         requireUtf8(body, "the request body");
-        try (JsonParser parser = FACTORY.createParser(body)) {
+        try (BodyParser parser = BodyParser.createParser(body)) {
             parser.nextToken();
             new JsonInput(parser).readObject("the request body", reader);
             if (parser.nextToken() != null) {
@@ -89,7 +77,7 @@ public final class JsonInput {
 
     /** Jackson accepts overlong forms and encoded surrogates, so bodies are checked before it parses them. */
     static void requireUtf8(byte[] bytes, String name) {
-        if (UnsafeByteOperations.unsafeWrap(bytes).isValidUtf8()) {
+        if (JsonStrings.isAscii(bytes) || UnsafeByteOperations.unsafeWrap(bytes).isValidUtf8()) {
             return;
         }
         ByteBuffer input = ByteBuffer.wrap(bytes);
@@ -148,7 +136,10 @@ public final class JsonInput {
     }
 
     public byte[] readUtf8(String name, int maxBytes) throws IOException {
-        byte[] bytes = readString(name).getBytes(UTF_8);
+        byte[] bytes = getToken() == JsonToken.VALUE_STRING ? parser.tryReadUtf8() : null;
+        if (bytes == null) {
+            bytes = readString(name).getBytes(UTF_8);
+        }
         if (bytes.length > maxBytes) {
             throw ApiException.ofExceededLimit(name, maxBytes, "bytes");
         }

@@ -39,8 +39,11 @@ public final class JsonOutput {
 
     /** Returns a 200 response with {@code version} as its ETag. */
     public static HttpResponse createVersionedResponse(long version, FieldWriter writer) {
-        return new HttpResponse(
-                200, Map.of("content-type", "application/json", "etag", "\"" + version + "\""), encodeObject(writer));
+        return createVersionedResponse(version, encodeObject(writer));
+    }
+
+    public static HttpResponse createVersionedResponse(long version, byte[] body) {
+        return new HttpResponse(200, Map.of("content-type", "application/json", "etag", "\"" + version + "\""), body);
     }
 
     public static byte[] encodeObject(FieldWriter writer) {
@@ -68,7 +71,8 @@ public final class JsonOutput {
 
     public static void writeTextField(JsonGenerator json, String name, ByteString utf8) throws IOException {
         json.writeFieldName(name);
-        json.writeUTF8String(utf8.toByteArray(), 0, utf8.size());
+        byte[] escaped = JsonStrings.escapeText(utf8.toByteArray());
+        json.writeRawUTF8String(escaped, 0, escaped.length);
     }
 
     public static void writeStringsField(JsonGenerator json, String name, List<String> values) throws IOException {

@@ -6,6 +6,7 @@ import com.worthwise.embedder.EmbeddingException;
 import com.worthwise.gateway.http.ApiException;
 import com.worthwise.gateway.http.ErrorCode;
 import com.worthwise.gateway.partition.FlushTrigger;
+import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.NodeEnvironment;
@@ -27,7 +28,9 @@ final class QueryEmbedder {
     private static final long MAX_RETRY_DELAY_MILLIS = 250;
 
     private final Embedder embedder;
+    private final Clock clock;
     private final EventLoop timer;
+    private final CheckTimer checkTimer;
     private final FlushTrigger trigger;
     private final Deque<Query> queue = new ArrayDeque<>();
     private int runningCallCount;
@@ -51,15 +54,20 @@ final class QueryEmbedder {
         }
     }
 
-    QueryEmbedder(NodeEnvironment environment, Embedder embedder, Duration linger) {
+    QueryEmbedder(NodeEnvironment environment, Embedder embedder, Duration linger, CheckTimer checkTimer) {
+        this.checkTimer = checkTimer;
+        clock = environment.getClock();
         this.embedder = embedder;
         timer = environment.getTimer();
         trigger = new FlushTrigger(environment, linger, this::flushQueue);
     }
 
-    CompletableFuture<float[]> embedQuery(ByteString text, Duration timeout) {
+    CompletableFuture<float[]> embedQuery(ByteString text, long deadlineMillis) {
         Query query = new Query(text);
-        Futures.failAfterTimeout(query.vector, timer, timeout, query::createError);
+        checkTimer.scheduleCheck(query.vector, deadlineMillis, () -> {
+            Duration timeout = Duration.ofMillis(Math.max(0, deadlineMillis - clock.getMonotonicMillis()));
+            Futures.failAfterTimeout(query.vector, timer, timeout, query::createError);
+        });
         enqueueQuery(query);
         return query.vector;
     }

@@ -37,9 +37,10 @@ public final class SearchApi {
             NodeContext node, Embedder embedder, GatewayMetrics metrics, Duration queryLinger, Duration hedgeDelay) {
         NodeEnvironment environment = node.environment();
         ReplicaSelector selector = new ReplicaSelector(environment.getClock());
-        context =
-                new SearchContext(environment, node.router(), new PartitionReader(node), selector, metrics, hedgeDelay);
-        queryEmbedder = new QueryEmbedder(environment, embedder, queryLinger);
+        CheckTimer checkTimer = new CheckTimer(environment, hedgeDelay);
+        context = new SearchContext(
+                environment, node.router(), new PartitionReader(node), selector, metrics, hedgeDelay, checkTimer);
+        queryEmbedder = new QueryEmbedder(environment, embedder, queryLinger, checkTimer);
         dimensions = embedder.getDimensions();
         model = embedder.getModel();
     }
@@ -58,17 +59,17 @@ public final class SearchApi {
                 .setFilter(query.buildFilter())
                 .setModel(model)
                 .setExact(query.isExact());
-        return resolveVector(query)
+        return resolveVector(query, deadlineMillis)
                 .thenCompose(vector -> executeSearch(
                         query, template.setQueryVector(encodeVector(vector)).build(), deadlineMillis, null))
                 .thenCompose(this::createResponse);
     }
 
-    private CompletableFuture<float[]> resolveVector(SearchQuery query) {
+    private CompletableFuture<float[]> resolveVector(SearchQuery query, long deadlineMillis) {
         ByteString text = query.getText();
         return text == null
                 ? CompletableFuture.completedFuture(Objects.requireNonNull(query.getVector()))
-                : queryEmbedder.embedQuery(text, Duration.ofMillis(query.getTimeoutMillis()));
+                : queryEmbedder.embedQuery(text, deadlineMillis);
     }
 
     /** {@code earlierResult} is that of the previous execution, which did not reach {@code min_version}. */

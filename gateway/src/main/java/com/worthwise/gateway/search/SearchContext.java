@@ -13,7 +13,8 @@ record SearchContext(
         PartitionReader partitionReader,
         ReplicaSelector selector,
         GatewayMetrics metrics,
-        Duration hedgeDelay) {
+        Duration hedgeDelay,
+        CheckTimer checkTimer) {
 
     long getNowMillis() {
         return environment.getClock().getMonotonicMillis();

@@ -5,7 +5,6 @@ import com.worthwise.gateway.metrics.GatewayMetrics;
 import com.worthwise.protocol.message.ReadTarget;
 import com.worthwise.protocol.message.Replica;
 import com.worthwise.protocol.message.ShardDescriptor;
-import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import java.time.Duration;
@@ -47,10 +46,10 @@ final class ShardRead<Q extends MessageLite, R extends MessageLite> {
     private final List<Attempts> replicas = new ArrayList<>();
     private final CompletableFuture<ShardAnswer<R>> result = new CompletableFuture<>();
 
-    private volatile EventLoop.@Nullable ScheduledTask nextCheck;
     private volatile boolean probing;
     private long nextRefreshMillis;
     private @Nullable R freshestResponse;
+    private long freshestVersion;
     private @Nullable RpcException lastFailure;
 
     /** The attempts at one replica. */
@@ -129,7 +128,7 @@ final class ShardRead<Q extends MessageLite, R extends MessageLite> {
                 .setShardEpoch(shard.getEpoch())
                 .setMinVersion(minVersion)
                 .setMaxWaitMillis((int) Math.min(MAX_WAIT_MILLIS, remainingMillis / 2))
-.setMaxQueueMillis((int) Math.max(MIN_QUEUE_MILLIS, remainingMillis / 2))
+                .setMaxQueueMillis((int) Math.max(MIN_QUEUE_MILLIS, remainingMillis / 2))
                 .build();
         context.environment()
                 .getTransport()
@@ -149,14 +148,16 @@ final class ShardRead<Q extends MessageLite, R extends MessageLite> {
 
     private void handleResponse(Attempts attempts, R response) {
         selector.recordResponse(attempts.replica);
-        boolean sufficient = getVersion(response) >= minVersion;
+        long version = request.getFreshness().apply(response).getVersion();
+        boolean sufficient = version >= minVersion;
         synchronized (this) {
             attempts.running = false;
             attempts.lagging = !sufficient;
-            if (freshestResponse == null || getVersion(response) > getVersion(freshestResponse)) {
+            if (freshestResponse == null || version > freshestVersion) {
                 freshestResponse = response;
+                freshestVersion = version;
             }
-            avoidOvertakenReplicas(getVersion(freshestResponse));
+            avoidOvertakenReplicas();
         }
         if (sufficient && probing) {
             selector.restoreReplica(attempts.replica);
@@ -168,7 +169,7 @@ final class ShardRead<Q extends MessageLite, R extends MessageLite> {
     }
 
     /** A replica lags if it waited in vain for a version that another replica has. */
-    private void avoidOvertakenReplicas(long freshestVersion) {
+    private void avoidOvertakenReplicas() {
         if (minVersion > 0 && freshestVersion >= minVersion) {
             for (Attempts attempts : replicas) {
                 if (attempts.lagging && !attempts.running) {
@@ -181,7 +182,7 @@ final class ShardRead<Q extends MessageLite, R extends MessageLite> {
     private void handleFailure(Attempts attempts, RpcException failure) {
         switch (failure.getStatus()) {
             case MOVED -> {
-                failRead(failure);
+                result.completeExceptionally(failure);
                 return;
             }
             case UNREACHABLE, CONNECTION_LOST -> selector.recordSilence(attempts.replica.getAddress());
@@ -203,20 +204,13 @@ final class ShardRead<Q extends MessageLite, R extends MessageLite> {
     }
 
     private void scheduleCheck() {
-        long delayMillis = Math.clamp(
-                deadlineMillis - context.getNowMillis(),
-                1,
-                Math.max(1, context.hedgeDelay().toMillis()));
-        nextCheck = context.environment().getTimer().schedule(Duration.ofMillis(delayMillis), this::checkProgress);
+        context.checkTimer().scheduleCheck(result, deadlineMillis, this::checkProgress);
     }
 
     private void checkProgress() {
         long nowMillis = context.getNowMillis();
-        if (result.isDone()) {
-            return;
-        }
         if (plan.isOutdated(shard)) {
-            failRead(ShardPlan.createMovedFailure());
+            result.completeExceptionally(ShardPlan.createMovedFailure());
         } else if (nowMillis >= deadlineMillis) {
             if (!hasResponse()) {
                 context.router().refreshDescriptor(plan.route());
@@ -290,25 +284,8 @@ final class ShardRead<Q extends MessageLite, R extends MessageLite> {
                 selector.recordFreshness(shard, answer.freshness());
             }
         }
-        cancelCheck();
         if (result.complete(answer) && answer.response() != null && !probing && selector.hasAvoidedReplica(shard)) {
             plan.probeReplicas(shard, answer.freshness().getVersion());
         }
-    }
-
-    private void failRead(RpcException failure) {
-        cancelCheck();
-        result.completeExceptionally(failure);
-    }
-
-    private void cancelCheck() {
-        EventLoop.ScheduledTask check = nextCheck;
-        if (check != null) {
-            check.cancel();
-        }
-    }
-
-    private long getVersion(R response) {
-        return request.getFreshness().apply(response).getVersion();
     }
 }

@@ -1,0 +1,92 @@
+package com.worthwise.gateway.http;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonFactoryBuilder;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.core.io.IOContext;
+import com.fasterxml.jackson.core.json.UTF8StreamJsonParser;
+import com.fasterxml.jackson.core.sym.ByteQuadsCanonicalizer;
+import com.worthwise.runtime.http.HttpHandler;
+import org.jspecify.annotations.Nullable;
+
+/** Jackson's parser for a whole body of well-formed UTF-8, which can also return a string without decoding it. */
+final class BodyParser extends UTF8StreamJsonParser {
+    private static final Factory FACTORY = new Factory();
+
+    private static final class Factory extends JsonFactory {
+        private static final long serialVersionUID = 1;
+
+        Factory() {
+            super(new JsonFactoryBuilder()
+                    .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+                    .enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER)
+                    .streamReadConstraints(StreamReadConstraints.builder()
+                            .maxStringLength(HttpHandler.MAX_BODY_BYTES)
+                            .build()));
+        }
+
+        BodyParser createBodyParser(byte[] body) {
+            return new BodyParser(
+                    _createContext(_createContentReference(body), true),
+                    _parserFeatures,
+                    _byteSymbolCanonicalizer.makeChildOrPlaceholder(_factoryFeatures),
+                    body);
+        }
+    }
+
+    private BodyParser(IOContext context, int features, ByteQuadsCanonicalizer symbols, byte[] body) {
+        super(context, features, null, null, symbols, body, 0, body.length, 0, false);
+    }
+
+    static BodyParser createParser(byte[] body) {
+        return FACTORY.createBodyParser(body);
+    }
+
+    /**
+     * Consumes the current token, a string, and returns its UTF-8. Returns null and consumes nothing if the string is
+     * malformed or has a lone surrogate, so that {@link #getText} finds the error, or if it was read already.
+     */
+    byte @Nullable [] tryReadUtf8() {
+        int length = _tokenIncomplete ? measureString() : -1;
+        if (length < 0) {
+            return null;
+        }
+        byte[] json = _inputBuffer;
+        byte[] utf8 = new byte[length];
+        int start = _inputPtr;
+        int outputOffset = 0;
+        while (true) {
+            int offset = JsonStrings.findSpecialByte(json, start, json.length);
+            System.arraycopy(json, start, utf8, outputOffset, offset - start);
+            if (json[offset] == '"') {
+                _inputPtr = offset + 1;
+                _tokenIncomplete = false;
+                return utf8;
+            }
+            int codePoint = JsonStrings.decodeEscape(json, offset);
+            outputOffset = JsonStrings.encodeUtf8(codePoint, utf8, outputOffset + offset - start);
+            start = offset + JsonStrings.getEscapeLength(json, offset, codePoint);
+        }
+    }
+
+    /** Returns the UTF-8 length of the string that starts at the input position, or -1 if it is invalid. */
+    private int measureString() {
+        byte[] json = _inputBuffer;
+        int start = _inputPtr;
+        int length = 0;
+        while (true) {
+            int offset = JsonStrings.findSpecialByte(json, start, json.length);
+            length += offset - start;
+            if (offset < json.length && json[offset] == '"') {
+                return length;
+            }
+            int codePoint = JsonStrings.decodeEscape(json, offset);
+            if (codePoint < 0) {
+                return -1;
+            }
+            length += JsonStrings.getUtf8Length(codePoint);
+            start = offset + JsonStrings.getEscapeLength(json, offset, codePoint);
+        }
+    }
+}
