@@ -41,9 +41,10 @@ export function appendSample(status) {
 }
 
 function createChart(container, series) {
+  // Colors are read at each redraw, so that they follow a change between the light and the dark theme.
   const style = getComputedStyle(container);
-  const grid = { stroke: style.getPropertyValue("--border"), width: 1 };
-  const axis = { stroke: style.getPropertyValue("--muted"), font: `11px ${style.fontFamily}`, grid, ticks: grid };
+  const grid = { stroke: () => style.getPropertyValue("--border"), width: 1 };
+  const axis = { stroke: () => style.getPropertyValue("--muted"), font: `11px ${style.fontFamily}`, grid, ticks: grid };
   const formatTime = (seconds) => new Date(1000 * seconds).toLocaleTimeString("en-GB");
   // The legend shows the latest sample unless the cursor is over the plot.
   const createLegendFormat = (format) => (chart, value, seriesIndex, sampleIndex) => {
@@ -65,11 +66,11 @@ function createChart(container, series) {
     series: [
       { label: "at", value: createLegendFormat(formatTime) },
       ...series.map(({ label, store }) => {
-        const color = style.getPropertyValue(`--${store}`);
+        const getColor = () => style.getPropertyValue(`--${store}`);
         return {
           label,
-          stroke: color,
-          fill: `${color}14`,
+          stroke: getColor,
+          fill: () => `${getColor()}14`,
           width: 2,
           points: { show: false },
           value: createLegendFormat(formatCount),
