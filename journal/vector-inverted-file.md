@@ -52,3 +52,10 @@ A rerank margin of 2.25 instead of 1.75 standard errors raised the flat recall a
 50% more full codes. A flat scan of 100,000 chunks reaches only 0.980, so the goal of 0.98 above that size would take
 nearly a full scan or a seventh bit. We left it at 0.97. The scan is bound by memory: 3.5 ns for each code from the
 cache, and 20 ns from memory on the loaded machine.
+
+## Tried: scanning half of each code first
+
+A prototype scanned the first 384 dimensions of each sign code, and read the rest only for entries near the bound.
+Alternating in one process, four rounds, `top_k` 10: 3.35 to 3.45 ms without it, 3.1 to 3.5 ms at equal recall, and 2.8
+to 3.3 ms with recall 0.002 lower. At `top_k` 50 and equal recall it was slower. It was not kept. Transparent huge pages
+gave 2.7 to 3.0 ms by themselves, in a process beside it.

@@ -182,11 +182,11 @@ final class WorkspaceIndex {
 
     /** Offers the best vectors to {@code candidates} if their full codes are here, and otherwise returns them. */
     Matches findMatches(QueryVector query, AccessFilter filter, TopCandidates candidates) {
-        if (queuedCount.get() == 0) {
-            lock.readLock().lock();
-        } else {
-            runExclusively(() -> lock.readLock().lock());
+        if (queuedCount.get() > 0) {
+            // Not a downgrade to the read lock: under constant changes, that would run the searches one at a time.
+            runExclusively(() -> {});
         }
+        lock.readLock().lock();
         try {
             Shortlist shortlist =
                     codes.findCandidates(query, candidates.getCapacity(), entryId -> matchesFilter(entryId, filter));

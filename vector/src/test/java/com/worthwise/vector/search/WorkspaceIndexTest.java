@@ -1,0 +1,135 @@
+package com.worthwise.vector.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.embedder.fake.FakeEmbedding;
+import com.worthwise.index.VectorCodec;
+import com.worthwise.protocol.ChunkHash;
+import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.message.Change;
+import com.worthwise.protocol.message.DocumentFilter;
+import com.worthwise.protocol.message.SearchVectorsResponse;
+import com.worthwise.runtime.disk.Database;
+import com.worthwise.runtime.disk.WriteBatch;
+import com.worthwise.runtime.settings.Settings;
+import com.worthwise.simulator.Simulation;
+import com.worthwise.vector.rows.DocumentRow;
+import com.worthwise.vector.rows.VectorRows;
+import com.worthwise.vector.rows.VectorTables;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+/** Uses real threads, which the simulated tests do not. */
+class WorkspaceIndexTest {
+    private static final ByteString WORKSPACE_KEY = Keys.createWorkspaceKey("w");
+    private static final int DOCUMENT_COUNT = 6000;
+
+    private final VectorCodec codec = new VectorCodec(128);
+    private final WorkspaceIndex index = new WorkspaceIndex(WORKSPACE_KEY, codec, 1000);
+    private final Database database = new Simulation(1)
+            .startNode("node:1", Settings.DEFAULTS)
+            .getDisk()
+            .openDatabase("replica", List.of(VectorTables.DOCUMENTS, VectorTables.VECTORS));
+
+    @Test
+    void searchSeesEveryEarlierChangeBesideOtherSearchesAndMaintenance() throws Exception {
+        index.startKeepingFullCodes();
+        index.loadSnapshot(database);
+        putDocument("page0", 1);
+        AtomicInteger latestSeed = new AtomicInteger(1);
+        AtomicBoolean writing = new AtomicBoolean(true);
+        Runnable searcher = () -> {
+            do {
+                int seed = latestSeed.get();
+                assertThat(findBestSeed(seed)).isEqualTo(seed);
+            } while (writing.get());
+        };
+        Runnable maintainer = () -> {
+            while (writing.get()) {
+                index.runMaintenance();
+            }
+        };
+        try (ExecutorService threads = Executors.newFixedThreadPool(3)) {
+            List<Future<?>> tasks =
+                    List.of(threads.submit(searcher), threads.submit(searcher), threads.submit(maintainer));
+            try {
+                for (int seed = 2; seed <= DOCUMENT_COUNT; seed++) {
+                    putDocument("rewritten" + seed % 50, -seed);
+                    putDocument("page" + seed, seed);
+                    latestSeed.set(seed);
+                    if (seed % 20 == 0) {
+                        assertThat(findBestSeed(-seed)).isEqualTo(-seed);
+                    }
+                }
+            } finally {
+                writing.set(false);
+            }
+            for (Future<?> task : tasks) {
+                task.get();
+            }
+        }
+        index.runMaintenance();
+        assertThat(index.getStatistics().entryCount()).isEqualTo(DOCUMENT_COUNT + 50);
+    }
+
+    @Test
+    void fullCodesThatAreFilledLateDoNotReplaceNewerOnes() {
+        putDocument("kept", 1);
+        putDocument("edited", 2);
+        WorkspaceIndex late = new WorkspaceIndex(WORKSPACE_KEY, codec, 1000);
+        late.loadSnapshot(database);
+        FullCodes target = late.startKeepingFullCodes();
+        try (Database.Snapshot snapshot = database.createSnapshot()) {
+            putDocument(late, "edited", 3);
+            late.fillFullCodes(target, snapshot);
+        }
+        assertThat(findBestSeed(late, 1)).isEqualTo(1);
+        assertThat(findBestSeed(late, 3)).isEqualTo(3);
+        assertThat(findBestSeed(late, 2)).isNotEqualTo(2);
+    }
+
+    private void putDocument(String documentId, int seed) {
+        putDocument(index, documentId, seed);
+    }
+
+    /** Writes a document with one chunk, whose vector and hash are derived from {@code seed}. */
+    private void putDocument(WorkspaceIndex target, String documentId, int seed) {
+        ByteString key = Keys.createDocumentKey(WORKSPACE_KEY, documentId);
+        ChunkHash hash = new ChunkHash(1, seed);
+        byte[] row = DocumentRow.encodeRow(Change.newBuilder().addReaders("*").build(), 0, List.of(hash));
+        byte[] value = VectorRows.createValue(hash, ByteString.copyFrom(codec.encodeVector(createVector(seed))));
+        BitSet removedSlots = new BitSet();
+        removedSlots.set(0, database.getValue(VectorTables.DOCUMENTS, key.toByteArray()) != null);
+        WriteBatch batch = new WriteBatch();
+        batch.put(VectorTables.DOCUMENTS, key.toByteArray(), row);
+        batch.put(VectorTables.VECTORS, VectorRows.createKey(key, 0), value);
+        database.write(batch);
+        target.applyDocument(key.toByteArray(), row, removedSlots);
+        target.applyVector(VectorRows.createKey(key, 0), value);
+    }
+
+    private long findBestSeed(int seed) {
+        return findBestSeed(index, seed);
+    }
+
+    private long findBestSeed(WorkspaceIndex target, int seed) {
+        TopCandidates candidates = new TopCandidates(1);
+        AccessFilter filter =
+                new AccessFilter(DocumentFilter.newBuilder().addPrincipals("*").build());
+        target.findMatches(codec.prepareQuery(createVector(seed)), filter, candidates);
+        SearchVectorsResponse.Builder response = SearchVectorsResponse.newBuilder();
+        candidates.addToResponse(response);
+        return ChunkHash.fromBytes(response.getCandidates(0).getChunkHash()).low();
+    }
+
+    private float[] createVector(int seed) {
+        return FakeEmbedding.embedText("first" + seed + " second" + seed + " third" + seed, codec.getDimensions());
+    }
+}
