@@ -19,6 +19,10 @@ final class DeleteDuringBacklog implements Scenario {
     private static final double CHUNK_COUNT = 5e6;
     private static final Duration STALL = Duration.ofMinutes(30);
     private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
+
+    /** Replicas sample the size of their files once a second, and the next heartbeat carries it. */
+    private static final Duration SIZE_REPORT_DELAY = Duration.ofSeconds(4);
+
     private static final long MAX_LAG_EXCESS_MILLIS = 5000;
     private static final String DISK_BYTES = "worthwise_disk_used_bytes";
     private static final String PATCHED_TITLE = "patched";
@@ -65,6 +69,7 @@ final class DeleteDuringBacklog implements Scenario {
 
         long deletedBacklog = sumPendingChunks(run.getStatus(workspaceId));
         run.operator.waitForOperation(run.operator.startOperation("compactions", Map.of()), ScenarioRun.LONG_TIMEOUT);
+        run.cluster.waitFor(SIZE_REPORT_DELAY);
         long fullBytes = sumReplicaBytes(run.getStatus(""));
         run.recordFigure("disk_bytes_before_deletion", run.sumMetric(DISK_BYTES));
         Duration deletionStart = run.getElapsed();
