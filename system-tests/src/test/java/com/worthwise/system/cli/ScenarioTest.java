@@ -15,7 +15,7 @@ final class ScenarioTest {
     @ParameterizedTest(name = "{0}")
     @ValueSource(
             strings = {
-                "delete-during-backlog --scale 0.004 --write-rate 20 --nodes all=3",
+                "delete-during-backlog --scale 0.008 --write-rate 20 --nodes all=3",
                 "pause-and-replay --scale 0.1 --write-rate 50 --nodes log+gateway=3,text+metadata+vector=2",
                 "random-faults --duration 40s --write-rate 50 --nodes all=4",
                 "hot-split --scale 0.0002 --write-rate 50 --nodes all=3",

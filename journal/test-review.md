@@ -1,0 +1,57 @@
+# Checking the checks
+
+The problem: every test had been written by the author of the code under test, and a green run says nothing about a checker
+that cannot fail. This entry records a second reading, the mutation runs, and what they found.
+
+## Mutations
+
+`bin/test-mutations` detected all five:
+
+| Removed | Detected as |
+|---|---|
+| The version check | `NO_STALE_HIT`: a hit at version 127 after an acknowledged patch at 140 |
+| The start-position guard | The delayed batch was not fenced |
+| The pending-row check | The vector node halted when a result arrived for a replaced chunk |
+| The fsync | After a power loss, a new leader halted because its state was ahead of its log |
+| The restart rule | A search reported `committed_version` 292 after a client had seen 300 |
+
+Two are caught by the product's own invariants before a client sees anything, and one by a counter. We chose directed tests over
+the random simulation as detectors, because a seed's schedule changes with every commit. Switches in the product were ruled out: a
+safety guard has no off switch. Patch files would break on any nearby edit, so a mutation is one short string that must occur once.
+
+## Bugs found
+
+**Versions were reused after a forced recovery.** The skip of 2^36 versions was a flag in memory, proposed by the first leader.
+With a power loss at each of the first six disk operations of the recovery, four of six runs assigned the lost write's version to a
+new write. A marker file would have had to be ordered against the log, so the skip is now a log entry before the membership entry.
+
+**`lag_ms` understated.** The checker allowed 100 ms for the replication delay that log time loses at a failover. That is not
+needed: the age is measured from the ack, which follows the stamp by at least that delay. With no tolerance, 59 of 60 new seeds
+passed. The other was off by 633 ms, which the tolerance would not have hidden. All log nodes had been down for 6 s, and the new
+leader's wall clock had been set back by 9 minutes, so it added no downtime. The true downtime is unknowable there.
+
+| Option | Problem |
+|---|---|
+| Add a fixed hour when the difference is negative | A new replica that takes over at once, with 5 ms of skew, would add an hour |
+| Ask the other replicas for their clocks | A new message, and they can be wrong too |
+| Use the magnitude of the difference (chosen) | Still understates if the clock is behind by less than twice the downtime |
+
+**A follower waited 12 s for an owner that was cut off from the log.** A change for overloaded owners had raised the wait from 3 s,
+and its unit test's limit from 4 s to 13 s. A whole-cluster test with a limit of 10 s then failed. The wait is now 9 s, which passes
+both. This remains a trade: the follower cannot tell a starved owner from a disconnected one.
+
+**`delete-during-backlog` could not pass at a small scale.** It derived its disk limit from replica sizes that are sampled once a
+second, directly after a compaction that took less. It now waits for the next sample; the limit's formula is unchanged.
+
+## Tests that were changed after a failure
+
+| Test | Change | Verdict |
+|---|---|---|
+| `forcedRecoveryContinuesFromOneLogNode` | Retries while recovery is refused because the group has a leader | As strict. It retries that refusal only, fails on a timeout, and now also requires the refusal on a healthy group |
+| `doesNotCountTheLeaderBeforeItsOwnFsync` | Stalls the fsync instead of failing it | Stricter: a halted leader acknowledges nothing whatever the commit rule is. No test of that module still fails the leader's own fsync, so `ClusterFaultTest` now does |
+| `distrustsAChildThatAnOldDiskCreatesAgain` | Keeps the third replica lagging until the split is replayed | Stricter: it also requires that the third replica serves, so that a wrong majority is possible |
+
+## Gaps left open
+
+Neither loses data or gives a wrong answer, and both are in `docs/guarantees.md`. A removed voter that alone holds its uncommitted
+removal blocks elections until the old leader returns. The disk guard looks at the leader's disk only.
