@@ -183,7 +183,7 @@ final class VectorStore implements Store {
         if (!removedSlots.isEmpty() || !slots.addedSlots().isEmpty()) {
             pendingSet.applyChange(change, slots, age, mutations);
         }
-        indexes.applyDocument(change.key(), row, removedSlots);
+        indexes.applyDocument(change.key(), row, removedSlots, age);
         embedding.metrics().unchangedChunks.increment(slots.unchangedCount());
     }
 
@@ -205,7 +205,7 @@ final class VectorStore implements Store {
                 sampledWorkspaceKeys.add(chunk.getWorkspaceKey());
             }
             // Before the write, so that a search that no longer finds the chunk pending finds it in the index.
-            indexes.applyVector(chunk.getWorkspaceKey(), key, value);
+            indexes.applyVector(chunk.getWorkspaceKey(), key, value, chunk.getAge());
             chunk.setStoredCode(vector.code());
             storedChunks.add(chunk);
         }

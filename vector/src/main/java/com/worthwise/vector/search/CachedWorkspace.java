@@ -5,6 +5,7 @@ import com.worthwise.index.VectorCodec;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.store.ReplicaHandle;
 import com.worthwise.vector.rows.VectorRows;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -20,7 +21,7 @@ final class CachedWorkspace {
     static final int ESSENTIAL_CHUNK_COUNT = 48 * VectorRows.SAMPLE_INTERVAL;
 
     private static final int TYPICAL_CHUNKS_PER_DOCUMENT = 8;
-    private static final int MAINTENANCE_INTERVAL = 256;
+    private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(150);
     private static final int MAX_QUEUED_COUNT = 1 << 18;
 
     private final SearchContext context;
@@ -30,15 +31,16 @@ final class CachedWorkspace {
     private final Consumer<CachedWorkspace> dropListener;
     private final IndexCache.Reservation signReservation = new IndexCache.Reservation(this::dropIndex);
     private final IndexCache.Reservation fullCodeReservation = new IndexCache.Reservation(this::dropFullCodes);
-    private final AtomicBoolean maintenanceScheduled = new AtomicBoolean();
+
+    /** True from the start, because the load ends with maintenance. */
+    private final AtomicBoolean maintenanceScheduled = new AtomicBoolean(true);
+
     private final AtomicLong databaseReadCount = new AtomicLong();
 
     // Written under the cache's lock.
     private volatile long reservedChunkCount;
     private volatile long reservedSignBytes;
     private volatile boolean refused;
-
-    private int changeCount;
 
     CachedWorkspace(
             SearchContext context,
@@ -97,12 +99,8 @@ final class CachedWorkspace {
             dropIndex();
         } else if (index.isLoaded()) {
             updateReservations();
-            // A small workspace must not hold a queue for long, since the budget does not count it.
-            boolean due = ++changeCount % MAINTENANCE_INTERVAL == 0
-                    ? queuedCount > 0 || index.getStatistics().clusteringDue()
-                    : queuedCount > 0 && isSmall();
-            if (due && maintenanceScheduled.compareAndSet(false, true)) {
-                replica.runInBackground(this::runMaintenance);
+            if (queuedCount > 0 || index.getStatistics().clusteringDue()) {
+                scheduleMaintenance();
             }
         }
     }
@@ -162,13 +160,25 @@ final class CachedWorkspace {
         }
     }
 
+    private void scheduleMaintenance() {
+        if (!maintenanceScheduled.get() && maintenanceScheduled.compareAndSet(false, true)) {
+            // Maintenance stalls searches, so it leaves them an interval unless they mostly scan unclustered entries.
+            WorkspaceIndex.Statistics statistics = index.getStatistics();
+            boolean urgent = statistics.clusteringDue() && statistics.unclusteredCount() > statistics.entryCount() / 8;
+            replica.getLoop()
+                    .schedule(
+                            urgent ? Duration.ZERO : MAINTENANCE_INTERVAL,
+                            () -> replica.runInBackground(this::runMaintenance));
+        }
+    }
+
     private void runMaintenance() {
-        index.runMaintenance();
+        index.runMaintenance(context.clock());
         updateReservations();
-        boolean repeated = index.getStatistics().clusteringDue() && !index.isDropped();
-        maintenanceScheduled.set(repeated);
-        if (repeated) {
-            replica.runInBackground(this::runMaintenance);
+        maintenanceScheduled.set(false);
+        if (!index.isDropped()
+                && (index.getQueuedCount() > 0 || index.getStatistics().clusteringDue())) {
+            scheduleMaintenance();
         }
     }
 

@@ -6,6 +6,7 @@ import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
 import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.store.ReplicaHandle;
+import com.worthwise.vector.pending.PendingAge;
 import com.worthwise.vector.rows.VectorRows;
 import com.worthwise.vector.rows.VectorTables;
 import java.time.Duration;
@@ -71,20 +72,20 @@ public final class ReplicaIndexes {
     }
 
     /** Passes on the new {@code row} of a document, or null for its deletion. */
-    public void applyDocument(byte[] key, byte @Nullable [] row, BitSet removedSlots) {
+    public void applyDocument(byte[] key, byte @Nullable [] row, BitSet removedSlots, PendingAge age) {
         CachedWorkspace cached = workspaces.isEmpty()
                 ? null
                 : workspaces.get(Keys.getWorkspaceKey(UnsafeByteOperations.unsafeWrap(key)));
         if (cached != null) {
-            cached.getIndex().applyDocument(key, row, removedSlots);
+            cached.getIndex().applyDocument(key, row, removedSlots, age);
             cached.handleChange();
         }
     }
 
-    public void applyVector(ByteString workspaceKey, byte[] key, byte[] value) {
+    public void applyVector(ByteString workspaceKey, byte[] key, byte[] value, PendingAge age) {
         CachedWorkspace cached = workspaces.get(workspaceKey);
         if (cached != null) {
-            cached.getIndex().applyVector(key, value);
+            cached.getIndex().applyVector(key, value, age);
             cached.handleChange();
         }
     }

@@ -51,11 +51,11 @@ public final class VectorSearch {
         candidates = new TopCandidates(request.getCandidateCount());
     }
 
-    /** Sets the candidates of {@code response}, and whether they are all that pass the filter. */
+    /** Sets the candidates of {@code response}, and whether they are all that pass the filter. It can lower its freshness. */
     public void findCandidates(SearchVectorsResponse.Builder response) {
         checkDeadline();
         CachedWorkspace cached = request.getExact() ? null : indexes.findLoadedWorkspace(request.getWorkspaceKey());
-        response.setExhausted(cached == null ? scanDatabase() : searchIndex(cached));
+        response.setExhausted(cached == null ? scanDatabase() : searchIndex(cached, response));
         candidates.addToResponse(response);
     }
 
@@ -98,9 +98,11 @@ public final class VectorSearch {
         return !candidates.isFull() || vectorCount == request.getCandidateCount();
     }
 
-    private boolean searchIndex(CachedWorkspace cached) {
+    private boolean searchIndex(CachedWorkspace cached, SearchVectorsResponse.Builder response) {
         context.metrics().indexSearches.increment();
-        WorkspaceIndex.Matches matches = cached.getIndex().findMatches(query, filter, candidates);
+        WorkspaceIndex.Matches matches = cached.getIndex()
+                .findMatches(query, filter, candidates, request.getTarget().getMinVersion() > 0);
+        response.setFreshness(matches.queuedAge().limitFreshness(response.getFreshness()));
         int readCount = matches.unscored().isEmpty() ? 0 : rerankFromDatabase(matches.shortlist(), matches.unscored());
         cached.recordSearch(readCount);
         context.metrics().scannedSignCodes.increment(matches.shortlist().scannedCount());

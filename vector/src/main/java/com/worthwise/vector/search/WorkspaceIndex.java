@@ -6,7 +6,9 @@ import com.worthwise.index.CodeIndex;
 import com.worthwise.index.QueryVector;
 import com.worthwise.index.Shortlist;
 import com.worthwise.index.VectorCodec;
+import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.disk.DatabaseReader;
+import com.worthwise.vector.pending.PendingAge;
 import com.worthwise.vector.rows.DocumentRow;
 import com.worthwise.vector.rows.VectorRows;
 import com.worthwise.vector.rows.VectorTables;
@@ -29,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  * for them, the full codes. Thread-safe.
  *
  * <p>The replica's loop never waits for a search: if the lock is taken, or the index is still loading, a change is
- * queued. A search applies the queue before it reads, and so sees every change that preceded it.
+ * queued. A search does not wait to apply the queue either, since every writer stalls all searches until the slowest
+ * has finished. It reports the age of the queued changes, and its freshness is lowered as for pending chunks.
  */
 final class WorkspaceIndex {
     private static final int FIXED_BYTES = 1024;
@@ -44,12 +47,16 @@ final class WorkspaceIndex {
     private static final int PREFETCH_COUNT = 16;
     private static final int FILL_BATCH_SIZE = 1024;
 
-    /** A maintenance step takes about as long as a search needs for this many unclustered entries. */
-    private static final int ENTRIES_PER_STEP = 150_000;
+    private static final int MAX_INLINE_CHANGE_COUNT = 1024;
+    private static final int MIN_SLICE_MILLIS = 20;
+    private static final int MAX_SLICE_EXTENSION_MILLIS = 80;
+
+    /** A search needs about half a millisecond for this many unclustered entries. */
+    private static final int ENTRIES_PER_SLICE_MILLI = 40_000;
 
     private final ByteString workspaceKey;
     private final VectorCodec codec;
-    private final Queue<Runnable> queuedChanges = new ConcurrentLinkedQueue<>();
+    private final Queue<QueuedChange> queuedChanges = new ConcurrentLinkedQueue<>();
     private final AtomicInteger queuedCount = new AtomicInteger();
     private final ReentrantReadWriteLock lock = new ReentrantReadWriteLock(true);
 
@@ -161,45 +168,54 @@ final class WorkspaceIndex {
     }
 
     /** Applies a new {@code row}, or the document's deletion if it is null. It retains the arrays. */
-    void applyDocument(byte[] key, byte @Nullable [] row, BitSet removedSlots) {
-        applyChange(() -> putDocument(key, row, removedSlots));
+    void applyDocument(byte[] key, byte @Nullable [] row, BitSet removedSlots, PendingAge age) {
+        applyChange(() -> putDocument(key, row, removedSlots), age);
     }
 
-    void applyVector(byte[] key, byte[] value) {
-        applyChange(() -> putVector(key, value));
+    void applyVector(byte[] key, byte[] value, PendingAge age) {
+        applyChange(() -> putVector(key, value), age);
     }
 
     /** Applies the queue and clusters some entries. */
-    void runMaintenance() {
+    void runMaintenance(Clock clock) {
         runExclusively(() -> {
             // Searches run between calls, so the work of a call grows with their cost, or clustering would starve.
-            int stepCount = 1 + codes.getUnclusteredCount() / ENTRIES_PER_STEP;
-            for (int step = 0; step < stepCount && codes.needsMaintenance(); step++) {
+            long sliceMillis = MIN_SLICE_MILLIS
+                    + Math.min(MAX_SLICE_EXTENSION_MILLIS, codes.getUnclusteredCount() / ENTRIES_PER_SLICE_MILLI);
+            long endMillis = clock.getMonotonicMillis() + sliceMillis;
+            for (int step = 0;
+                    step < 4 * sliceMillis && codes.needsMaintenance() && clock.getMonotonicMillis() < endMillis;
+                    step++) {
                 codes.runMaintenanceStep();
             }
         });
     }
 
-    /** Offers the best vectors to {@code candidates} if their full codes are here, and otherwise returns them. */
-    Matches findMatches(QueryVector query, AccessFilter filter, TopCandidates candidates) {
-        if (queuedCount.get() > 0) {
+    /**
+     * Offers the best vectors to {@code candidates} if their full codes are here, and otherwise returns them. If {@code
+     * current} is true, it first waits until it can apply every earlier change.
+     */
+    Matches findMatches(QueryVector query, AccessFilter filter, TopCandidates candidates, boolean current) {
+        if (queuedCount.get() > 0 && !tryApplyQueue() && current) {
             // Not a downgrade to the read lock: under constant changes, that would run the searches one at a time.
             runExclusively(() -> {});
         }
         lock.readLock().lock();
         try {
+            PendingAge queuedAge = computeQueuedAge();
             Shortlist shortlist =
                     codes.findCandidates(query, candidates.getCapacity(), entryId -> matchesFilter(entryId, filter));
             FullCodes cached = fullCodes;
             if (cached != null && cached.complete) {
-                return new Matches(shortlist, scoreShortlist(shortlist, cached, query, candidates), List.of());
+                return new Matches(
+                        shortlist, scoreShortlist(shortlist, cached, query, candidates), List.of(), queuedAge);
             }
             List<Match> unscored = new ArrayList<>(shortlist.entryIds().length);
             for (int entryId : shortlist.entryIds()) {
                 CachedDocument document = getDocument(entryId);
                 unscored.add(new Match(document.key, document.findSlot(entryId), document.version));
             }
-            return new Matches(shortlist, 0, unscored);
+            return new Matches(shortlist, 0, unscored, queuedAge);
         } finally {
             lock.readLock().unlock();
         }
@@ -228,18 +244,33 @@ final class WorkspaceIndex {
         return rank;
     }
 
-    private void applyChange(Runnable change) {
-        if (loaded && queuedCount.get() == 0 && lock.writeLock().tryLock()) {
-            try {
-                change.run();
-                publishStatistics();
-            } finally {
-                lock.writeLock().unlock();
-            }
-        } else {
-            queuedChanges.add(change);
-            queuedCount.incrementAndGet();
+    private void applyChange(Runnable action, PendingAge age) {
+        queuedChanges.add(new QueuedChange(action, age));
+        queuedCount.incrementAndGet();
+        if (loaded && queuedCount.get() <= MAX_INLINE_CHANGE_COUNT) {
+            tryApplyQueue();
         }
+    }
+
+    private boolean tryApplyQueue() {
+        if (!lock.writeLock().tryLock()) {
+            return false;
+        }
+        try {
+            runExclusively(() -> {});
+        } finally {
+            lock.writeLock().unlock();
+        }
+        return true;
+    }
+
+    /** Call it under the read lock, which keeps changes from leaving the queue. */
+    private PendingAge computeQueuedAge() {
+        PendingAge age = PendingAge.NONE;
+        for (QueuedChange change : queuedChanges) {
+            age = age.mergeAge(change.age);
+        }
+        return age;
     }
 
     /** Runs the queued changes and then {@code action} under the write lock. */
@@ -248,7 +279,7 @@ final class WorkspaceIndex {
         try {
             int count = queuedCount.get();
             for (int index = 0; index < count; index++) {
-                queuedChanges.remove().run();
+                queuedChanges.remove().action.run();
             }
             queuedCount.addAndGet(-count);
             action.run();
@@ -348,6 +379,8 @@ final class WorkspaceIndex {
 
     record Match(ByteString documentKey, int slot, long version) {}
 
-    /** {@code unscored} is empty, or has one element for each entry of {@code shortlist}. */
-    record Matches(Shortlist shortlist, int scoredCount, List<Match> unscored) {}
+    /** {@code unscored} is empty, or has one element for each entry of {@code shortlist}. The search missed changes of {@code queuedAge}. */
+    record Matches(Shortlist shortlist, int scoredCount, List<Match> unscored, PendingAge queuedAge) {}
+
+    private record QueuedChange(Runnable action, PendingAge age) {}
 }

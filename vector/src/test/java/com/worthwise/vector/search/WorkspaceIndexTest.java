@@ -10,10 +10,12 @@ import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.DocumentFilter;
 import com.worthwise.protocol.message.SearchVectorsResponse;
+import com.worthwise.runtime.SystemClock;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.WriteBatch;
 import com.worthwise.runtime.settings.Settings;
 import com.worthwise.simulator.Simulation;
+import com.worthwise.vector.pending.PendingAge;
 import com.worthwise.vector.rows.DocumentRow;
 import com.worthwise.vector.rows.VectorRows;
 import com.worthwise.vector.rows.VectorTables;
@@ -39,7 +41,7 @@ class WorkspaceIndexTest {
             .openDatabase("replica", List.of(VectorTables.DOCUMENTS, VectorTables.VECTORS));
 
     @Test
-    void searchSeesEveryEarlierChangeBesideOtherSearchesAndMaintenance() throws Exception {
+    void searchSeesOrReportsEveryEarlierChangeBesideOtherSearchesAndMaintenance() throws Exception {
         index.startKeepingFullCodes();
         index.loadSnapshot(database);
         putDocument("page0", 1);
@@ -48,12 +50,16 @@ class WorkspaceIndexTest {
         Runnable searcher = () -> {
             do {
                 int seed = latestSeed.get();
-                assertThat(findBestSeed(seed)).isEqualTo(seed);
+                TopCandidates candidates = new TopCandidates(1);
+                PendingAge missed = searchIndex(index, seed, candidates, false).queuedAge();
+                if (missed.version() > seed) {
+                    assertThat(getBestSeed(candidates)).isEqualTo(seed);
+                }
             } while (writing.get());
         };
         Runnable maintainer = () -> {
             while (writing.get()) {
-                index.runMaintenance();
+                index.runMaintenance(new SystemClock());
             }
         };
         try (ExecutorService threads = Executors.newFixedThreadPool(3)) {
@@ -75,7 +81,7 @@ class WorkspaceIndexTest {
                 task.get();
             }
         }
-        index.runMaintenance();
+        index.runMaintenance(new SystemClock());
         assertThat(index.getStatistics().entryCount()).isEqualTo(DOCUMENT_COUNT + 50);
     }
 
@@ -111,8 +117,8 @@ class WorkspaceIndexTest {
         batch.put(VectorTables.DOCUMENTS, key.toByteArray(), row);
         batch.put(VectorTables.VECTORS, VectorRows.createKey(key, 0), value);
         database.write(batch);
-        target.applyDocument(key.toByteArray(), row, removedSlots);
-        target.applyVector(VectorRows.createKey(key, 0), value);
+        target.applyDocument(key.toByteArray(), row, removedSlots, new PendingAge(Math.abs(seed), 0));
+        target.applyVector(VectorRows.createKey(key, 0), value, new PendingAge(Math.abs(seed), 0));
     }
 
     private long findBestSeed(int seed) {
@@ -121,9 +127,18 @@ class WorkspaceIndexTest {
 
     private long findBestSeed(WorkspaceIndex target, int seed) {
         TopCandidates candidates = new TopCandidates(1);
+        searchIndex(target, seed, candidates, true);
+        return getBestSeed(candidates);
+    }
+
+    private WorkspaceIndex.Matches searchIndex(
+            WorkspaceIndex target, int seed, TopCandidates candidates, boolean current) {
         AccessFilter filter =
                 new AccessFilter(DocumentFilter.newBuilder().addPrincipals("*").build());
-        target.findMatches(codec.prepareQuery(createVector(seed)), filter, candidates);
+        return target.findMatches(codec.prepareQuery(createVector(seed)), filter, candidates, current);
+    }
+
+    private static long getBestSeed(TopCandidates candidates) {
         SearchVectorsResponse.Builder response = SearchVectorsResponse.newBuilder();
         candidates.addToResponse(response);
         return ChunkHash.fromBytes(response.getCandidates(0).getChunkHash()).low();
