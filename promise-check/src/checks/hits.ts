@@ -1,0 +1,87 @@
+/** Checks of the hits that searches returned. */
+import { getOrCreate, type History } from "../history.js";
+import type { Report } from "./check.js";
+import { includesValue } from "./reads.js";
+import { matchesFilter, matchesPrincipals } from "./visibility.js";
+
+export const SCORE_TOLERANCE = 0.01;
+
+function* iterateHits(history: History) {
+  for (const exchange of history.getAnswered("search")) {
+    for (const hit of exchange.body.hits) {
+      const document = history.getDocument(exchange.request.workspaceId, hit.document_id);
+      yield { exchange, hit, document, name: `the hit in ${document.name} at ${hit.version}` };
+    }
+  }
+}
+
+export function checkNoDeletedHit(history: History, report: Report): void {
+  for (const { exchange, hit, document, name } of iterateHits(history)) {
+    report.assertThat(!document.isKnownDeleted(hit.version, exchange.startMs), exchange, `${name} was deleted`);
+  }
+}
+
+export function checkNoStaleHit(history: History, report: Report): void {
+  for (const { exchange, hit, document, name } of iterateHits(history)) {
+    const floor = document.watermark.getVersionBefore(exchange.startMs);
+    report.assertThat(hit.version >= floor, exchange, `${name} is older than ${floor}, seen before the search`);
+  }
+}
+
+export function checkHitContent(history: History, report: Report): void {
+  for (const { exchange, hit, document, name } of iterateHits(history)) {
+    const { state, write, version } = document.getChangeAtOrBefore(hit.version);
+    const { chunk_index, chunk_hash, start_byte, text } = hit;
+    const chunks = state.texts.flatMap((each) => history.chunksByText.get(each) ?? []);
+    const matchesByField = {
+      title: version === hit.version && hit.title === write.mutation.title,
+      attributes: includesValue(state.attributes, hit.attributes),
+      chunk: includesValue(chunks, { chunk_index, chunk_hash, start_byte, text }),
+    };
+    for (const [field, isMatch] of Object.entries(matchesByField)) {
+      report.assertThat(isMatch, exchange, `${name} has the ${field} of another version`);
+    }
+  }
+}
+
+export function checkReaders(history: History, report: Report): void {
+  for (const { exchange, hit, document, name } of iterateHits(history)) {
+    const { readers } = document.getChangeAtOrBefore(hit.version).state;
+    const isVisible = readers.some((each) => matchesPrincipals(exchange.request.search, each));
+    report.assertThat(isVisible, exchange, `${name} is not readable by the principals`);
+  }
+}
+
+export function checkFilters(history: History, report: Report): void {
+  for (const { exchange, hit, name } of iterateHits(history)) {
+    if (!exchange.request.search.filter) continue;
+    report.assertThat(matchesFilter(exchange.request.search, hit.attributes), exchange, `${name} fails the filter`);
+  }
+}
+
+export function checkUniqueHits(history: History, report: Report): void {
+  for (const exchange of history.getAnswered("search")) {
+    const { hits } = exchange.body;
+    const keys = new Set(hits.map((hit) => hit.chunk_hash + hit.document_id));
+    report.assertThat(keys.size === hits.length, exchange, "a chunk of a document appears twice");
+    const versions = new Map<string, number>();
+    for (const { document_id, version } of hits) {
+      const isSame = getOrCreate(versions, document_id, () => version) === version;
+      report.assertThat(isSame, exchange, `${document_id} appears at two versions`);
+    }
+  }
+}
+
+export function checkScores(history: History, report: Report): void {
+  for (const exchange of history.getAnswered("search")) {
+    const { query, top_k } = exchange.request.search;
+    const { hits } = exchange.body;
+    report.assertThat(hits.length <= top_k, exchange, `${hits.length} hits exceed top_k ${top_k}`);
+    for (const [index, { score, text }] of hits.entries()) {
+      const expected = history.computeScore(query, text);
+      const isAccurate = Math.abs(score - expected) <= SCORE_TOLERANCE;
+      report.assertThat(isAccurate, exchange, `hit ${index} has score ${score}, expected ${expected}`);
+      report.assertThat(score <= (hits[index - 1]?.score ?? Infinity), exchange, `hit ${index} is out of order`);
+    }
+  }
+}

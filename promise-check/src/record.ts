@@ -1,0 +1,190 @@
+/** The record of a run: one JSON event on each line. Times are milliseconds on the recorder's monotonic clock. */
+import { closeSync, createReadStream, openSync, writeFileSync } from "node:fs";
+import { createInterface } from "node:readline";
+
+export type Scalar = string | number | boolean;
+export type Attributes = Record<string, Scalar | string[]>;
+export type Condition = Scalar | Scalar[] | Partial<Record<"gt" | "gte" | "lt" | "lte", string | number>>;
+
+/** A write in the format of a batch operation. The `title` of each put and patch is unique and identifies it. */
+export interface Operation {
+  op: "put" | "patch" | "delete";
+  workspace_id: string;
+  document_id: string;
+  title?: string;
+  text?: string;
+  readers?: string[];
+  attributes?: Attributes;
+  if_version?: number;
+  source_version?: number;
+}
+
+export interface SearchRequest {
+  query: string;
+  top_k: number;
+  principals?: string[];
+  filter?: Record<string, Condition>;
+  min_version?: number;
+  exact?: boolean;
+  timeout_ms?: number;
+}
+
+export interface Chunk {
+  chunk_index: number;
+  chunk_hash: string;
+  start_byte: number;
+  text: string;
+}
+
+export interface ListEntry {
+  document_id: string;
+  version: number;
+  source_version: number | null;
+}
+
+export interface Document extends ListEntry {
+  title: string;
+  text: string;
+  readers: string[];
+  attributes: Attributes;
+  chunks: Chunk[];
+}
+
+export interface Hit extends Chunk {
+  document_id: string;
+  version: number;
+  title: string;
+  attributes: Attributes;
+  score: number;
+}
+
+export interface Freshness {
+  committed_version: number;
+  searchable_version: number;
+  lag_ms: number;
+}
+
+export interface Problem {
+  status: number;
+  code: string;
+  detail: string;
+  retryable: boolean;
+  deleted_version?: number;
+}
+
+export interface Shard {
+  store: string;
+  shard_id: number;
+  epoch: number;
+  start_key: string;
+  end_key: string;
+  leader: string | null;
+  replicas: { node: string; state: string; applied_version: number }[];
+}
+
+export interface OperationStatus {
+  state: "running" | "succeeded" | "failed";
+  detail?: string;
+  result?: Record<string, number>;
+}
+
+type InWorkspace = { workspaceId: string };
+type Versioned = { version: number };
+
+/** The request and the 200 response of each endpoint. */
+export interface Endpoints {
+  write: { request: Operation; body: Versioned & { chunk_count?: number } };
+  batch: {
+    request: { operations: Operation[] };
+    body: { results: ({ status: number } & Partial<Versioned & Problem>)[] };
+  };
+  get: { request: InWorkspace & { documentId: string }; body: Document };
+  list: {
+    request: InWorkspace & { listingId: number; limit: number; cursor?: string };
+    body: { documents: ListEntry[]; next_cursor: string | null };
+  };
+  search: {
+    request: InWorkspace & { search: SearchRequest };
+    body: { hits: Hit[]; freshness: Freshness; partial: boolean };
+  };
+  getWorkspace: { request: InWorkspace; body: { document_count: number; chunk_count: number; freshness: Freshness } };
+  deleteWorkspace: { request: InWorkspace; body: Versioned };
+  reopenWorkspace: { request: InWorkspace & { deletedVersion: number }; body: Versioned };
+}
+
+export type Kind = keyof Endpoints;
+export type Phase = "setup" | "healthy" | "faults" | "final" | "reference";
+
+/** The `status` of a request whose connection was refused. */
+export const NOT_SENT = -1;
+/** The `status` of a request that timed out or lost its connection. */
+export const NO_RESPONSE = 0;
+
+export interface Exchange<K extends Kind = Kind> {
+  type: K;
+  /** Line number in the record, from 1. */
+  line: number;
+  phase: Phase;
+  startMs: number;
+  endMs: number;
+  request: Endpoints[K]["request"];
+  status: number;
+  headers: Record<string, string>;
+  body?: Endpoints[K]["body"];
+  problem?: Problem;
+}
+
+export type Answered<K extends Kind> = Exchange<K> & { body: Endpoints[K]["body"] };
+
+/** Events other than client requests. */
+export interface Notes {
+  run: { seed: number; nodes: string; settings: string[] };
+  fault: { description: string; timeMs: number };
+  embedding: { text: string; vector: number[] };
+  /** The embedder's document input count around writes that add no chunk. */
+  embedderUsage: { countBefore: number; countAfter: number };
+  /** A new workspace that got one-chunk puts, one request at a time, while the embedder was stalled. */
+  backlogProbe: { workspaceId: string; bound: number };
+  split: { store: string; workspaceId: string; status: OperationStatus; before: Shard[]; after: Shard[] };
+  verification: { status: OperationStatus };
+}
+
+export type Note<T extends keyof Notes = keyof Notes> = { type: T; line: number } & Notes[T];
+export type RecordEvent = Exchange | { [T in keyof Notes]: Note<T> }[keyof Notes];
+
+export class Recorder {
+  phase: Phase = "setup";
+  private lineCount = 0;
+  private readonly descriptor: number;
+
+  constructor(path: string) {
+    this.descriptor = openSync(path, "w");
+  }
+
+  appendEvent<E extends { type: string }>(event: E): E & { line: number } {
+    const numbered = { line: ++this.lineCount, ...event };
+    writeFileSync(this.descriptor, `${JSON.stringify(numbered)}\n`);
+    return numbered;
+  }
+
+  appendNote<T extends keyof Notes>(type: T, note: Notes[T]): void {
+    this.appendEvent({ type, ...note });
+  }
+
+  close(): void {
+    closeSync(this.descriptor);
+  }
+}
+
+export async function readRecord(path: string): Promise<RecordEvent[]> {
+  const events: RecordEvent[] = [];
+  for await (const line of createInterface({ input: createReadStream(path) })) {
+    events.push(JSON.parse(line));
+  }
+  return events;
+}
+
+/** Returns whether a write with this HTTP `status` may have taken effect, now or later. */
+export function isIndeterminate(status: number): boolean {
+  return status === NO_RESPONSE || status === 504 || status === 500;
+}

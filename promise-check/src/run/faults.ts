@@ -1,0 +1,128 @@
+/** The faults. Each one ends with every process running again. */
+import { execFile } from "node:child_process";
+import { mkdir, rename, rm } from "node:fs/promises";
+import { setTimeout as sleep } from "node:timers/promises";
+import { promisify } from "node:util";
+import type { Recorder } from "../record.js";
+import type { Cluster, ClusterNode } from "./cluster.js";
+import type { Random } from "./random.js";
+import { WORKSPACE_IDS } from "./workload.js";
+
+const OUTAGE_MS = 1500;
+
+export class FaultInjector {
+  private splitCount = 0;
+
+  constructor(
+    private readonly cluster: Cluster,
+    private readonly recorder: Recorder,
+    private readonly random: Random,
+    private readonly pauseMs: number,
+  ) {}
+
+  logFault(description: string): void {
+    const timeMs = performance.now();
+    console.log(`${(timeMs / 1000).toFixed(1).padStart(6)} s  ${description}`);
+    this.recorder.appendNote("fault", { description, timeMs });
+  }
+
+  /** Runs every fault once, in random order, each while a shard is split. */
+  async runRound(): Promise<void> {
+    const storeRole = () => this.random.pickElement(["text", "metadata", "vector", "vector"]);
+    const anyRole = () => this.random.pickElement(["log", "gateway", storeRole()]);
+    const [emptyRole = "", oldRole = ""] = this.random.shuffleElements(["log", storeRole()]);
+    const [shortPauseRole = "", longPauseRole = ""] = this.random.shuffleElements(["log", storeRole()]);
+    const faults = [
+      async () => this.restartNode(await this.pickNode(anyRole())),
+      async () => this.pauseNode(await this.pickNode(shortPauseRole), OUTAGE_MS),
+      async () => this.pauseNode(await this.pickNode(longPauseRole), this.pauseMs),
+      async () => this.restartWithEmptyDisk(await this.pickNode(emptyRole)),
+      async () => this.restartWithOldDisk(await this.pickNode(oldRole)),
+      () => this.restartAllNodes(),
+    ];
+    for (const injectFault of this.random.shuffleElements(faults)) {
+      const errorRate = this.random.pickElement([0, 0, 0.3]);
+      const isStalled = this.random.nextChance(30);
+      const finishSplit = await this.startSplit();
+      await this.configureEmbedder(isStalled, errorRate);
+      await injectFault();
+      await this.configureEmbedder(false, 0);
+      await this.cluster.waitUntilHealthy();
+      await finishSplit();
+      await sleep(OUTAGE_MS);
+    }
+  }
+
+  async configureEmbedder(isStalled: boolean, errorRate: number): Promise<void> {
+    if (isStalled || errorRate > 0) this.logFault(isStalled ? "stall the embedder" : "fail embedder calls");
+    const documents = { max_inputs_per_second: isStalled ? 0 : null, error_rate: errorRate };
+    await this.cluster.callEmbedder("PUT", "/config", { documents });
+  }
+
+  /** Starts a split, and returns a function that waits for its end and records it. */
+  private async startSplit(): Promise<() => Promise<void>> {
+    const stores = ["vector", "log", "text", "metadata", "vector", "vector"];
+    const index = this.splitCount++;
+    // A workspace can get its own partition only once, and the deleted workspace can be too small to split.
+    const workspaceId = WORKSPACE_IDS[Math.floor(index / stores.length) % (WORKSPACE_IDS.length - 1)] as string;
+    const isFirstPass = index < stores.length * (WORKSPACE_IDS.length - 1);
+    const store = isFirstPass ? (stores[index % stores.length] as string) : this.random.pickElement(stores.slice(2));
+    this.logFault(`split ${store} of ${workspaceId}`);
+    const before = await this.cluster.getShards(workspaceId);
+    const operationId = await this.cluster.startOperation("splits", { store, workspace_id: workspaceId });
+    return async () => {
+      const status = await this.cluster.waitForOperation(operationId);
+      const after = await this.cluster.getShards(workspaceId);
+      this.recorder.appendNote("split", { store, workspaceId, status, before, after });
+    };
+  }
+
+  /** Picks a node with `role`, and prefers the leader or a replica of the hot workspace. */
+  private async pickNode(role: string): Promise<ClusterNode> {
+    const shards = (await this.cluster.getShards(WORKSPACE_IDS[0])).filter((shard) => shard.store === role);
+    const names = shards.flatMap((shard) =>
+      shard.leader && this.random.nextChance(70) ? [shard.leader] : shard.replicas.map((replica) => replica.node),
+    );
+    const nodes = this.cluster.readClusterFile().nodes.filter((node) => node.roles.includes(role));
+    return this.random.pickElement(names.length > 0 ? nodes.filter((node) => names.includes(node.name)) : nodes);
+  }
+
+  private async pauseNode(node: ClusterNode, durationMs: number): Promise<void> {
+    this.logFault(`pause ${node.name} for ${durationMs} ms`);
+    await this.cluster.runWhilePaused(node, () => sleep(durationMs));
+  }
+
+  private async restartNode(node: ClusterNode, replaceDisk?: () => Promise<unknown>): Promise<void> {
+    this.logFault(`kill ${node.name}`);
+    await this.cluster.killNode(node);
+    await sleep(OUTAGE_MS);
+    await replaceDisk?.();
+    await this.cluster.runCommand("start-node", node.name);
+  }
+
+  private restartWithEmptyDisk(node: ClusterNode): Promise<void> {
+    return this.restartNode(node, async () => {
+      this.logFault(`restart ${node.name} with an empty disk`);
+      await rm(node.data_dir, { recursive: true });
+      await mkdir(node.data_dir);
+    });
+  }
+
+  private async restartWithOldDisk(node: ClusterNode): Promise<void> {
+    const copyDirectory = `${node.data_dir}.old`;
+    this.logFault(`copy the disk of ${node.name}`);
+    await this.cluster.runWhilePaused(node, () => promisify(execFile)("cp", ["-a", node.data_dir, copyDirectory]));
+    await sleep(2 * OUTAGE_MS);
+    await this.restartNode(node, async () => {
+      this.logFault(`restart ${node.name} with its old disk`);
+      await rm(node.data_dir, { recursive: true });
+      await rename(copyDirectory, node.data_dir);
+    });
+  }
+
+  private async restartAllNodes(): Promise<void> {
+    this.logFault("kill every node");
+    await Promise.all(this.cluster.readClusterFile().nodes.map((node) => this.cluster.killNode(node)));
+    await this.cluster.runCommand("start");
+  }
+}

@@ -1,0 +1,93 @@
+/** Generates the operations and searches of the workload. */
+import type { Attributes, Operation, SearchRequest } from "../record.js";
+import type { Random } from "./random.js";
+
+const WORDS = [...'launch budget hiring design review résumé 計画 🚀 "quoted" back\\slash'.split(" ")].flatMap((word) =>
+  ["", "s", "ing", "ed"].map((suffix) => word + suffix),
+);
+const READER_LISTS = [["*"], ["*"], ["*", "user:guest"], ["user:ann"], ["user:ann", "user:bob"], []];
+const PRINCIPAL_LISTS = [undefined, ["*", "user:ann"], ["*", "user:ann"], ["user:guest"], ["user:bob"]];
+const FILTERS: SearchRequest["filter"][] = [
+  { team: "red" },
+  { team: ["red", "blue"], size: { gte: 2, lt: 8 } },
+  { team: { gt: "blue" } },
+  { tags: "b" },
+  { draft: false },
+  { size: "3" },
+];
+/** Together these can read every document that has a reader. */
+export const ALL_PRINCIPALS = ["*", "user:ann"];
+/** More than the chunks of any workspace, so that a response must hold every match. */
+export const MAX_TOP_K = 1000;
+
+export interface DocumentKey {
+  workspace_id: string;
+  document_id: string;
+}
+
+export class Generator {
+  private titleCount = 0;
+
+  constructor(
+    private readonly name: string,
+    readonly random: Random,
+  ) {}
+
+  createTitle(): string {
+    return `${this.name}-${++this.titleCount}`;
+  }
+
+  createParagraph(): string {
+    const vocabulary = Array.from({ length: 6 }, () => this.random.pickElement(WORDS));
+    const words = Array.from({ length: 10 + this.random.nextInteger(70) }, () => this.random.pickElement(vocabulary));
+    return `${this.createTitle()} ${words.join(" ")}.`;
+  }
+
+  /** Returns `text` unchanged, or with one paragraph replaced, inserted, repeated or removed. */
+  editText(text: string | undefined): string {
+    if (!text) return Array.from({ length: 1 + this.random.nextInteger(5) }, () => this.createParagraph()).join("\n\n");
+    if (this.random.nextChance(2)) return "";
+    const paragraphs = text.split("\n\n");
+    const index = this.random.nextInteger(paragraphs.length);
+    const choice = this.random.nextInteger(10);
+    if (choice < 5) paragraphs[index] = this.createParagraph();
+    else if (choice < 7) paragraphs.splice(index, 0, this.createParagraph());
+    else if (choice < 8) paragraphs.splice(index, 0, this.random.pickElement(paragraphs));
+    else if (choice < 9) paragraphs.splice(index, 1);
+    return paragraphs.slice(0, 6).join("\n\n");
+  }
+
+  createPut(key: DocumentKey, text: string): Operation {
+    return { ...this.createPatch(key), op: "put", text };
+  }
+
+  createPatch(key: DocumentKey): Operation {
+    return {
+      op: "patch",
+      ...key,
+      title: this.createTitle(),
+      readers: this.random.nextChance(55) ? this.random.pickElement(READER_LISTS) : undefined,
+      attributes: this.random.nextChance(70) ? this.createAttributes() : undefined,
+    };
+  }
+
+  createSearch(): SearchRequest {
+    return {
+      query: `${this.random.pickElement(WORDS)} ${this.random.pickElement(WORDS)}`,
+      top_k: this.random.pickElement([1, 3, 10, MAX_TOP_K, MAX_TOP_K]),
+      principals: this.random.pickElement(PRINCIPAL_LISTS),
+      filter: this.random.nextChance(35) ? this.random.pickElement(FILTERS) : undefined,
+      exact: this.random.nextChance(50),
+    };
+  }
+
+  private createAttributes(): Attributes {
+    const size = this.random.nextInteger(10);
+    return {
+      team: this.random.pickElement(["red", "blue", "green"]),
+      size: this.random.nextChance(15) ? `${size}` : size,
+      tags: ["a", "b", "c"].filter(() => this.random.nextChance(50)),
+      draft: this.random.nextChance(30),
+    };
+  }
+}

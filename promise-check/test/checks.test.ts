@@ -1,0 +1,196 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { type CheckName, runChecks } from "../src/checks/index.js";
+import { type Exchange, NO_RESPONSE, type RecordEvent } from "../src/record.js";
+import { createHit, createValidRecord, FIRST, REMOVED, SECOND } from "./valid-record.js";
+
+type ValidRecord = ReturnType<typeof createValidRecord>;
+type Edit = (record: ValidRecord) => unknown;
+
+const assign = <T extends object>(target: T | undefined, fields: Partial<T>) => Object.assign(target as T, fields);
+
+function setStatus(exchange: Exchange, status: number, code = "unavailable"): void {
+  const problem = status === NO_RESPONSE ? undefined : { status, code, detail: "", retryable: false };
+  assign(exchange, { status, body: undefined, problem });
+}
+
+function getFailedChecks(editRecord: Edit): CheckName[] {
+  const record = createValidRecord();
+  editRecord(record);
+  const reports = runChecks(Object.values(record) as RecordEvent[], true);
+  return [...reports].filter(([, report]) => report.violations.length > 0).map(([name]) => name);
+}
+
+/** For each check, edits of the valid record that it must reject. The type makes a check without an entry an error. */
+const VIOLATIONS: Record<CheckName, Record<string, Edit>> = {
+  durability: {
+    "a lost edit": (record) => assign(record.finalPage, { body: FIRST }),
+    "a lost document": (record) => setStatus(record.finalPage, 404),
+    "an unreadable document": (record) => setStatus(record.finalPage, 503),
+  },
+  convergence: {
+    "an orphaned row": (record) => assign(record.verification.status.result, { orphaned_count: 1 }),
+    "a workspace that stays partial": (record) => assign(record.finalSearch.body, { partial: true }),
+  },
+  "version-order": {
+    "a decreasing version": (record) => assign(record.deleteRemoved.body, { version: 15 }),
+    "a version used twice in one batch": (record) => assign(record.batch.body.results[1], { version: 50 }),
+  },
+  "at-most-once": {
+    "a retry with a new version": (record) => assign(record.feedRetry.body, { version: 41 }),
+    "one put at two versions": (record) => assign(record.finalPage.body, { version: 60 }),
+  },
+  "refused-writes": {
+    "a visible write that got 503": (record) => setStatus(record.putSecond, 503),
+    "a title that nobody wrote": (record) => assign(record.finalPage.body, { title: "other" }),
+  },
+  "conditional-writes": {
+    "a write over another version": (record) => assign(record.putSecond.request, { if_version: 9 }),
+    "412 for the live version": (record) => assign(record.mismatch.request, { if_version: 30 }),
+    "a patch of an absent document": (record) => assign(record.putRemoved.request, { op: "patch" }),
+  },
+  "source-versions": {
+    "an accepted lower value": (record) =>
+      assign<Exchange>(record.feedStale, { status: 200, body: { version: 45 }, problem: undefined }),
+    "a refused higher value": (record) => assign(record.feedStale.request, { source_version: 3 }),
+    "a conflict for a retry": (record) => setStatus(record.feedRetry, 409, "source_version_conflict"),
+  },
+  "batch-order": {
+    "reordered operations": (record) => record.batch.body.results.reverse(),
+    "a missing result": (record) => record.batch.body.results.pop(),
+  },
+  "backlog-bound": {
+    "a refused delete": (record) => setStatus(record.probeDelete, 429, "backlog_full"),
+    "a refusal below the bound": (record) => assign(record.probe, { bound: 2 }),
+    "a put above the bound": (record) => assign(record.probe, { bound: 0 }),
+    "no refusal": (record) => setStatus(record.probeRefused, 503),
+  },
+  "workspace-deletion": {
+    "404 in a deleted workspace": (record) => setStatus(record.readWhileDeleted, 404),
+    "a write without reopening": (record) => setStatus(record.reopenWorkspace, 503),
+    "410 after reopening": (record) => assign(record.readWhileDeleted, { startMs: 9000, endMs: 9050 }),
+  },
+  "linearizable-reads": {
+    "an old version": (record) => assign(record.getFirst, { startMs: 9000, endMs: 9050 }),
+    "404 for a live document": (record) => setStatus(record.getFirst, 404),
+  },
+  "read-content": {
+    "the text of another version": (record) => assign(record.finalPage.body, { text: FIRST.text }),
+    "other readers": (record) => assign(record.finalPage.body, { readers: [] }),
+  },
+  chunks: {
+    "uncovered text": (record) => record.getFirst.body.chunks.pop(),
+    "two hashes of one text": (record) => assign(record.finalPage.body.chunks[0], { chunk_hash: "d".repeat(32) }),
+  },
+  listings: {
+    "a missing document": (record) => record.listing.body.documents.pop(),
+    "an old version": (record) => assign(record.listing.body.documents[0], { version: 10 }),
+    "a deleted document": (record) => record.listing.body.documents.push(REMOVED),
+    "a repeated document": (record) => record.listing.body.documents.push(SECOND),
+  },
+  "workspace-counts": { "an extra chunk": (record) => assign(record.counts.body, { chunk_count: 3 }) },
+  "no-deleted-hit": {
+    "a deleted document": (record) => record.searchFirst.body.hits.push(createHit(REMOVED, 0)),
+    "a deleted workspace": (record) => assign(record.deleteWorkspace.body, { version: 12 }),
+    "a timed-out delete that a read saw": (record) => {
+      setStatus(record.deleteRemoved, NO_RESPONSE);
+      assign(record.finalRemoved, { startMs: record.deleteRemoved.endMs, endMs: record.deleteRemoved.endMs + 1 });
+      record.searchFirst.body.hits.push(createHit(REMOVED, 0));
+    },
+  },
+  "no-stale-hit": {
+    "a version before an acknowledged one": (record) =>
+      assign(record.searchLagging.body, { hits: [createHit(FIRST, 0)] }),
+    "a version before one that a search saw": (record) => {
+      setStatus(record.putSecond, NO_RESPONSE);
+      assign(record.finalSearch.body, { hits: [createHit(FIRST, 0)] });
+    },
+  },
+  "hit-content": {
+    "an old chunk at the new version": (record) =>
+      record.searchLagging.body.hits.push({ ...createHit(FIRST, 1), version: 30, title: SECOND.title }),
+    "an old title": (record) => assign(record.searchLagging.body.hits[0], { title: FIRST.title }),
+  },
+  readers: { "a revoked reader": (record) => assign(record.putSecond.request, { readers: ["user:ann"] }) },
+  filters: {
+    "a coerced type": (record) => assign(record.searchFirst.request.search, { filter: { size: "1" } }),
+    "a missing attribute": (record) => assign(record.searchFirst.request.search, { filter: { age: { lt: 9 } } }),
+  },
+  "unique-hits": {
+    "a repeated chunk": (record) => record.searchFirst.body.hits.push(createHit(FIRST, 1)),
+    "two versions of a document": (record) => record.searchLagging.body.hits.push(createHit(FIRST, 1)),
+  },
+  scores: {
+    "an inaccurate score": (record) => assign(record.searchFirst.body.hits[1], { score: 0.62 }),
+    "ascending scores": (record) => record.searchFirst.body.hits.reverse(),
+  },
+  completeness: {
+    "a missing chunk": (record) => record.searchFirst.body.hits.pop(),
+    "a missing unchanged chunk of a pending edit": (record) => record.searchLagging.body.hits.pop(),
+    "a missing chunk that a concurrent put keeps": (record) => {
+      assign(record.putSecond, { startMs: record.searchFirst.endMs - 1 });
+      record.searchFirst.body.hits.shift();
+    },
+    "an overstated searchable_version": (record) =>
+      assign(record.searchLagging.body.freshness, { searchable_version: 30, lag_ms: 0 }),
+    "a missing chunk after a timed-out delete that a later read rules out": (record) => {
+      assign(record.mismatch.request, { if_version: undefined });
+      setStatus(record.mismatch, NO_RESPONSE);
+      record.finalSearch.body.hits.pop();
+    },
+  },
+  "exact-ranking": { "a worse hit": (record) => assign(record.searchExact.body, { hits: [createHit(FIRST, 1)] }) },
+  freshness: {
+    "an old committed_version": (record) => assign(record.searchLagging.body.freshness, { committed_version: 26 }),
+    "no lag between different versions": (record) => assign(record.searchLagging.body.freshness, { lag_ms: 0 }),
+  },
+  "min-version": { "an early answer": (record) => assign(record.searchLagging.request.search, { min_version: 30 }) },
+  "lag-lower-bound": { "an understated lag": (record) => assign(record.searchLagging.body.freshness, { lag_ms: 1 }) },
+  "lag-upper-bound": { "an overstated lag": (record) => assign(record.searchLagging.body.freshness, { lag_ms: 6000 }) },
+  "searchable-delay": { "a timeout": (record) => setStatus(record.searchFirst, 503, "version_not_searchable") },
+  "embedding-reuse": { "a repeated embedding": (record) => assign(record.usage, { countAfter: 4 }) },
+  splits: {
+    "an unchanged epoch": (record) => assign(record.split.after[1], { epoch: 1 }),
+    "a failed operation": (record) => assign(record.split.status, { state: "failed" }),
+    "no new shard": (record) => assign(record.split, { after: record.split.before }),
+  },
+  errors: {
+    "429 without Retry-After": (record) => delete record.probeRefused.headers["retry-after"],
+    "an internal error": (record) => setStatus(record.mismatch, 500, "internal_error"),
+  },
+};
+
+/** Edits that change the record but break no promise. */
+const ALLOWED_EDITS: Record<string, Edit> = {
+  "a timed-out put that took effect": (record) => setStatus(record.putSecond, NO_RESPONSE),
+  "a timed-out delete that took effect": (record) => setStatus(record.deleteRemoved, NO_RESPONSE),
+  "a timed-out delete that had no effect": (record) => {
+    assign(record.mismatch.request, { if_version: undefined });
+    setStatus(record.mismatch, NO_RESPONSE);
+  },
+  "a missing hit in a partial response": (record) => assign(record.searchFirst.body, { hits: [], partial: true }),
+  "a missing chunk during a concurrent put that replaces it": (record) => {
+    assign(record.putSecond, { startMs: record.searchFirst.endMs - 1 });
+    record.searchFirst.body.hits.pop();
+  },
+  "the old version during a concurrent put": (record) => {
+    assign(record.putSecond, { startMs: record.searchFirst.startMs - 1 });
+  },
+};
+
+test("the valid record passes and exercises every check", () => {
+  for (const [name, report] of runChecks(Object.values(createValidRecord()) as RecordEvent[], true)) {
+    assert.deepEqual(report.violations, [], name);
+    assert.ok(report.assertionCount > 0, `${name} has no assertion`);
+  }
+});
+
+for (const [name, editsByDescription] of Object.entries(VIOLATIONS)) {
+  for (const [description, editRecord] of Object.entries(editsByDescription)) {
+    test(`${name} rejects ${description}`, () => assert.ok(getFailedChecks(editRecord).includes(name as CheckName)));
+  }
+}
+
+for (const [description, editRecord] of Object.entries(ALLOWED_EDITS)) {
+  test(`every check accepts ${description}`, () => assert.deepEqual(getFailedChecks(editRecord), []));
+}
