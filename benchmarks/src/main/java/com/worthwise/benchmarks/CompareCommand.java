@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The entry point of {@code benchmarks/compare}. Progress goes to standard error, and results to standard output. */
@@ -55,8 +56,8 @@ public final class CompareCommand implements Callable<Integer> {
 
     /** The peers, with the defaults that were tuned for each. See journal/peer-comparison.md. */
     enum PeerKind {
-        POSTGRESQL(5000, 5000),
-        OPENSEARCH(1500, 20_000);
+        POSTGRESQL(6000, 2500),
+        OPENSEARCH(2000, 20_000);
 
         private final double editRate;
         private final long indexMinChunkCount;
@@ -122,14 +123,8 @@ public final class CompareCommand implements Callable<Integer> {
             description = "Smallest workspace that gets a vector index in the peer; by default, the best value found.")
     private @Nullable Long indexMinChunkCount;
 
-    @Option(names = "--hnsw-ef-search", paramLabel = "N", description = "Length of the peer's HNSW candidate list.")
-    private int efSearch = 1000;
-
-    @Option(
-            names = "--ivf-probes",
-            paramLabel = "N",
-            description = "Lists that PostgreSQL's IVFFlat index scans. With 0, it uses HNSW instead.")
-    private int ivfProbeCount = 30;
+    @Mixin
+    private IndexOptions index = new IndexOptions();
 
     @Option(
             names = "--peer-set",
@@ -161,8 +156,7 @@ public final class CompareCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, SQLException, InterruptedException {
         requireRange("--rounds", roundCount, 1, 100);
-        requireRange("--hnsw-ef-search", efSearch, 1, peerKind == PeerKind.POSTGRESQL ? 1000 : 10_000);
-        requireRange("--ivf-probes", ivfProbeCount, 0, 32_768);
+        index.checkRanges();
         RunPlan plan = createPlan(editRate);
         RunPlan peerPlan = createPlan(Objects.requireNonNullElse(peerEditRate, peerKind.editRate));
         PeerHost.requireMicromamba();
@@ -198,10 +192,10 @@ public final class CompareCommand implements Callable<Integer> {
             throws IOException, SQLException, InterruptedException {
         List<Integer> indexedWorkspaces = PeerSetup.findLargeWorkspaces(
                 new Corpus(shape), Objects.requireNonNullElse(indexMinChunkCount, peerKind.indexMinChunkCount));
-        PeerSetup peerSetup =
-                new PeerSetup(chunkCount, DIMENSIONS, indexedWorkspaces, efSearch, ivfProbeCount, peerSettings);
+        PeerSetup peerSetup = new PeerSetup(chunkCount, DIMENSIONS, indexedWorkspaces, index, peerSettings);
         BenchmarkSetup setup = new BenchmarkSetup(shape, TrafficShape.REFERENCE, DIMENSIONS);
-        printProgress("Installing and starting the peer, with vector indexes on workspaces " + indexedWorkspaces);
+        printProgress(
+                "Installing and starting the peer; " + indexedWorkspaces.size() + " workspaces get a vector index");
         try (PortRange ports = PortRange.reserveFreeRange();
                 PeerHost host = new PeerHost()) {
             Peer peer = switch (peerKind) {

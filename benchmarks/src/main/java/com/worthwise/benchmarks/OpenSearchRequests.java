@@ -87,7 +87,7 @@ final class OpenSearchRequests {
         if (setup.indexedWorkspaces().contains(workspace)) {
             return """
             {"size":%1$d,"track_total_hits":false,"_source":["text"],"query":{"knn":{"vector":{
-            "k":%1$d,"method_parameters":{"ef_search":%2$d},"filter":{"terms":{"readers":%3$s}},"vector":%4$s}}}}""".formatted(hitCount, setup.efSearch(), encodeJson(principals), vector);
+            "k":%1$d,"method_parameters":{"ef_search":%2$d},"filter":{"terms":{"readers":%3$s}},"vector":%4$s}}}}""".formatted(hitCount, setup.index().efSearch, encodeJson(principals), vector);
         }
         return """
             {"size":%d,"track_total_hits":false,"_source":["text"],"query":{"script_score":{

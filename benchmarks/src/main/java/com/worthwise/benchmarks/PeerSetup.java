@@ -9,16 +9,13 @@ import java.util.TreeMap;
  * What a peer's schema and tuning depend on.
  *
  * @param indexedWorkspaces the workspaces with their own table and vector index; all others are scanned exactly
- * @param efSearch the length of the HNSW candidate list
- * @param ivfProbeCount the lists that a search of PostgreSQL's IVFFlat index scans, or 0 to use HNSW instead
  * @param settings overrides of postgresql.conf, or of the settings of every OpenSearch index
  */
 record PeerSetup(
         long chunkCount,
         int dimensions,
         List<Integer> indexedWorkspaces,
-        int efSearch,
-        int ivfProbeCount,
+        IndexOptions index,
         Map<String, String> settings) {
     static final String SHARED_TABLE = "chunks";
 

@@ -132,8 +132,8 @@ final class PostgresqlCluster {
                 NodeResources.measureMachine(1).machineMemoryBytes() / 6,
                 (512 << 20) + setup.chunkCount() * BUFFER_BYTES_PER_CHUNK);
         configuration.append(
-                "shared_buffers = %dMB\nhnsw.ef_search = %d\n".formatted(bufferBytes >> 20, setup.efSearch()));
-        configuration.append("ivfflat.probes = %d\n".formatted(Math.max(1, setup.ivfProbeCount())));
+                "shared_buffers = %dMB\nhnsw.ef_search = %d\n".formatted(bufferBytes >> 20, setup.index().efSearch));
+        configuration.append("ivfflat.probes = %d\n".formatted(setup.index().ivfProbeCount));
         setup.settings().forEach((name, value) -> configuration.append("%s = '%s'\n".formatted(name, value)));
         return configuration.toString();
     }

@@ -1,5 +1,6 @@
 package com.worthwise.benchmarks;
 
+import com.worthwise.benchmarks.IndexOptions.PostgresqlIndex;
 import com.worthwise.benchmarks.PageChange.Chunk;
 import com.worthwise.testkit.bench.ResourceUsage;
 import com.worthwise.testkit.workload.EditKind;
@@ -17,6 +18,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -54,13 +56,25 @@ final class PostgresqlPeer implements Peer {
     private static final String DELETE_CHUNKS = """
             DELETE FROM %s c USING unnest(?, ?, ?) AS u (workspace, document_key, hash)
             WHERE c.workspace = u.workspace AND c.document_key = u.document_key AND c.hash = u.hash""";
+    // The codes have their own table, because a scan of it reads a twentieth of the pages.
+    private static final String CREATE_CODES = """
+            CREATE TABLE %s_codes (
+                document_key bigint, hash bigint, workspace int, code bit(%d) STORAGE PLAIN,
+                PRIMARY KEY (workspace, document_key, hash))""";
+    private static final String INSERT_CHUNKS_AND_CODES = """
+            WITH c AS (%s RETURNING document_key, hash, workspace, binary_quantize(embedding))
+            INSERT INTO %s_codes SELECT * FROM c""";
+    private static final String WORKSPACE_ROWS = "(SELECT ctid, * FROM %s WHERE workspace = ?) r";
+    private static final String NEAREST_CODE_ROWS = """
+            (SELECT workspace, document_key, hash FROM %1$s_codes ORDER BY code <~> (SELECT ?::varbit) LIMIT ?) n,
+            LATERAL (SELECT ctid, document_key, hash, embedding FROM %1$s
+                WHERE workspace = n.workspace AND document_key = n.document_key AND hash = n.hash OFFSET 0) r""";
     // Ranks narrow rows, then reads pages and text in rank order only until top_k hits are readable.
     // OFFSET 0 keeps the planner from flattening a subquery.
     private static final String SEARCH = """
             SELECT c.document_key, c.hash, c.distance, d.version, d.title, d.layout,
-                (SELECT content FROM %1$s WHERE ctid = c.row_id)
-            FROM (SELECT ctid AS row_id, document_key, hash, %2$s AS distance
-                FROM %1$s WHERE workspace = ? ORDER BY distance OFFSET 0) c,
+                (SELECT content FROM %s WHERE ctid = c.row_id)
+            FROM (SELECT r.ctid AS row_id, r.document_key, r.hash, %s AS distance FROM %s ORDER BY distance OFFSET 0) c,
             LATERAL (SELECT version, title, layout FROM documents
                 WHERE workspace = ? AND document_key = c.document_key AND readers && ?::text[] OFFSET 0) d
             LIMIT ?""";
@@ -69,6 +83,7 @@ final class PostgresqlPeer implements Peer {
     private final PeerSetup setup;
     private final int vectorOid;
     private final String binaryOids;
+    private final Map<String, Long> rowCountsByTable = new ConcurrentHashMap<>();
     // Stacks, so that few backends do the work and their caches and page tables stay warm.
     private final Deque<Connection> idleWriters = new ConcurrentLinkedDeque<>();
     private final Deque<Connection> idleReaders = new ConcurrentLinkedDeque<>();
@@ -84,6 +99,9 @@ final class PostgresqlPeer implements Peer {
         cluster.executeSql(CREATE_CHUNKS.formatted(PeerSetup.SHARED_TABLE, setup.dimensions()));
         for (String table : setup.listIndexedTables()) {
             cluster.executeSql(CREATE_CHUNKS.formatted(table, setup.dimensions()));
+            if (hasCodes(table)) {
+                cluster.executeSql(CREATE_CODES.formatted(table, setup.dimensions()));
+            }
         }
         this.vectorOid = Integer.parseInt(cluster.executeSql("SELECT 'halfvec'::regtype::oid"));
         this.binaryOids = vectorOid + "," + cluster.executeSql("SELECT 'halfvec[]'::regtype::oid");
@@ -92,11 +110,15 @@ final class PostgresqlPeer implements Peer {
     @Override
     public void finishLoad() throws IOException, SQLException {
         for (String table : setup.listIndexedTables()) {
-            long listCount = Math.round(Math.sqrt(Long.parseLong(cluster.executeSql("SELECT count(*) FROM " + table))));
-            String method = setup.ivfProbeCount() == 0
-                    ? "hnsw (embedding halfvec_ip_ops)"
-                    : "ivfflat (embedding halfvec_ip_ops) WITH (lists = " + listCount + ")";
-            cluster.executeSql("CREATE INDEX ON " + table + " USING " + method);
+            long rowCount = Long.parseLong(cluster.executeSql("SELECT count(*) FROM " + table));
+            rowCountsByTable.put(table, rowCount);
+            if (!hasCodes(table)) {
+                String method = setup.index().postgresqlIndex == PostgresqlIndex.HNSW
+                        ? "hnsw (embedding halfvec_ip_ops)"
+                        : "ivfflat (embedding halfvec_ip_ops) WITH (lists = " + Math.round(Math.sqrt((double) rowCount))
+                                + ")";
+                cluster.executeSql("CREATE INDEX ON " + table + " USING " + method);
+            }
         }
         cluster.executeSql("VACUUM (FREEZE, ANALYZE)");
         cluster.startStandbys();
@@ -129,12 +151,17 @@ final class PostgresqlPeer implements Peer {
             changeRows(connection, DELETE_DOCUMENTS, deletions.size(), listKeyColumns(deletions));
             for (var entry : groupChunks(changes, PageChange::removedChunks).entrySet()) {
                 List<Chunk> chunks = entry.getValue();
-                changeRows(connection, DELETE_CHUNKS.formatted(entry.getKey()), chunks.size(), listChunkKeys(chunks));
+                String table = entry.getKey();
+                for (String target : hasCodes(table) ? List.of(table, table + "_codes") : List.of(table)) {
+                    changeRows(connection, DELETE_CHUNKS.formatted(target), chunks.size(), listChunkKeys(chunks));
+                }
             }
             for (var entry : groupChunks(changes, PageChange::addedChunks).entrySet()) {
                 List<Chunk> chunks = entry.getValue();
-                changeRows(
-                        connection, INSERT_CHUNKS.formatted(entry.getKey()), chunks.size(), listChunkColumns(chunks));
+                String table = entry.getKey();
+                String insert = INSERT_CHUNKS.formatted(table);
+                String sql = hasCodes(table) ? INSERT_CHUNKS_AND_CODES.formatted(insert, table) : insert;
+                changeRows(connection, sql, chunks.size(), listChunkColumns(chunks));
             }
             connection.commit();
             return true;
@@ -144,13 +171,24 @@ final class PostgresqlPeer implements Peer {
     @Override
     public List<Hit> searchChunks(Search search, float[] query) throws SQLException {
         int workspace = search.getWorkspace();
-        // The vector index does not match the sum.
-        String sql = SEARCH.formatted(
-                setup.getChunkTable(workspace), search.isExact() ? "(embedding <#> ?) + 0" : "embedding <#> ?");
+        String table = setup.getChunkTable(workspace);
+        boolean scansCodes = hasCodes(table) && !search.isExact();
+        List<Object> parameters = new ArrayList<>(List.of(HalfVectors.encodeVector(query)));
+        if (scansCodes) {
+            double rowCount = rowCountsByTable.getOrDefault(table, 0L);
+            parameters.add(formatSignBits(query));
+            parameters.add(2L * search.getTopK()
+                    + Math.round(setup.index().rerankFactor * Math.sqrt(search.getTopK() * rowCount)));
+        } else {
+            parameters.add(workspace);
+        }
         String[] principals = Objects.requireNonNullElse(search.listPrincipals(), List.of("*"))
                 .toArray(String[]::new);
-        List<Object> parameters =
-                List.of(HalfVectors.encodeVector(query), workspace, workspace, principals, search.getTopK());
+        parameters.addAll(List.of(workspace, principals, search.getTopK()));
+        // No vector index matches the sum.
+        String distance = search.isExact() ? "(embedding <#> ?) + 0" : "embedding <#> ?";
+        String sql =
+                SEARCH.formatted(table, distance, (scansCodes ? NEAREST_CODE_ROWS : WORKSPACE_ROWS).formatted(table));
         return useConnection(idleReaders, connection -> {
             try (PreparedStatement statement = prepareStatement(connection, sql, parameters);
                     ResultSet rows = statement.executeQuery()) {
@@ -190,13 +228,25 @@ final class PostgresqlPeer implements Peer {
     @Override
     public String describeMaintenance() throws SQLException {
         return cluster.executeSql("""
-                SELECT string_agg(format('%s: %s finished vacuums, %s dead rows', relname, autovacuum_count, n_dead_tup),
-                    '; ' ORDER BY relname) FROM pg_stat_user_tables""");
+                SELECT format('%s finished vacuums, %s dead rows', sum(autovacuum_count), sum(n_dead_tup))
+                FROM pg_stat_user_tables""");
     }
 
     @Override
     public ResourceUsage readUsage(long embeddedChunkCount) throws IOException {
         return ProcessUsage.readUsage(cluster.listServers(), "pg_wal", embeddedChunkCount);
+    }
+
+    private boolean hasCodes(String table) {
+        return setup.index().postgresqlIndex == PostgresqlIndex.BINARY && !table.equals(PeerSetup.SHARED_TABLE);
+    }
+
+    private static String formatSignBits(float[] vector) {
+        StringBuilder bits = new StringBuilder();
+        for (float value : vector) {
+            bits.append(value > 0 ? '1' : '0');
+        }
+        return bits.toString();
     }
 
     /** A connection on which {@code work} fails is closed, which rolls its transaction back. */
