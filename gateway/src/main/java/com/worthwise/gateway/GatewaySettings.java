@@ -8,7 +8,7 @@ import java.util.List;
 public final class GatewaySettings {
     public static final Setting<Duration> WRITE_LINGER = Setting.ofDuration(
             "gateway.write_linger",
-            "10ms",
+            "20ms",
             "Least interval between write requests to one log partition. Writes that arrive within it share a log entry.");
     public static final Setting<Duration> WRITE_TIMEOUT = Setting.ofDuration(
             "gateway.write_timeout",
@@ -17,7 +17,7 @@ public final class GatewaySettings {
                     + " A write with a source_version is then sent again for as long.");
     public static final Setting<Duration> QUERY_LINGER = Setting.ofDuration(
             "gateway.query_linger",
-            "5ms",
+            "10ms",
             "Least interval between calls to the query embedder. Queries that arrive within it share a call.");
     public static final Setting<Duration> HEDGE_DELAY = Setting.ofDuration(
             "gateway.hedge_delay", "30ms", "Silence of a store node after which a read also goes to another replica.");

@@ -22,7 +22,7 @@ public interface NodeEnvironment {
     /** Returns a new generator for use by one thread. Its sequence differs between starts of a node. */
     RandomGenerator createRandom();
 
-    /** Returns a new serial executor with its own thread. A task that blocks on the disk delays that loop only. */
+    /** Returns a new serial executor. A task that blocks on the disk delays other loops by milliseconds at most. */
     EventLoop createEventLoop(String name);
 
     /** Returns the pool, one thread for each core, for reads and parsing that a request waits for. */

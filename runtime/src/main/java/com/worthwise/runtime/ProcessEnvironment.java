@@ -32,6 +32,7 @@ public final class ProcessEnvironment implements NodeEnvironment {
     public static final int HALT_STATUS = 70;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(ProcessEnvironment.class);
+    private static final int MAX_DEFAULT_NETWORK_THREAD_COUNT = 6;
     private static final int MAX_HTTP_CONNECTION_COUNT = 512;
 
     private final String address;
@@ -43,7 +44,10 @@ public final class ProcessEnvironment implements NodeEnvironment {
     private final @Nullable SslContext serverTls;
     private final NettyTransport transport;
     private final LocalDisk disk;
-    private final EventLoop timer = createEventLoop("timer");
+    private final EventLoop timer = new ThreadEventLoop("timer", failure -> halt("a timer task failed", failure));
+    // A task of an event loop can block on the disk, so this pool has no limit below the number of loops.
+    private final Executor loopPool = new WorkerPool(
+            Executors.newCachedThreadPool(new DefaultThreadFactory("loop", true)), timer, Integer.MAX_VALUE);
     private final Executor workerPool;
     private final Executor scanPool;
     // Callers bound their own number of background tasks, and a limit here would let a compaction delay an fsync.
@@ -55,7 +59,9 @@ public final class ProcessEnvironment implements NodeEnvironment {
         int coreCount = Runtime.getRuntime().availableProcessors();
         int threadCount = settings.get(RuntimeSettings.NETWORK_THREAD_COUNT);
         networkThreads = new NetworkThreads(
-                threadCount > 0 ? threadCount : Math.clamp(coreCount / 2, 1, 4),
+                threadCount > 0
+                        ? threadCount
+                        : Math.min(Math.ceilDiv(3 * coreCount, 8), MAX_DEFAULT_NETWORK_THREAD_COUNT),
                 settings.get(RuntimeSettings.POLL_INTERVAL));
         serverTls = TlsContexts.createNodeServerContext(settings);
         transport =
@@ -100,7 +106,8 @@ public final class ProcessEnvironment implements NodeEnvironment {
 
     @Override
     public EventLoop createEventLoop(String name) {
-        return new ThreadEventLoop(name, failure -> halt("a task of event loop " + name + " failed", failure));
+        return new PooledEventLoop(
+                loopPool, timer, failure -> halt("a task of event loop " + name + " failed", failure));
     }
 
     @Override

@@ -37,10 +37,14 @@ public final class RuntimeSettings {
             "",
             "PEM certificates to trust for an https embedder. Empty: the trust store of the JDK.");
     public static final Setting<Integer> NETWORK_THREAD_COUNT = Setting.ofInteger(
-            "network.thread_count", 0, 0, 256, "Threads that serve connections. 0: half of the cores, at most 4.");
+            "network.thread_count",
+            0,
+            0,
+            256,
+            "Threads that serve connections. 0: three eighths of the cores, at most 6.");
     public static final Setting<Duration> POLL_INTERVAL = Setting.ofDuration(
             "network.poll_interval",
-            "1ms",
+            "2ms",
             "Least interval between the polls of a busy network thread. It saves CPU and delays a message by at most this long.");
     public static final Setting<Long> STORAGE_MEMORY = Setting.ofSize(
             "storage.memory",

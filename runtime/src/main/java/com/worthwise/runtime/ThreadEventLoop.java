@@ -15,6 +15,10 @@ import org.jspecify.annotations.Nullable;
  * the earliest one.
  */
 public final class ThreadEventLoop implements EventLoop {
+    private static final long FINE_STEP_NANOS = 1_000_000;
+    private static final long COARSE_STEP_NANOS = 10_000_000;
+    private static final long LONG_DELAY_NANOS = 25_000_000;
+
     private final ScheduledThreadPoolExecutor executor;
     private final Consumer<Throwable> failureHandler;
     private volatile @Nullable Thread thread;
@@ -36,7 +40,8 @@ public final class ThreadEventLoop implements EventLoop {
 
     @Override
     public ScheduledTask schedule(Duration delay, Runnable task) {
-        Future<?> future = executor.schedule(() -> runTask(task), delay.toNanos(), TimeUnit.NANOSECONDS);
+        Future<?> future =
+                executor.schedule(() -> runTask(task), roundDelayNanos(delay.toNanos()), TimeUnit.NANOSECONDS);
         return () -> future.cancel(false);
     }
 
@@ -49,6 +54,12 @@ public final class ThreadEventLoop implements EventLoop {
     @Override
     public void close() {
         executor.shutdown();
+    }
+
+    /** Extends a delay to the next multiple of 1 ms, or of 10 ms if it is long, so that timers share wake-ups. */
+    private static long roundDelayNanos(long delayNanos) {
+        long stepNanos = delayNanos < LONG_DELAY_NANOS ? FINE_STEP_NANOS : COARSE_STEP_NANOS;
+        return delayNanos <= 0 ? 0 : delayNanos + Math.floorMod(-(System.nanoTime() + delayNanos), stepNanos);
     }
 
     private void runTask(Runnable task) {

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * which is the case behind a long scan or a read from disk.
  */
 final class WorkerPool implements Executor {
-    private static final int QUEUED_TASKS_PER_THREAD = 8;
-    private static final Duration MAX_QUEUE_DELAY = Duration.ofMillis(2);
+    private static final int QUEUED_TASKS_PER_THREAD = 32;
+    private static final Duration MAX_QUEUE_DELAY = Duration.ofMillis(3);
 
     private final Executor threads;
     private final EventLoop timer;

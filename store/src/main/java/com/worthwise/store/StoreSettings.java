@@ -9,7 +9,7 @@ import java.util.List;
 public final class StoreSettings {
     public static final Setting<Duration> FEED_LINGER = Setting.ofDuration(
             "store.feed_linger",
-            "40ms",
+            "100ms",
             "Time between two fetches of a replica that has caught up, so that batches are large. A read that waits for"
                     + " a version ends it at once.");
 

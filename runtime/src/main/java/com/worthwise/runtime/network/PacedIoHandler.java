@@ -30,10 +30,13 @@ final class PacedIoHandler implements IoHandler {
     public int run(IoHandlerContext context) {
         long nowNanos = System.nanoTime();
         if (context.canBlock()) {
-            if (nextPollNanos - nowNanos > 0) {
-                LockSupport.parkNanos(nextPollNanos - nowNanos);
+            if (intervalNanos > 0 && nextPollNanos - nowNanos > 0) {
+                // Polling on multiples of the interval makes the threads of a machine wake together.
+                LockSupport.parkNanos(intervalNanos - Math.floorMod(nowNanos, intervalNanos));
             }
-            nextPollNanos = Math.max(nextPollNanos, nowNanos - BURST_POLL_COUNT * intervalNanos) + intervalNanos;
+            nextPollNanos =
+                    Math.clamp(nextPollNanos, nowNanos - BURST_POLL_COUNT * intervalNanos, nowNanos + intervalNanos)
+                            + intervalNanos;
         }
         return delegate.run(context);
     }
