@@ -152,7 +152,7 @@ final class SearchQuery {
 
     private void countFilterValue() {
         if (++filterValueCount > MAX_FILTER_VALUE_COUNT) {
-            throw ApiException.ofExceededLimit("filter", MAX_FILTER_VALUE_COUNT, "values");
+            throw ApiException.ofExceededLimit("filter", MAX_FILTER_VALUE_COUNT, "conditions and list elements");
         }
     }
 
