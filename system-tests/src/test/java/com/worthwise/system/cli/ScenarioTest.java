@@ -9,20 +9,22 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Runs a short form of each scenario on real processes, at rates that two cores sustain. */
+/** Runs short forms of the scenarios on real processes, at rates that two cores sustain. */
 @Timeout(1200)
 final class ScenarioTest {
     @ParameterizedTest(name = "{0}")
     @ValueSource(
             strings = {
                 "delete-during-backlog --scale 0.008 --write-rate 20 --nodes all=3",
-                "pause-and-replay --scale 0.1 --write-rate 50 --nodes log+gateway=3,text+metadata+vector=2",
-                "random-faults --duration 40s --write-rate 50 --nodes all=4",
                 "hot-split --scale 0.0002 --write-rate 50 --nodes all=3",
                 "resize --scale 0.002",
                 "many-workspaces --scale 0.0001 --duration 6s --write-rate 20 --nodes all=3"
             })
     void hasNoViolation(String arguments) throws IOException {
+        checkScenario(arguments);
+    }
+
+    static void checkScenario(String arguments) throws IOException {
         String output = CommandResult.runCommand(("scenario " + arguments + " --no-latency-limits --json").split(" "))
                 .requireOutput();
 
