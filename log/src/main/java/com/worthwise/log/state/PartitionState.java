@@ -35,7 +35,6 @@ public final class PartitionState {
     private final long partitionId;
     private final Database database;
     private final Listener listener;
-    private final WorkspaceCache workspaceCache = new WorkspaceCache();
     private volatile AppliedState applied;
 
     /** Receives the effects of commands, on the group's event loop. */
@@ -70,8 +69,7 @@ public final class PartitionState {
         PartitionDescriptor partition = applied.partition();
         boolean purgeQueued = false;
         if (command.getOperationsCount() > 0) {
-            WriteTransaction transaction =
-                    new WriteTransaction(database, workspaceCache, afterVersion, position.getLogTimeMillis());
+            WriteTransaction transaction = new WriteTransaction(database, afterVersion, position.getLogTimeMillis());
             writes = transaction.applyOperations(command.getOperationsList(), partition.getRange());
             purgeQueued = transaction.writeRows(batch);
             position.setAppliedVersion(transaction.getLastVersion());
@@ -112,7 +110,6 @@ public final class PartitionState {
                     request.getSplitPartition().getChildMembersList(),
                     childDatabase -> initializeChild(childDatabase, child, position));
             LogTables.deleteForeignRows(batch, result.partition().getRange());
-            workspaceCache.clear();
         }
         batch.put(LogTables.CONTROL, LogTables.PARTITION_KEY, result.partition().toByteArray());
         // Published first: a reader whose snapshot lacks the child's rows must fail its range check.
@@ -194,7 +191,6 @@ public final class PartitionState {
     /** Writes a page of a state copy, and returns true if it was the last. */
     public boolean applyCopyPage(ByteString page) {
         applied = new AppliedState(applied.position(), applied.partition(), true, applied.copyPageCount() + 1);
-        workspaceCache.clear();
         StateCopy.writePage(database, LogTables.parseMessage(CopyPage.parser(), page));
         applied = loadAppliedState(applied.copyPageCount());
         if (!applied.copying()) {

@@ -33,7 +33,6 @@ final class WriteTransaction {
             StringList.newBuilder().addValues("*").build();
 
     private final DatabaseReader database;
-    private final WorkspaceCache workspaceCache;
     private final long logTimeMillis;
     private final Map<ByteString, Workspace> workspaces = new LinkedHashMap<>();
     private final Map<ByteString, Document> documents = new LinkedHashMap<>();
@@ -41,9 +40,8 @@ final class WriteTransaction {
     private final List<ByteString> replacedChunkLists = new ArrayList<>();
     private long lastVersion;
 
-    WriteTransaction(DatabaseReader database, WorkspaceCache workspaceCache, long lastVersion, long logTimeMillis) {
+    WriteTransaction(DatabaseReader database, long lastVersion, long logTimeMillis) {
         this.database = database;
-        this.workspaceCache = workspaceCache;
         this.lastVersion = lastVersion;
         this.logTimeMillis = logTimeMillis;
     }
@@ -71,7 +69,7 @@ final class WriteTransaction {
         return new AppliedWrites(results, changes, replacedChunkLists);
     }
 
-    /** Adds the changed rows to {@code batch} and to the cache, and returns true if that queued a purge. */
+    /** Adds the changed rows to {@code batch}, and returns true if that queued a purge. */
     boolean writeRows(WriteBatch batch) {
         for (Document document : documents.values()) {
             if (document.row.getVersion() != document.stored.getVersion()) {
@@ -83,7 +81,6 @@ final class WriteTransaction {
             if (workspace.row.getLatestVersion() != workspace.stored.getLatestVersion()) {
                 purgeQueued |= LogTables.putWorkspace(batch, workspace.key, workspace.stored, workspace.row);
             }
-            workspaceCache.putRow(workspace.key, workspace.row);
         }
         return purgeQueued;
     }
@@ -112,13 +109,7 @@ final class WriteTransaction {
         if (workspace == null) {
             workspace = new Workspace(workspaceKey);
             workspaces.put(workspaceKey, workspace);
-            WorkspaceRow cached = workspaceCache.findRow(workspaceKey);
-            if (cached == null) {
-                unloaded.add(workspace);
-            } else {
-                workspace.stored = cached;
-                workspace.row = cached;
-            }
+            unloaded.add(workspace);
         }
         if (workspaceKey.size() == key.size()) {
             return workspace;

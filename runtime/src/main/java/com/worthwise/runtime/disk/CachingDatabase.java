@@ -1,6 +1,8 @@
 package com.worthwise.runtime.disk;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,11 +21,16 @@ final class CachingDatabase implements Database {
     /** The heap that a buffered row takes beyond its key and value. */
     private static final int ROW_OVERHEAD_BYTES = 96;
 
+    private static final int PREFIX_HASH_BITS = 15;
+
     private final Database delegate;
     private final RowMemory memory;
     private final long maxBufferedBytes;
     private final Map<String, TableState> tablesByName = new HashMap<>();
     private final StampedLock stateLock = new StampedLock();
+    /** Has the bit {@link #hashPrefix} of every buffered key. */
+    private final BitSet bufferedPrefixes = new BitSet();
+
     private long writeCount;
     private long bufferedBytes;
     private volatile boolean closed;
@@ -51,7 +58,6 @@ final class CachingDatabase implements Database {
         }
     }
 
-    /** With a {@code maxBufferedBytes} of 0, every batch is written through. */
     CachingDatabase(Database delegate, List<Table> tables, RowMemory memory, long maxBufferedBytes) {
         this.delegate = delegate;
         this.memory = memory;
@@ -68,9 +74,6 @@ final class CachingDatabase implements Database {
     public List<byte @Nullable []> getValues(Table table, List<byte[]> keys) {
         checkOpen();
         TableState state = getTableState(table);
-        if (state.cache == null && maxBufferedBytes == 0) {
-            return delegate.getValues(table, keys);
-        }
         RowKey[] rowKeys = RowKey.wrapKeys(keys);
         List<byte @Nullable []> values = new ArrayList<>(rowKeys.length);
         List<byte[]> missingKeys = new ArrayList<>();
@@ -105,7 +108,7 @@ final class CachingDatabase implements Database {
     @Override
     public synchronized void write(WriteBatch batch) {
         checkOpen();
-        boolean buffered = maxBufferedBytes > 0 && !batch.hasRangeDeletion();
+        boolean buffered = !batch.hasRangeDeletion();
         if (!buffered) {
             drainBuffer();
         }
@@ -153,6 +156,18 @@ final class CachingDatabase implements Database {
     @Override
     public Snapshot createSnapshot() {
         return getDrainedDelegate().createSnapshot();
+    }
+
+    @Override
+    public Snapshot createPrefixSnapshot(byte[] keyPrefix) {
+        boolean buffered;
+        long stamp = stateLock.readLock();
+        try {
+            buffered = keyPrefix.length < Long.BYTES || bufferedPrefixes.get(hashPrefix(keyPrefix));
+        } finally {
+            stateLock.unlockRead(stamp);
+        }
+        return buffered ? createSnapshot() : delegate.createSnapshot();
     }
 
     @Override
@@ -217,9 +232,6 @@ final class CachingDatabase implements Database {
     /** Updates the cache and, if {@code buffered}, the buffer. Returns the growth of the buffer in bytes. */
     private long putRow(Table table, byte[] key, byte[] value, boolean buffered) {
         TableState state = getTableState(table);
-        if (state.cache == null && !buffered) {
-            return 0;
-        }
         RowKey rowKey = new RowKey(key);
         if (state.cache != null) {
             state.cache.putValue(state.namespace, rowKey, value);
@@ -227,15 +239,15 @@ final class CachingDatabase implements Database {
         if (!buffered) {
             return 0;
         }
+        if (key.length >= Long.BYTES) {
+            bufferedPrefixes.set(hashPrefix(key));
+        }
         byte[] replaced = state.bufferedRows.put(rowKey, value);
         return replaced == null ? ROW_OVERHEAD_BYTES + key.length + value.length : value.length - replaced.length;
     }
 
     private Database getDrainedDelegate() {
-        // A write that is in progress can already be visible by key, so a buffered database always takes the monitor.
-        if (maxBufferedBytes > 0) {
-            drainBuffer();
-        }
+        drainBuffer();
         return delegate;
     }
 
@@ -258,11 +270,17 @@ final class CachingDatabase implements Database {
         delegate.write(batch);
         long stamp = stateLock.writeLock();
         try {
+            bufferedPrefixes.clear();
             tablesByName.values().forEach(state -> state.bufferedRows = HashMap.newHashMap(state.bufferedRows.size()));
         } finally {
             stateLock.unlockWrite(stamp);
         }
         setBufferedBytes(0);
+    }
+
+    /** Hashes the first 8 bytes of {@code key}. */
+    private static int hashPrefix(byte[] key) {
+        return Long.hashCode(ByteBuffer.wrap(key).getLong()) & ((1 << PREFIX_HASH_BITS) - 1);
     }
 
     private void setBufferedBytes(long byteCount) {

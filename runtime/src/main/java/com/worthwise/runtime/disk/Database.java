@@ -16,7 +16,13 @@ public interface Database extends DatabaseReader, AutoCloseable {
     /** Returns the value of {@code key} that would survive a crash now. */
     byte @Nullable [] getDurableValue(Table table, byte[] key);
 
+    /** Returns a view of all rows. It can cost as much as a large write, so prefer reads by key on a hot path. */
     Snapshot createSnapshot();
+
+    /** Returns a view that is current for the keys that start with {@code keyPrefix}, and may be older for others. */
+    default Snapshot createPrefixSnapshot(byte[] keyPrefix) {
+        return createSnapshot();
+    }
 
     /** Flushes, then creates a durable, independent copy at {@code path} from hard links. */
     void createCheckpoint(String path);

@@ -103,13 +103,11 @@ public final class LocalDisk implements Disk {
         } catch (IOException e) {
             throw createFailure("create", directory, e);
         }
-        // Each scan would drain the write-back buffer, so a database that is mostly scanned has none.
-        boolean scanned = tables.stream().anyMatch(table -> table.layout() == Table.Layout.SCANNED_VALUES);
         return new CachingDatabase(
                 RocksDatabase.openDatabase(root, directory, tables, getRocksResources()),
                 tables,
                 rowMemory,
-                scanned ? 0 : WRITE_BACK_BYTES);
+                WRITE_BACK_BYTES);
     }
 
     @Override

@@ -6,13 +6,14 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A cache of rows outside the Java heap, for all databases of a node. Thread-safe. A namespace separates the tables.
  * Each shard appends records to a ring buffer and finds them through a set-associative index, so a hit touches two
  * memory locations and the garbage collector never copies a row. The memory is allocated on demand and lives as long as
- * the process. journal/storage-row-cache.md compares it with Caffeine.
+ * the process.
  *
  * <pre>record = namespace (8 bytes) | key length (4 bytes) | value length, or -1 if absent (4 bytes) | key | value</pre>
  */
@@ -53,13 +54,25 @@ final class RowCache {
     /** Returns a copy of the value, {@link #ABSENT}, or null if the row is not cached. */
     byte @Nullable [] findValue(long namespace, RowKey key) {
         long hash = computeHash(namespace, key);
-        return getShard(hash).findValue(namespace, key.bytes, hash);
+        Shard shard = getShard(hash);
+        shard.lock.lock();
+        try {
+            return shard.findValue(namespace, key.bytes, hash);
+        } finally {
+            shard.lock.unlock();
+        }
     }
 
     /** Adds or replaces the value of {@code key}, which can be {@link #ABSENT}. */
     void putValue(long namespace, RowKey key, byte[] value) {
         long hash = computeHash(namespace, key);
-        getShard(hash).putValue(namespace, key.bytes, hash, value);
+        Shard shard = getShard(hash);
+        shard.lock.lock();
+        try {
+            shard.putValue(namespace, key.bytes, hash, value);
+        } finally {
+            shard.lock.unlock();
+        }
     }
 
     /**
@@ -94,6 +107,9 @@ final class RowCache {
     }
 
     private static final class Shard {
+        /** Not a monitor: with compact object headers, one that was ever contended costs a table lookup each time. */
+        final ReentrantLock lock = new ReentrantLock();
+
         private final AtomicReferenceArray<@Nullable ByteBuffer> slabs;
         private final int slabBytes;
         private final long capacityBytes;
@@ -132,7 +148,7 @@ final class RowCache {
             return slab == null ? 0 : slab.get(offset) + slab.get(Math.min(offset + CACHE_LINE_BYTES, slabBytes - 1));
         }
 
-        synchronized byte @Nullable [] findValue(long namespace, byte[] key, long hash) {
+        byte @Nullable [] findValue(long namespace, byte[] key, long hash) {
             int slotIndex = findSlot(namespace, key, hash);
             if (slotIndex < 0) {
                 return null;
@@ -150,7 +166,7 @@ final class RowCache {
             return value;
         }
 
-        synchronized void putValue(long namespace, byte[] key, long hash, byte[] value) {
+        void putValue(long namespace, byte[] key, long hash, byte[] value) {
             int slotIndex = findSlot(namespace, key, hash);
             if (slotIndex >= 0) {
                 long position = slots[slotIndex] & POSITION_MASK;

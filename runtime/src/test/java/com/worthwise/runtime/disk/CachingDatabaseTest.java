@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,6 +18,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -81,6 +83,23 @@ class CachingDatabaseTest {
         closed.close();
         assertThatThrownBy(() -> closed.getValue(TABLES.getFirst(), encodeInt(0)))
                 .isInstanceOf(DiskException.class);
+    }
+
+    @Test
+    void drainsForPrefixSnapshotOnlyIfPrefixIsBuffered() {
+        Table table = TABLES.getFirst();
+        byte[] key = "prefix-1/key".getBytes(StandardCharsets.US_ASCII);
+        try (Database database = openDatabase(new RowMemory(4096, 1 << 20), 1 << 20)) {
+            WriteBatch batch = new WriteBatch();
+            batch.put(table, key, encodeInt(1));
+            database.write(batch);
+
+            try (var other = database.createPrefixSnapshot("prefix-2".getBytes(StandardCharsets.US_ASCII));
+                    var own = database.createPrefixSnapshot(Arrays.copyOf(key, 9))) {
+                assertThat(other.getValue(table, key)).isNull();
+                assertThat(own.getValue(table, key)).isEqualTo(encodeInt(1));
+            }
+        }
     }
 
     /** A read that misses the cache races with writes, evictions and drains. */

@@ -27,6 +27,7 @@ final class CachedWorkspace {
     private final SearchContext context;
     private final IndexCache cache;
     private final ReplicaHandle replica;
+    private final ByteString workspaceKey;
     private final WorkspaceIndex index;
     private final Consumer<CachedWorkspace> dropListener;
     private final IndexCache.Reservation signReservation = new IndexCache.Reservation(this::dropIndex);
@@ -50,6 +51,7 @@ final class CachedWorkspace {
         this.context = context;
         this.cache = context.cache();
         this.replica = replica;
+        this.workspaceKey = workspaceKey;
         this.dropListener = dropListener;
         index = new WorkspaceIndex(workspaceKey, context.codec(), context.clusteringThreshold());
     }
@@ -78,7 +80,7 @@ final class CachedWorkspace {
             index.startKeepingFullCodes();
         }
         reserveMemory(chunkCount, estimateSignBytes(context.codec(), chunkCount));
-        Database.Snapshot snapshot = replica.getDatabase().createSnapshot();
+        Database.Snapshot snapshot = replica.getDatabase().createPrefixSnapshot(workspaceKey.toByteArray());
         replica.runInBackground(() -> {
             try (snapshot) {
                 index.loadSnapshot(snapshot);
@@ -151,7 +153,7 @@ final class CachedWorkspace {
         FullCodes target = index.startKeepingFullCodes();
         reserveMemory(reservedChunkCount, reservedSignBytes);
         if (index.keepsFullCodes()) {
-            Database.Snapshot snapshot = replica.getDatabase().createSnapshot();
+            Database.Snapshot snapshot = replica.getDatabase().createPrefixSnapshot(workspaceKey.toByteArray());
             replica.runInBackground(() -> {
                 try (snapshot) {
                     index.fillFullCodes(target, snapshot);

@@ -65,7 +65,7 @@ public final class VectorSearch {
         ByteString workspaceKey = request.getWorkspaceKey();
         byte[] value = new byte[VectorRows.CODE_OFFSET + context.codec().getCodeBytes()];
         long vectorCount = 0;
-        try (Database.Snapshot snapshot = database.createSnapshot();
+        try (Database.Snapshot snapshot = database.createPrefixSnapshot(workspaceKey.toByteArray());
                 DatabaseReader.Cursor vectors =
                         VectorTables.openPrefixCursor(snapshot, VectorTables.VECTORS, workspaceKey);
                 DocumentCursor documents = new DocumentCursor(snapshot, workspaceKey)) {
@@ -114,22 +114,20 @@ public final class VectorSearch {
     private int rerankFromDatabase(Shortlist shortlist, List<WorkspaceIndex.Match> entries) {
 
         int rank = 0;
-        try (Database.Snapshot snapshot = database.createSnapshot()) {
-            while (rank < entries.size() && shortlist.isWorthScoring(rank, candidates.getMinScore())) {
-                int end = Math.min(entries.size(), Math.max(rank + RERANK_BATCH_SIZE, request.getCandidateCount()));
-                rerankMatches(snapshot, entries.subList(rank, end));
-                rank = end;
-            }
+        while (rank < entries.size() && shortlist.isWorthScoring(rank, candidates.getMinScore())) {
+            int end = Math.min(entries.size(), Math.max(rank + RERANK_BATCH_SIZE, request.getCandidateCount()));
+            rerankMatches(entries.subList(rank, end));
+            rank = end;
         }
         return rank;
     }
 
-    private void rerankMatches(DatabaseReader snapshot, List<WorkspaceIndex.Match> matches) {
+    private void rerankMatches(List<WorkspaceIndex.Match> matches) {
         List<byte[]> keys = new ArrayList<>(matches.size());
         for (WorkspaceIndex.Match match : matches) {
             keys.add(VectorRows.createKey(match.documentKey(), match.slot()));
         }
-        List<byte @Nullable []> values = snapshot.getValues(VectorTables.VECTORS, keys);
+        List<byte @Nullable []> values = database.getValues(VectorTables.VECTORS, keys);
         for (int index = 0; index < keys.size(); index++) {
             // A change since the index was read can have removed the vector.
             byte[] value = values.get(index);
