@@ -16,7 +16,6 @@ import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.FlushOptions;
-import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.ReadTier;
@@ -29,7 +28,6 @@ import org.rocksdb.Slice;
 final class RocksDatabase implements Database {
     private static final Table FORMAT_TABLE = new Table("default", Table.Layout.SMALL_VALUES);
     private static final byte[] FORMAT_KEY = "format_version".getBytes(StandardCharsets.UTF_8);
-    private static final double MAX_GARBAGE_RATIO = 0.1;
     private static final byte[] NO_KEY = {};
     // IDs are UTF-8, which has no byte 0xFF, so every key is below this one.
     private static final byte[] MAX_KEY = new byte[64];
@@ -43,6 +41,7 @@ final class RocksDatabase implements Database {
     private final RocksResources resources;
     private final RocksHandle handle;
     private final RocksReader reader;
+    private final Map<Table, BlobCollector> blobCollectors = new HashMap<>();
 
     private RocksDatabase(Path root, List<Table> tables, RocksResources resources, RocksHandle handle) {
         this.root = root;
@@ -50,6 +49,11 @@ final class RocksDatabase implements Database {
         this.resources = resources;
         this.handle = handle;
         reader = new RocksReader(handle, resources.readOptions, null);
+        for (Table table : tables) {
+            if (table.layout() == Table.Layout.LARGE_VALUES) {
+                blobCollectors.put(table, new BlobCollector(handle.getFamily(table)));
+            }
+        }
     }
 
     /** Opens the database in {@code directory}. Checkpoint paths are relative to {@code root}. */
@@ -122,6 +126,9 @@ final class RocksDatabase implements Database {
             try (FlushOptions options = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
                 database.flush(options, handle.getFamilies());
             }
+            for (BlobCollector collector : blobCollectors.values()) {
+                collector.adjustCollection(database);
+            }
         });
     }
 
@@ -167,13 +174,9 @@ final class RocksDatabase implements Database {
                     .setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForceOptimized)) {
                 database.compactRange(
                         family, startKey.length == 0 ? null : startKey, endKey.length == 0 ? null : endKey, options);
-                // A blob file mixes all ranges and is deleted only when all its live blobs have been moved.
-                long garbageBytes = database.getLongProperty(family, "rocksdb.live-blob-file-garbage-size");
-                if (garbageBytes
-                        > MAX_GARBAGE_RATIO * database.getLongProperty(family, "rocksdb.live-blob-file-size")) {
-                    setBlobAgeCutoff(database, family, 1);
-                    database.compactRange(family, null, null, options);
-                    setBlobAgeCutoff(database, family, RocksResources.BLOB_AGE_CUTOFF);
+                BlobCollector collector = blobCollectors.get(table);
+                if (collector != null) {
+                    collector.collectAllFiles(database, options);
                 }
             }
         });
@@ -231,15 +234,6 @@ final class RocksDatabase implements Database {
                 FORMAT_KEY,
                 ByteBuffer.allocate(Integer.BYTES).putInt(FormatVersion.CURRENT).array());
         write(batch);
-    }
-
-    private static void setBlobAgeCutoff(RocksDB database, ColumnFamilyHandle family, double cutoff)
-            throws RocksDBException {
-        database.setOptions(
-                family,
-                MutableColumnFamilyOptions.builder()
-                        .setBlobGarbageCollectionAgeCutoff(cutoff)
-                        .build());
     }
 
     private static byte[] getUpperBound(byte[] endKey) {

@@ -26,9 +26,6 @@ import org.rocksdb.WriteOptions;
 
 /** The RocksDB options, memory and threads that all databases of a node share. They live as long as the process. */
 final class RocksResources {
-    /** The share of blob files, oldest first, whose live blobs an automatic compaction moves. */
-    static final double BLOB_AGE_CUTOFF = 0.25;
-
     private static final long MIB = 1 << 20;
     /** The Bloom filter of a memtable, as a share of its size. Each memtable allocates it, so it is kept small. */
     private static final double SMALL_ROW_FILTER_RATIO = 0.002;
@@ -99,11 +96,13 @@ final class RocksResources {
             case LARGE_VALUES ->
                 tuneForPointReads(options, format, LARGE_ROW_FILTER_RATIO)
                         .setEnableBlobFiles(true)
+                        // A replaced blob counts as garbage only after a compaction, and one of keys alone is cheap.
+                        .setLevel0FileNumCompactionTrigger(2)
                         .setMinBlobSize(256)
                         .setBlobCompactionReadaheadSize(MIB / 4)
                         .setBlobFileSize(64 * MIB)
                         .setEnableBlobGarbageCollection(true)
-                        .setBlobGarbageCollectionAgeCutoff(BLOB_AGE_CUTOFF)
+                        .setBlobGarbageCollectionAgeCutoff(0)
                         .setBlobGarbageCollectionForceThreshold(0.3);
         }
         return options.setTableFormatConfig(format);
