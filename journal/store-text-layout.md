@@ -24,4 +24,4 @@ compressed), a 512 MiB cache and batches of 100. Flushes and compactions are not
 | of which decompression | 9 to 10 |
 
 So ten hits on ten pages cost about 210 µs, a third of the search budget. The gateway should fetch text only for hits
-that it expects to return. Not tried: a blob cache, and blocks of 4 KiB with a shared dictionary.
+that it expects to return. Caches, smaller blocks and dictionaries are in [storage-page-text.md](storage-page-text.md).

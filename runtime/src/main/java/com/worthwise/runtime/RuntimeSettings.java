@@ -49,7 +49,7 @@ public final class RuntimeSettings {
     public static final Setting<Long> STORAGE_MEMORY = Setting.ofSize(
             "storage.memory",
             "1GiB",
-            "Memory outside the Java heap for the write buffers and the block cache of all replicas on the node.");
+            "Memory outside the Java heap for the memtables and the row, chunk and block caches of all replicas on the node.");
 
     public static final List<Setting<?>> ALL = List.of(
             CLUSTER_NAME,
