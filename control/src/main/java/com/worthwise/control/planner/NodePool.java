@@ -168,13 +168,23 @@ final class NodePool {
 
     /** Returns the nodes for all replicas of a new shard or partition, leader first, or none if too few are free. */
     List<String> chooseReplicaSet(long sizeBytes) {
+        return chooseReplicaSet(sizeBytes, List.of());
+    }
+
+    /** Like {@link #chooseReplicaSet(long)}, but uses one of {@code avoidedAddresses} only if no other node fits. */
+    List<String> chooseReplicaSet(long sizeBytes, List<String> avoidedAddresses) {
         List<String> addresses = new ArrayList<>();
+        List<String> excluded = new ArrayList<>(avoidedAddresses);
         while (addresses.size() < getAchievableReplicaCount()) {
-            NodeLoad load = chooseDestination(addresses, addresses, sizeBytes, Priority.REQUIRED);
+            NodeLoad load = chooseDestination(addresses, excluded, sizeBytes, Priority.REQUIRED);
+            if (load == null && !avoidedAddresses.isEmpty()) {
+                load = chooseDestination(addresses, addresses, sizeBytes, Priority.REQUIRED);
+            }
             if (load == null) {
                 return List.of();
             }
             addresses.add(load.getAddress());
+            excluded.add(load.getAddress());
         }
         addresses.sort(Comparator.comparingInt(this::getLeaderCount));
         return addresses;

@@ -117,7 +117,8 @@ final class SplitRules {
         round.countShard(shard, -1, sizeBytes);
         List<String> lower = pool.chooseReplicaSet(sizeBytes / 2);
         lower.forEach(address -> pool.countReplica(address, 1, sizeBytes / 2));
-        List<String> upper = new ArrayList<>(pool.chooseReplicaSet(sizeBytes / 2));
+        // Halves on the same nodes would divide neither the load nor the growth that caused the split.
+        List<String> upper = new ArrayList<>(pool.chooseReplicaSet(sizeBytes / 2, lower));
         lower.forEach(address -> pool.countReplica(address, -1, sizeBytes / 2));
         round.countShard(shard, 1, sizeBytes);
         if (lower.isEmpty() || upper.isEmpty()) {

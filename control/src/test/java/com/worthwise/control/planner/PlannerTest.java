@@ -118,6 +118,18 @@ class PlannerTest {
     }
 
     @Test
+    void placesTheHalvesOfASplitOnDifferentNodes() {
+        PlannerHarness harness = PlannerHarness.createCluster(8, 16);
+        ShardDescriptor large = harness.model.listShards().getLast();
+        harness.setChunkCounts(shard -> shard.equals(large) ? 7 * PlannerHarness.MAX_SHARD_CHUNKS : 0);
+        harness.runUntilQuiet();
+        assertThat(harness.listExecuted(Step.SplitShard.class))
+                .isNotEmpty()
+                .allSatisfy(
+                        step -> assertThat(step.upperAddresses()).doesNotContainAnyElementsOf(step.lowerAddresses()));
+    }
+
+    @Test
     void splitsUntilNoShardExceedsTheChunkLimit() {
         PlannerHarness harness = PlannerHarness.createCluster(3, 6);
         ShardDescriptor large = harness.model.listShards().getLast();
