@@ -174,15 +174,12 @@ final class RealEmbedderTest {
                 .count();
     }
 
-    /** The thresholds select the tier: the corpus has between 2,000 and 100,000 chunks. */
+    /** The settings select the tier: the corpus has between 2,000 and 100,000 chunks. */
     @ParameterizedTest
-    @CsvSource({"scan, 100000, 100000", "cached codes, 2000, 100000", "inverted file, 2000, 2000"})
-    void recallMatchesBruteForce(String tier, String cacheThreshold, String clusteringThreshold) throws IOException {
+    @CsvSource({"scan, 1KiB, 100000", "cached codes, 256MiB, 100000", "inverted file, 256MiB, 2000"})
+    void recallMatchesBruteForce(String tier, String cacheSize, String clusteringThreshold) throws IOException {
         restartCluster(Map.of(
-                "vector.cache_threshold_chunks",
-                cacheThreshold,
-                "vector.clustering_threshold_chunks",
-                clusteringThreshold));
+                "vector.index_cache_size", cacheSize, "vector.clustering_threshold_chunks", clusteringThreshold));
         List<String> queries = createQueries();
         // The first searches load and cluster the index.
         queries.forEach(query -> searchCorpus(query, 10));
