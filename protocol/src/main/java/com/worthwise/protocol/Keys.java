@@ -73,15 +73,7 @@ public final class Keys {
     }
 
     public static int compareKeys(ByteString left, ByteString right) {
-        // Unlike ByteString's comparator, this allocates no iterators.
-        int commonSize = Math.min(left.size(), right.size());
-        for (int index = 0; index < commonSize; index++) {
-            int difference = Byte.compareUnsigned(left.byteAt(index), right.byteAt(index));
-            if (difference != 0) {
-                return difference;
-            }
-        }
-        return Integer.compare(left.size(), right.size());
+        return ByteString.unsignedLexicographicalComparator().compare(left, right);
     }
 
     private static int getSegmentEnd(ByteString key, int start) {
