@@ -27,11 +27,20 @@ public final class PartitionReader {
     /** Short at first, to leave a paused leader quickly. It doubles, so that a slow leader still gets to answer. */
     private static final long FIRST_ATTEMPT_TIMEOUT_MILLIS = 200;
 
+    /** Under overload the first timeout follows the recent latency, because each retry would add to the load. */
+    private static final int TIMEOUT_LATENCY_FACTOR = 4;
+
+    private static final long LATENCY_LIFETIME_MILLIS = 1000;
+    private static final double LATENCY_SMOOTHING = 1.0 / 16;
     private static final int ATTEMPTS_PER_TIMEOUT_STEP = 5;
     private static final Duration RETRY_DELAY = Duration.ofMillis(20);
 
     private final NodeEnvironment environment;
     private final PartitionRouter router;
+
+    // A hint, so a lost update does no harm.
+    private volatile double meanLatencyMillis;
+    private volatile long latencyExpiryMillis = Long.MIN_VALUE;
 
     public PartitionReader(NodeContext context) {
         environment = context.environment();
@@ -61,8 +70,25 @@ public final class PartitionReader {
     /** Sends the idempotent request that {@code createRequest} builds for the current route of {@code key}. */
     public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> readFromLeader(
             ByteString key, RpcMethod<Q, R> method, long timeoutMillis, Function<PartitionRoute, Q> createRequest) {
-        long deadlineMillis = environment.getClock().getMonotonicMillis() + timeoutMillis;
-        return readUntilDeadline(key, method, createRequest, FIRST_ATTEMPT_TIMEOUT_MILLIS, deadlineMillis);
+        long startMillis = environment.getClock().getMonotonicMillis();
+        long attemptTimeoutMillis = Math.max(
+                FIRST_ATTEMPT_TIMEOUT_MILLIS, (long) (TIMEOUT_LATENCY_FACTOR * getRecentLatencyMillis(startMillis)));
+        return readUntilDeadline(key, method, createRequest, attemptTimeoutMillis, startMillis + timeoutMillis)
+                .thenApply(response -> {
+                    recordLatency(startMillis);
+                    return response;
+                });
+    }
+
+    private double getRecentLatencyMillis(long nowMillis) {
+        return nowMillis < latencyExpiryMillis ? meanLatencyMillis : 0;
+    }
+
+    private void recordLatency(long startMillis) {
+        long nowMillis = environment.getClock().getMonotonicMillis();
+        double previousMillis = getRecentLatencyMillis(nowMillis);
+        meanLatencyMillis = previousMillis + LATENCY_SMOOTHING * ((double) (nowMillis - startMillis) - previousMillis);
+        latencyExpiryMillis = nowMillis + LATENCY_LIFETIME_MILLIS;
     }
 
     private <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> readUntilDeadline(
