@@ -12,6 +12,8 @@ import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import com.worthwise.runtime.settings.Settings;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,6 +21,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Fetches the changes of one replica's range with long polls, one at a time, and applies them on the replica's loop.
  * While it is behind its source, it fetches the next batch as it applies one. Otherwise it lingers between fetches.
+ *
+ * <p>A paused source looks like an idle partition. So when a read waits for a version and the poll has not returned, a
+ * second member gets the same request, and the first response counts.
  */
 final class FeedFollower {
     private static final Logger LOGGER = LoggerFactory.getLogger(FeedFollower.class);
@@ -26,6 +31,7 @@ final class FeedFollower {
     private static final int IDLE_WAIT_MILLIS = 1000;
     private static final long RESPONSE_TIMEOUT_MILLIS = 500;
     private static final long MAX_SOURCE_LAG_MILLIS = 1000;
+    private static final long HEDGE_DELAY_MILLIS = 60;
     private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
     /** The estimate of log time gives way by one part in this many, in case log time runs slower than this clock. */
@@ -43,6 +49,7 @@ final class FeedFollower {
     private final int batchBytes;
 
     private volatile EventLoop.@Nullable ScheduledTask lingerTask;
+    private volatile @Nullable Fetch runningFetch;
     private boolean idle;
     private boolean behindSource = true;
     private int failureCount;
@@ -52,6 +59,30 @@ final class FeedFollower {
 
     /** Log time minus monotonic time, as the freshest response showed it. */
     private double logTimeOffsetMillis = Double.NEGATIVE_INFINITY;
+
+    /** One request, at one source or two. */
+    private static final class Fetch {
+        final PartitionRoute route;
+        final FetchChangesRequest request;
+        final String firstAddress;
+        final long sentMillis;
+        final Duration timeout;
+        final AtomicBoolean hedgeScheduled = new AtomicBoolean();
+        int callCount;
+
+        Fetch(
+                PartitionRoute route,
+                FetchChangesRequest request,
+                String firstAddress,
+                long sentMillis,
+                Duration timeout) {
+            this.route = route;
+            this.request = request;
+            this.firstAddress = firstAddress;
+            this.sentMillis = sentMillis;
+            this.timeout = timeout;
+        }
+    }
 
     /** The replica's side of the feed. */
     interface Listener {
@@ -91,10 +122,14 @@ final class FeedFollower {
         fetchChanges(database.getCheckpoint().getAppliedVersion());
     }
 
-    /** Ends the linger, if there is one. Thread-safe. */
+    /** Ends the linger, or hedges the running fetch unless it returns soon. Thread-safe. */
     void skipLinger() {
         if (lingerTask != null) {
             loop.execute(this::endLinger);
+        }
+        Fetch fetch = runningFetch;
+        if (fetch != null) {
+            scheduleHedge(fetch);
         }
     }
 
@@ -140,11 +175,52 @@ final class FeedFollower {
         // The timeout grows, so that a slow disk or link cannot make every fetch of a large batch fail.
         int timeoutShift = Math.min(5, timeoutCount + (behindSource ? 1 : 0));
         Duration timeout = Duration.ofMillis(waitMillis + (RESPONSE_TIMEOUT_MILLIS << timeoutShift));
+        Fetch fetch = new Fetch(route, request, address, sentMillis, timeout);
+        runningFetch = fetch;
+        callSource(fetch, address);
+        if (listener.hasReadWaitingForFeed()) {
+            scheduleHedge(fetch);
+        }
+    }
+
+    private void callSource(Fetch fetch, String address) {
+        fetch.callCount++;
         Futures.handleOnLoop(
-                context.environment().getTransport().call(address, LogMethods.FETCH_CHANGES, request, timeout),
+                context.environment()
+                        .getTransport()
+                        .call(address, LogMethods.FETCH_CHANGES, fetch.request, fetch.timeout),
                 loop,
-                response -> handleResponse(route, address, sentMillis, response),
-                failure -> handleFailure(route, address, RpcException.fromFailure(failure)));
+                response -> {
+                    if (!fetch.equals(runningFetch)) {
+                        return;
+                    }
+                    runningFetch = null;
+                    if (!address.equals(fetch.firstAddress)
+                            && response.getThroughVersion() > response.getAfterVersion()) {
+                        sources.recordFailure(fetch.firstAddress, context.getNowMillis());
+                    }
+                    handleResponse(fetch.route, address, fetch.sentMillis, response);
+                },
+                failure -> {
+                    if (fetch.equals(runningFetch) && --fetch.callCount == 0) {
+                        runningFetch = null;
+                        handleFailure(fetch.route, address, RpcException.fromFailure(failure));
+                    }
+                });
+    }
+
+    private void scheduleHedge(Fetch fetch) {
+        if (!fetch.hedgeScheduled.compareAndSet(false, true)) {
+            return;
+        }
+        long delayMillis = Math.max(0, fetch.sentMillis + HEDGE_DELAY_MILLIS - context.getNowMillis());
+        loop.schedule(Duration.ofMillis(delayMillis), () -> {
+            List<String> members = fetch.route.getClient().getMemberAddresses();
+            // A replica that is behind its source fetches large batches, which are slow for a good reason.
+            if (fetch.equals(runningFetch) && !behindSource && members.size() > 1) {
+                callSource(fetch, members.get((members.indexOf(fetch.firstAddress) + 1) % members.size()));
+            }
+        });
     }
 
     private void handleResponse(PartitionRoute route, String address, long sentMillis, FetchChangesResponse response) {

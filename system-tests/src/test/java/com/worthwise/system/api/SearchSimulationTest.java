@@ -158,6 +158,24 @@ class SearchSimulationTest {
         checkSearchesWithin(1000);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"log-1", "log-2", "log-3"})
+    void pausedLogNodeDoesNotStallTheFeedOfASearch(String node) {
+        workspace.putText("page", "apple");
+        api.waitUntilSettled();
+        api.cluster.pauseNode(node);
+        workspace.searchDocuments("{'query': 'apple'}").requireSuccess();
+
+        for (int index = 0; index < 30; index++) {
+            workspace.patchDocument("page", Map.of("title", "t" + index)).requireSuccess();
+            long startMillis = api.getNowMillis();
+            assertThat(workspace.searchDocuments("{'query': 'apple'}").listHitValues("title"))
+                    .containsExactly("t" + index);
+            assertThat(api.getNowMillis() - startMillis).isLessThan(200);
+            api.simulation.runFor(Duration.ofMillis(50L * index));
+        }
+    }
+
     @Test
     void missingShardIsPartialAndMissingVersionMapOrVectorStoreIsUnavailable() {
         workspace.writeOperations(
