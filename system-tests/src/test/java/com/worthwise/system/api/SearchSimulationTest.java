@@ -6,12 +6,15 @@ import com.google.protobuf.ByteString;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.LogMethods;
 import com.worthwise.protocol.StoreMethods;
+import com.worthwise.protocol.message.FetchChangesResponse;
 import com.worthwise.protocol.message.SearchVectorsResponse;
 import com.worthwise.runtime.rpc.RpcMethod;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -158,22 +161,22 @@ class SearchSimulationTest {
         checkSearchesWithin(1000);
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"log-1", "log-2", "log-3"})
-    void pausedLogNodeDoesNotStallTheFeedOfASearch(String node) {
+    @Test
+    void unansweredFeedPollsDoNotStallASearch() {
         workspace.putText("page", "apple");
         api.waitUntilSettled();
-        api.cluster.pauseNode(node);
-        workspace.searchDocuments("{'query': 'apple'}").requireSuccess();
+        Set<String> stalledNodes = new HashSet<>();
+        api.dropMessages(message -> message.payload() instanceof FetchChangesResponse batch
+                && batch.getChangesCount() > 0
+                && message.receiver().startsWith("metadata")
+                && stalledNodes.add(message.receiver()));
+        workspace.patchDocument("page", "{'title': 'new'}").requireSuccess();
+        long startMillis = api.getNowMillis();
 
-        for (int index = 0; index < 30; index++) {
-            workspace.patchDocument("page", Map.of("title", "t" + index)).requireSuccess();
-            long startMillis = api.getNowMillis();
-            assertThat(workspace.searchDocuments("{'query': 'apple'}").listHitValues("title"))
-                    .containsExactly("t" + index);
-            assertThat(api.getNowMillis() - startMillis).isLessThan(200);
-            api.simulation.runFor(Duration.ofMillis(50L * index));
-        }
+        assertThat(workspace.searchDocuments("{'query': 'apple'}").listHitValues("title"))
+                .containsExactly("new");
+        assertThat(api.getNowMillis() - startMillis).isLessThan(200);
+        assertThat(stalledNodes).hasSize(2);
     }
 
     @Test
