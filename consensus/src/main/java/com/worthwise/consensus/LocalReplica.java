@@ -218,21 +218,6 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
     }
 
     @Override
-    public @Nullable List<ByteString> listCommandsAfter(long appliedIndex) {
-        LogContent content = context.getContent();
-        MembershipRecord membership = content.getLatestMembership();
-        if (!isServing()
-                || !Memberships.toMembership(membership).equals(getMembership())
-                || membership.getVotersCount() != 3
-                || !membership.getVotersList().contains(context.self())) {
-            return null;
-        }
-        return content.listEntriesAfter(Math.max(appliedIndex, content.getSnapshotIndex())).stream()
-                .map(entry -> entry.getCommand())
-                .toList();
-    }
-
-    @Override
     public ReplicaStatus getStatus() {
         return status;
     }

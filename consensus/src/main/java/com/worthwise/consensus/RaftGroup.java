@@ -43,13 +43,6 @@ public interface RaftGroup {
     ReplicaStatus getStatus();
 
     /**
-     * Returns the commands in this replica's log above {@code appliedIndex}. Returns null unless the replica serves as
-     * one of three voters and no membership change is among those entries. Call it only on the event loop.
-     */
-    @Nullable
-    List<ByteString> listCommandsAfter(long appliedIndex);
-
-    /**
      * Appends {@code command} and returns the result of {@link StateMachine#applyCommand}, directly after that call.
      * Commands that one thread proposes are appended in order. NOT_LEADER, OVERLOADED (too many uncommitted entries or
      * bytes, a full disk), UNAVAILABLE (closed) and REJECTED (too large) mean that it never applies.

@@ -21,10 +21,6 @@ public final class GatewaySettings {
             "Least interval between calls to the query embedder. Queries that arrive within it share a call.");
     public static final Setting<Duration> HEDGE_DELAY = Setting.ofDuration(
             "gateway.hedge_delay", "30ms", "Silence of a store node after which a read also goes to another replica.");
-    public static final Setting<Duration> QUORUM_CHECK_DELAY = Setting.ofDuration(
-            "gateway.quorum_check_delay",
-            "30ms",
-            "Silence of a log leader after which a version check also asks the voters.");
     public static final Setting<Integer> MAX_CONCURRENT_WRITES = Setting.ofInteger(
             "gateway.max_concurrent_writes",
             8192,
@@ -48,7 +44,6 @@ public final class GatewaySettings {
             WRITE_TIMEOUT,
             QUERY_LINGER,
             HEDGE_DELAY,
-            QUORUM_CHECK_DELAY,
             MAX_CONCURRENT_WRITES,
             MAX_CONCURRENT_READS,
             MAX_IN_FLIGHT_BYTES);

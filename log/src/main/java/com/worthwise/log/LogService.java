@@ -94,9 +94,6 @@ public final class LogService implements RoleService {
                 LogMethods.CHECK_VERSIONS,
                 request -> getReads(request.getPartitionId()).checkVersions(request));
         register(
-                LogMethods.VIEW_VERSIONS,
-                request -> getReads(request.getPartitionId()).viewVersions(request));
-        register(
                 LogMethods.GET_DOCUMENT,
                 request -> getReads(request.getPartitionId()).getDocument(request));
         register(

@@ -1,12 +1,10 @@
 package com.worthwise.log;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.worthwise.consensus.RaftGroup;
 import com.worthwise.log.feed.ChangeTail;
 import com.worthwise.log.feed.FeedBatch;
 import com.worthwise.log.feed.StateWaiters;
-import com.worthwise.log.message.LogCommand;
 import com.worthwise.log.state.AppliedState;
 import com.worthwise.log.state.PartitionQueries;
 import com.worthwise.log.state.PartitionReader;
@@ -26,11 +24,9 @@ import com.worthwise.protocol.message.ListDocumentsRequest;
 import com.worthwise.protocol.message.ListDocumentsResponse;
 import com.worthwise.protocol.message.ScanDocumentsRequest;
 import com.worthwise.protocol.message.ScanDocumentsResponse;
-import com.worthwise.protocol.message.VersionView;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -72,51 +68,16 @@ final class PartitionReads {
     }
 
     CompletableFuture<CheckVersionsResponse> checkVersions(CheckVersionsRequest request) {
-        return readAfterBarrier(() -> readVersions(request));
-    }
-
-    CompletableFuture<VersionView> viewVersions(CheckVersionsRequest request) {
-        return CompletableFuture.supplyAsync(
-                () -> {
-                    AppliedState applied = state.getApplied();
-                    applied.requireReadable();
-                    long appliedIndex = applied.position().getAppliedIndex();
-                    List<ByteString> commands = group.listCommandsAfter(appliedIndex);
-                    if (commands == null
-                            || commands.stream()
-                                    .anyMatch(command -> touchesWorkspace(command, request.getWorkspaceKey()))) {
-                        throw new RpcException(RpcStatus.UNAVAILABLE, "an unapplied entry can change the versions");
-                    }
-                    return VersionView.newBuilder()
-                            .setCheck(readVersions(request))
-                            .setAppliedIndex(appliedIndex)
-                            .setMembershipIndex(group.getMembership().index())
-                            .build();
-                },
-                group.getEventLoop());
-    }
-
-    private static boolean touchesWorkspace(ByteString encodedCommand, ByteString workspaceKey) {
-        try {
-            LogCommand command = LogCommand.parseFrom(encodedCommand);
-            return command.hasChange()
-                    || command.getSkipVersions()
-                    || command.getOperationsList().stream()
-                            .anyMatch(operation -> operation.getKey().startsWith(workspaceKey));
-        } catch (InvalidProtocolBufferException _) {
-            return true;
-        }
-    }
-
-    private CheckVersionsResponse readVersions(CheckVersionsRequest request) {
-        CheckVersionsResponse.Builder response = state.checkVersions(request);
-        AppliedState applied = state.getApplied();
-        // A split that was applied during the read has taken the workspace's shards out of this descriptor.
-        applied.requireKey(request.getWorkspaceKey());
-        if (applied.partition().getEpoch() > request.getKnownEpoch()) {
-            response.setPartition(applied.partition());
-        }
-        return response.setLogTimeMillis(logClock.getLogTimeMillis()).build();
+        return readAfterBarrier(() -> {
+            CheckVersionsResponse.Builder response = state.checkVersions(request);
+            AppliedState applied = state.getApplied();
+            // A split that was applied during the read has taken the workspace's shards out of this descriptor.
+            applied.requireKey(request.getWorkspaceKey());
+            if (applied.partition().getEpoch() > request.getKnownEpoch()) {
+                response.setPartition(applied.partition());
+            }
+            return response.setLogTimeMillis(logClock.getLogTimeMillis()).build();
+        });
     }
 
     CompletableFuture<GetDocumentResponse> getDocument(GetDocumentRequest request) {

@@ -22,7 +22,6 @@ import com.worthwise.protocol.message.PartitionDescriptor;
 import com.worthwise.protocol.message.ReportBacklogRequest;
 import com.worthwise.protocol.message.ScanDocumentsRequest;
 import com.worthwise.protocol.message.ScanDocumentsResponse;
-import com.worthwise.protocol.message.VersionView;
 import com.worthwise.protocol.message.WriteRequest;
 import com.worthwise.protocol.message.WriteResponse;
 import com.worthwise.runtime.rpc.RpcMethod;
@@ -36,10 +35,6 @@ public final class LogMethods {
     /** Leader. Linearizable. */
     public static final RpcMethod<CheckVersionsRequest, CheckVersionsResponse> CHECK_VERSIONS =
             new RpcMethod<>(201, "check_versions", CheckVersionsRequest.parser(), CheckVersionsResponse.parser());
-
-    /** Any voter. UNAVAILABLE if an unapplied entry could change the answer. */
-    public static final RpcMethod<CheckVersionsRequest, VersionView> VIEW_VERSIONS =
-            new RpcMethod<>(240, "view_versions", CheckVersionsRequest.parser(), VersionView.parser());
 
     /** Leader. Linearizable. */
     public static final RpcMethod<GetDocumentRequest, GetDocumentResponse> GET_DOCUMENT =

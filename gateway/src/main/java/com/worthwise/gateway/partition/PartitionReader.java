@@ -2,7 +2,6 @@ package com.worthwise.gateway.partition;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
-import com.worthwise.gateway.GatewaySettings;
 import com.worthwise.protocol.LogMethods;
 import com.worthwise.protocol.message.CheckVersionsRequest;
 import com.worthwise.protocol.message.CheckVersionsResponse;
@@ -51,35 +50,21 @@ public final class PartitionReader {
     /** Reads the workspace's state and the versions of {@code documentKeys}, and learns of a newer descriptor. */
     public CompletableFuture<CheckVersionsResponse> checkVersions(
             ByteString workspaceKey, List<ByteString> documentKeys, long timeoutMillis) {
-        Function<PartitionRoute, CheckVersionsRequest> createRequest = route -> {
-            PartitionDescriptor known = route.getDescriptor();
-            return CheckVersionsRequest.newBuilder()
-                    .setPartitionId(route.getPartitionId())
-                    .setWorkspaceKey(workspaceKey)
-                    .addAllDocumentKeys(documentKeys)
-                    .setKnownEpoch(known == null ? 0 : known.getEpoch())
-                    .build();
-        };
-        CompletableFuture<CheckVersionsResponse> result =
-                readFromLeader(workspaceKey, LogMethods.CHECK_VERSIONS, timeoutMillis, createRequest);
-        var quorumCheck = environment
-                .getTimer()
-                .schedule(environment.getSettings().get(GatewaySettings.QUORUM_CHECK_DELAY), () -> {
-                    PartitionRoute route = router.findRoute(workspaceKey);
-                    if (route != null) {
-                        new QuorumVersionCheck(result)
-                                .askMembers(
-                                        environment.getTransport(),
-                                        route.getClient().getMemberAddresses(),
-                                        createRequest.apply(route));
+        return readFromLeader(workspaceKey, LogMethods.CHECK_VERSIONS, timeoutMillis, route -> {
+                    PartitionDescriptor known = route.getDescriptor();
+                    return CheckVersionsRequest.newBuilder()
+                            .setPartitionId(route.getPartitionId())
+                            .setWorkspaceKey(workspaceKey)
+                            .addAllDocumentKeys(documentKeys)
+                            .setKnownEpoch(known == null ? 0 : known.getEpoch())
+                            .build();
+                })
+                .thenApply(response -> {
+                    if (response.hasPartition()) {
+                        router.learnDescriptor(response.getPartition());
                     }
+                    return response;
                 });
-        return result.whenComplete((_, _) -> quorumCheck.cancel()).thenApply(response -> {
-            if (response.hasPartition()) {
-                router.learnDescriptor(response.getPartition());
-            }
-            return response;
-        });
     }
 
     /** Sends the idempotent request that {@code createRequest} builds for the current route of {@code key}. */
