@@ -27,7 +27,7 @@ large differences below mean something. Figures are server µs per edit.
 | Event loops on a shared pool, timers rounded | 1,500 | 3,082 | 2,896 | Yes |
 | Poll 2 ms and 2 network threads | 1,500 | 2,998 | 2,747 | Yes |
 | Poll 4 ms and 2 network threads | 1,500 | 3,493 | 2,928 | No: the median search went from 27 to 59 ms |
-| Poll 2 ms, write and log linger 20 ms, query linger 10 ms, feed linger 100 ms | 1,500 | 2,575 | 1,709 | All but the log's linger. At 20 ms it adds a whole interval behind the gateway's (median ack 40 ms against 26) |
+| Poll 2 ms, write and log linger 20 ms, query linger 10 ms, feed linger 100 ms | 1,500 | 2,575; 2,866 | 1,709; 2,027 | All but the log's linger. At 20 ms it adds a whole interval behind the gateway's (median ack 40 ms against 26) |
 | 3 partitions instead of 6 | 2,000 | 2,837 | 2,587 | No: one thread would apply a third of the peak |
 | 1 network thread | 2,000 | 3,020 | 2,660 | No: it saturates |
 | Parallel collector instead of G1 | 2,000 | 3,046 | 2,958 | No: within noise, and full collections are long |
@@ -39,7 +39,7 @@ Runs at 2,000 edits/s nearly saturated the VM, where no thread sleeps, so pacing
 3,019 against 3,164, and 20 ms lingers 3,038 against 3,229.
 
 We also suspected code that was not yet compiled by C2. Annotated profiles said no: 722 µs in C2 code, 50 in C1 and 10 in the
-interpreter. Lower compile thresholds and `-XX:-TieredCompilation` gained nothing.
+interpreter. Lower compile thresholds and `-XX:-TieredCompilation` gained nothing (2,327 against 2,231, and 2,100 against 1,904).
 
 ## Group commit and linger across partitions
 
