@@ -7,10 +7,11 @@ The first whole-cluster profile (6,000 edits/s, busy 32-core machine) showed 2,4
 was contention from other programs on the machine. That was wrong, because an otherwise idle 8-core VM showed the same unit
 costs.
 
-A small calibration explained it. Compressing a 6.6 KB page takes 31 µs in a loop and 82 µs right after a 1 ms sleep, and
-the sleep and wake-up themselves take 31 µs of CPU. These are virtual machines whose idle cores go back to the host, so a
-thread wakes with cold caches and branch predictors. The cost of an edit is therefore set by how many separate bursts it is
-spread over: one search touched about 20 thread wake-ups, and each of 54 replicas had its own thread.
+A small calibration gave a likely cause. On the 32-core machine, compressing a 6.6 KB page takes 31 µs in a loop and 82 µs
+right after a 1 ms sleep, and the sleep and wake-up themselves take 31 µs of CPU. On an 8-core VM the figures were 48, 56
+and 40 µs, so there the wake-up costs as much but the cold start less. Idle cores of these machines go back to the host, and
+we assume that a thread wakes with cold caches. Either way, the cost of an edit depends on how many separate bursts it is
+spread over, and each of 54 replicas had its own thread.
 
 ## Method
 
