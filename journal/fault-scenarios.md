@@ -1,0 +1,43 @@
+# Fault scenarios at full size
+
+Unless a row says otherwise, a scenario ran on its own virtual machine with 8 AMD EPYC cores and 32 GiB, on the cluster
+that it starts by default. Every run is listed, the failed ones too. "Clean" means 0 violations, and a verification that
+found no missing, orphaned or mismatched row.
+
+| Command after `worthwise scenario` | Commit | Operations | Result |
+|---|---|---|---|
+| `delete-during-backlog --scale 0.02` | `f623985` | 18,533 | Clean |
+| `delete-during-backlog --scale 1` | `f623985` | 894,364 | Clean |
+| `fair-import --scale 0.1` | `f623985` | 40,081 | Clean |
+| `fair-import --scale 1` | `f623985` | 277,598 | Clean |
+| `pause-and-replay --scale 1` | `e6fb68c`, with the port fix | 73,715 | Clean |
+| `random-faults --duration 30m`, seeds 1 and 2 | `f623985` | | **Failed** after 6.5 and 4 minutes: a killed node could not restart |
+| `random-faults --duration 30m --seed 1` | `e6fb68c`, with the port fix | 1,322,097 | Clean, 167 faults |
+| `random-faults --duration 30m --seed 2` | `e6fb68c`, with the port fix | 1,339,014 | Clean, 168 faults |
+| `hot-split --scale 0.003` | `f623985` | 158,308 | **Failed**: search p99 6,311 ms. No other violation |
+| `hot-split --scale 0.085 --nodes all=3 --dimensions 384 --paragraph-bytes 400` | `a0cf173` | | **Stopped** after 7 minutes without progress |
+
+## Figures
+
+- **`delete-during-backlog`.** 5,025,000 chunks and a stall of 1,802 s. The deletion took 13 ms and cancelled a backlog
+  of 2,580,090 chunks. After the stall 58,050 chunks were embedded, while the other workspaces had written 309,323.
+  Replica files fell from 12.9 GB to 0.21 GB without a request for compaction.
+- **`fair-import`.** 1,005,000 chunks took 321 s through an embedder limited to 4,000 a second. For the other
+  workspaces, ack to searchable was 862 ms at p50 and 2,313 ms at p99 (337 samples; the limit is 5 s). 107 of their
+  31,356 searches got 503 or were partial.
+- **`pause-and-replay`.** For each store, 120 old batches were delivered again and all were fenced. 971 embedding
+  results arrived late.
+
+## The failures
+
+**A killed node could not restart.** The launcher chose ports in 20000-32767, on the assumption that the ephemeral range
+starts at 32768. On these machines it is 16384-32767, so an outgoing connection took the port while the node was down.
+One node also connected to itself. The launcher now reads the kernel's range. The same seeds then ran again.
+
+**`hot-split` on one machine.** Besides its 100 searches a second, the checked load searches after 1 put in 20 and after
+every second delete, which makes about 270 a second, all in one workspace. At `a0cf173` one of them cost about 8 ms in
+RocksDB point reads. They filled the node's FIFO worker pool, three quarters of them expired in its queue, and batch
+parsing and embedder responses waited behind them: 295,000 of 403,000 chunks were pending, the oldest for 274 s. The
+search cache and the read queue ("Keep goodput under overload") were the answers.
+
+The runs on several machines are in [cluster-bottlenecks.md](cluster-bottlenecks.md).
