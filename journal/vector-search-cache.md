@@ -46,6 +46,16 @@ before each copy and verification, and was not built.
 ## Overload
 
 On a saturated node, searches of one large workspace kept two seconds of work in the worker pool's queue, so most expired
-after doing their work, and the pool's other users starved. Searches are now shed once the queue has stood for a second.
-Reading the lock protocol then showed that a search downgraded its write lock after applying queued changes, which under
-constant edits ran one workspace's searches one at a time. It now releases the lock and reads together with the others.
+after doing their work, and the pool's other users starved. The vector store first shed searches once the queue had stood
+for a second. That was removed when the replica runtime got a queue that does the same for every store.
+
+## The lock
+
+On separate machines, a shard of 3.8 million chunks with 500 writes/s served 38 of 270 searches/s on a node that was 80%
+idle. Each search found queued changes, took the write lock and downgraded it, so the next waited for its whole scan.
+Releasing the lock instead lets searches run in groups, but each group still waits for its slowest member. Searches now
+leave the queue alone and lower their freshness by its oldest change, as they do for pending chunks.
+
+Clustering still runs under the write lock, on one thread, at 20 to 35 µs for each chunk of a million. Finding the
+nearest centroids under the read lock, on several threads, would shorten the time after an import or a restart in which
+searches scan unclustered codes. It was not built.

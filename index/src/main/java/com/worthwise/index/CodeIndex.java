@@ -118,7 +118,7 @@ public final class CodeIndex {
             }
             int clusterIndex = centroids.findNearestCluster(signCode, -1);
             addClusteredEntry(clusterIndex, entryId, signCode);
-            refinementCredit++;
+            refinementCredit = Math.min(refinementCredit + 1, getEntryCount());
             if (clusters.get(clusterIndex).getSize() >= MAX_LIST_SIZE) {
                 splitCluster(clusterIndex);
                 return;

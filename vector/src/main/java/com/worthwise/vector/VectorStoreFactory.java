@@ -48,7 +48,6 @@ public final class VectorStoreFactory implements StoreFactory {
     private final EmbeddingContext embedding;
     private final SearchContext search;
     private final OpenStores openStores;
-    private final QueueDelayLimit queueDelayLimit = new QueueDelayLimit();
     private volatile @Nullable ReadAdmission admission;
 
     public VectorStoreFactory(NodeContext context, Embedder embedder) {
@@ -192,14 +191,6 @@ public final class VectorStoreFactory implements StoreFactory {
         @Override
         public SearchVectorsResponse readRows(VectorStore store, Freshness freshness) {
             long waitMillis = Integer.toUnsignedLong(request.getTarget().getMaxWaitMillis());
-            // A read that may wait for a version has no known queue delay.
-            boolean mayWait = waitMillis > 0 && request.getTarget().getMinVersion() > 0;
-            if (!mayWait
-                    && !queueDelayLimit.admitSearch(
-                            arrivalMillis, environment.getClock().getMonotonicMillis())) {
-                search.metrics().shedSearches.increment();
-                throw new RpcException(RpcStatus.OVERLOADED, "searches have been queueing for over a second");
-            }
             long timeoutMillis = Integer.toUnsignedLong(request.getTimeoutMillis());
             long deadlineMillis = timeoutMillis == 0 ? Long.MAX_VALUE : arrivalMillis + waitMillis + timeoutMillis;
             return store.searchVectors(request, freshness, deadlineMillis);

@@ -20,7 +20,6 @@ public final class VectorMetrics {
     public final Counter indexSearches;
     public final Counter readVectors;
     public final Counter cachedVectors;
-    public final Counter shedSearches;
     public final Counter scannedSignCodes;
     public final Counter indexLoads;
     public final Counter indexEvictions;
@@ -45,8 +44,6 @@ public final class VectorMetrics {
         indexSearches = registerCounter("searches.index", "Searches that used cached sign codes");
         readVectors = registerCounter("searches.read_vectors", "Full codes that searches read from the database");
         cachedVectors = registerCounter("searches.cached_vectors", "Full codes that searches found in memory");
-        shedSearches =
-                registerCounter("searches.shed", "Searches refused because the worker pool had a standing queue");
         scannedSignCodes = registerCounter("searches.scanned_sign_codes", "Cached sign codes that searches read");
         indexLoads = registerCounter("index.loads", "Workspaces whose sign codes were loaded");
         indexEvictions = registerCounter("index.evictions", "Evictions of a workspace's full codes or sign codes");

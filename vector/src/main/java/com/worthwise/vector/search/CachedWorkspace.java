@@ -164,9 +164,9 @@ final class CachedWorkspace {
 
     private void scheduleMaintenance() {
         if (!maintenanceScheduled.get() && maintenanceScheduled.compareAndSet(false, true)) {
-            // Maintenance stalls searches, so it leaves them an interval unless they mostly scan unclustered entries.
+            // Maintenance stalls searches, so it leaves them an interval unless many entries are unclustered.
             WorkspaceIndex.Statistics statistics = index.getStatistics();
-            boolean urgent = statistics.clusteringDue() && statistics.unclusteredCount() > statistics.entryCount() / 8;
+            boolean urgent = statistics.clusteringDue() && statistics.unclusteredCount() > statistics.entryCount() / 32;
             replica.getLoop()
                     .schedule(
                             urgent ? Duration.ZERO : MAINTENANCE_INTERVAL,

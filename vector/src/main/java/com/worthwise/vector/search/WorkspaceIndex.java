@@ -180,7 +180,7 @@ final class WorkspaceIndex {
     void runMaintenance(Clock clock) {
         runExclusively(() -> {
             // Searches run between calls, so the work of a call grows with their cost, or clustering would starve.
-            long sliceMillis = MIN_SLICE_MILLIS
+            int sliceMillis = MIN_SLICE_MILLIS
                     + Math.min(MAX_SLICE_EXTENSION_MILLIS, codes.getUnclusteredCount() / ENTRIES_PER_SLICE_MILLI);
             long endMillis = clock.getMonotonicMillis() + sliceMillis;
             for (int step = 0;
