@@ -56,6 +56,14 @@ idle. Each search found queued changes, took the write lock and downgraded it, s
 Releasing the lock instead lets searches run in groups, but each group still waits for its slowest member. Searches now
 leave the queue alone and lower their freshness by its oldest change, as they do for pending chunks.
 
-Clustering still runs under the write lock, on one thread, at 20 to 35 µs for each chunk of a million. Finding the
-nearest centroids under the read lock, on several threads, would shorten the time after an import or a restart in which
-searches scan unclustered codes. It was not built.
+That was not enough. Clustering still held the write lock, in slices of 20 to 100 ms. It now finds the nearest centroids
+under the read lock and takes the write lock only to move entries and split clusters. One workspace of 990,000 chunks
+with 1,800 edits/s and 435 searches/s, from 35 s after its import, one run each at a load average of about 50:
+
+| | Search p50 | p99 | Failed requests | Recall |
+|---|---|---|---|---|
+| Clustering under the write lock | 274 ms | 963 ms | 0.8% | 0.969 |
+| Planned under the read lock; full codes filled in 16 times fewer batches | 28.5 ms | 104 ms | 0 | 0.967 |
+
+Planning uses one thread. Several would shorten the time after an import or a restart in which searches scan
+unclustered codes.

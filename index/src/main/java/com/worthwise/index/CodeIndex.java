@@ -2,21 +2,28 @@ package com.worthwise.index;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.IntPredicate;
 
 /**
  * The sign codes of a set of vectors, searched by a flat scan while the set is small and as an inverted file when it
- * is large. Searches may run concurrently with each other, but not with any other method.
+ * is large. Searches may run concurrently with each other and with {@link #planMaintenance} only.
  *
- * <p>A new entry goes to an unclustered list, which every search scans. {@link #runMaintenanceStep} moves entries from
+ * <p>A new entry goes to an unclustered list, which every search scans. Maintenance moves entries from
  * there to their nearest cluster, splits a full cluster, refines the clusters in turn and dissolves a depleted one. So the index is searchable at
  * every stage of its construction, and follows the data without retraining.
  */
 public final class CodeIndex {
     private static final int MAX_LIST_SIZE = 512;
     private static final int MIN_CLUSTER_SIZE = 32;
-    private static final int STEP_ENTRY_COUNT = 64;
+    private static final int MIN_PLAN_SIZE = 64;
+    private static final int MAX_PLAN_SIZE = 8192;
+    private static final int NO_LIST = Integer.MAX_VALUE;
 
     private static final int BOOKKEEPING_BYTES_PER_ENTRY = 12;
 
@@ -27,7 +34,7 @@ public final class CodeIndex {
     private final List<CodeList> clusters = new ArrayList<>();
     private final IntArrayList freeEntryIds = new IntArrayList();
 
-    /** By entry ID: a cluster index, or the bitwise complement of the index of an unclustered list. */
+    /** By entry ID: a cluster index, the bitwise complement of the index of an unclustered list, or NO_LIST. */
     private final IntArrayList listIndexes = new IntArrayList();
 
     private int unclusteredCount;
@@ -36,6 +43,11 @@ public final class CodeIndex {
     private long refinementCredit;
 
     private int refinementIndex;
+
+    /** The clusters whose members have not been reassigned since their split. */
+    private final Set<Integer> splitClusters = new LinkedHashSet<>();
+
+    private int dissolutionCount;
 
     /** Creates an empty index that clusters its entries once it has {@code clusteringThreshold} of them. */
     public CodeIndex(VectorCodec codec, int clusteringThreshold) {
@@ -74,54 +86,63 @@ public final class CodeIndex {
 
     public void removeEntry(int entryId) {
         int listIndex = listIndexes.getInt(entryId);
+        detachEntry(entryId);
         freeEntryIds.add(entryId);
-        if (listIndex >= 0) {
-            CodeList cluster = clusters.get(listIndex);
-            cluster.removeEntry(cluster.findEntry(entryId));
-            if (cluster.getSize() < MIN_CLUSTER_SIZE) {
-                dissolveCluster(listIndex);
-            }
-            return;
-        }
-        // The last entry fills the gap, so that all unclustered lists but the last stay full.
-        CodeList last = unclusteredLists.getLast();
-        int lastEntryId = last.getEntryId(last.getSize() - 1);
-        long[] lastCode = removeLastUnclusteredEntry();
-        if (lastEntryId != entryId) {
-            CodeList list = unclusteredLists.get(~listIndex);
-            list.removeEntry(list.findEntry(entryId));
-            list.addEntry(lastEntryId, lastCode);
-            listIndexes.set(lastEntryId, listIndex);
+        if (listIndex >= 0 && clusters.get(listIndex).getSize() < MIN_CLUSTER_SIZE) {
+            dissolveCluster(listIndex);
         }
     }
 
-    /** Returns true if {@link #runMaintenanceStep} has work to do. */
+    /** Returns true if {@link #planMaintenance} has work to do. */
     public boolean needsMaintenance() {
-        return (unclusteredCount >= STEP_ENTRY_COUNT || (refinementCredit > 0 && !clusters.isEmpty()))
-                && getEntryCount() >= clusteringThreshold;
+        boolean refinementDue = !splitClusters.isEmpty() || (refinementCredit >= MAX_LIST_SIZE && !clusters.isEmpty());
+        return (unclusteredCount >= MIN_PLAN_SIZE || refinementDue) && getEntryCount() >= clusteringThreshold;
     }
 
-    /** Clusters a few entries, which takes a few milliseconds at most. */
-    public void runMaintenanceStep() {
-        if (unclusteredCount < STEP_ENTRY_COUNT && !clusters.isEmpty()) {
+    /**
+     * Finds the nearest clusters of some entries, which is most of the work of maintenance. It may run concurrently
+     * with searches, but not with itself.
+     */
+    public MaintenancePlan planMaintenance() {
+        // Small relative to the index, because the plan does not see the splits that it causes.
+        int planSize = Math.clamp(clusters.size() * 16L, MIN_PLAN_SIZE, MAX_PLAN_SIZE);
+        MaintenancePlan plan = new MaintenancePlan(dissolutionCount, new ArrayList<>(), new ArrayList<>());
+        int plannedCount = 0;
+        for (Iterator<Integer> split = splitClusters.iterator(); split.hasNext() && plannedCount < planSize; ) {
+            plannedCount += planRefinement(split.next(), plan);
+        }
+        for (int index = unclusteredCount - 1; index >= 0 && plannedCount < planSize; index--, plannedCount++) {
+            CodeList list = unclusteredLists.get(index / MAX_LIST_SIZE);
+            long[] signCode = list.readCode(index % MAX_LIST_SIZE);
+            int target = clusters.isEmpty() ? 0 : centroids.findNearestCluster(signCode, -1);
+            plan.moves().add(new MaintenancePlan.Move(list.getEntryId(index % MAX_LIST_SIZE), signCode, target));
+        }
+        for (int count = 0;
+                count < clusters.size() && plannedCount < planSize && refinementCredit >= MAX_LIST_SIZE;
+                count++) {
             refinementIndex = (refinementIndex + 1) % clusters.size();
-            refineCluster(refinementIndex);
+            int refinedCount = planRefinement(refinementIndex, plan);
+            refinementCredit -= refinedCount;
+            plannedCount += refinedCount;
+        }
+        return plan;
+    }
+
+    /** Applies the parts of {@code plan} that changes since its creation have left valid. */
+    public void applyMaintenance(MaintenancePlan plan) {
+        // Dissolving a cluster renumbers another.
+        if (plan.dissolutionCount() != dissolutionCount) {
             return;
         }
-        for (int step = 0; step < STEP_ENTRY_COUNT && unclusteredCount > 0; step++) {
-            CodeList last = unclusteredLists.getLast();
-            int entryId = last.getEntryId(last.getSize() - 1);
-            long[] signCode = removeLastUnclusteredEntry();
-            if (clusters.isEmpty()) {
-                clusters.add(new CodeList(wordCount));
-                centroids.setCentroid(0, List.of(signCode));
-            }
-            int clusterIndex = centroids.findNearestCluster(signCode, -1);
-            addClusteredEntry(clusterIndex, entryId, signCode);
-            refinementCredit = Math.min(refinementCredit + 1, getEntryCount());
-            if (clusters.get(clusterIndex).getSize() >= MAX_LIST_SIZE) {
-                splitCluster(clusterIndex);
-                return;
+        plan.refinedClusters().forEach(splitClusters::remove);
+        for (MaintenancePlan.Move move : plan.moves()) {
+            applyMove(move);
+        }
+        for (int clusterIndex : new TreeSet<>(plan.refinedClusters()).reversed()) {
+            if (clusters.get(clusterIndex).getSize() < MIN_CLUSTER_SIZE) {
+                dissolveCluster(clusterIndex);
+            } else {
+                centroids.setCentroid(clusterIndex, clusters.get(clusterIndex).readCodes());
             }
         }
     }
@@ -175,48 +196,79 @@ public final class CodeIndex {
         listIndexes.set(entryId, clusterIndex);
     }
 
-    /** Replaces a cluster by two, and moves each member that is now nearer to a third cluster there. */
+    private CodeList getList(int listIndex) {
+        return listIndex >= 0 ? clusters.get(listIndex) : unclusteredLists.get(~listIndex);
+    }
+
+    private void detachEntry(int entryId) {
+        int listIndex = listIndexes.set(entryId, NO_LIST);
+        CodeList list = getList(listIndex);
+        if (listIndex >= 0) {
+            list.removeEntry(list.findEntry(entryId));
+            return;
+        }
+        // The last entry fills the gap, so that all unclustered lists but the last stay full.
+        CodeList last = unclusteredLists.getLast();
+        int lastEntryId = last.getEntryId(last.getSize() - 1);
+        long[] lastCode = removeLastUnclusteredEntry();
+        if (lastEntryId != entryId) {
+            list.removeEntry(list.findEntry(entryId));
+            list.addEntry(lastEntryId, lastCode);
+            listIndexes.set(lastEntryId, listIndex);
+        }
+    }
+
+    /** Plans one step of Lloyd's algorithm for one cluster, and returns its size. */
+    private int planRefinement(int clusterIndex, MaintenancePlan plan) {
+        CodeList cluster = clusters.get(clusterIndex);
+        for (int position = 0; position < cluster.getSize(); position++) {
+            long[] signCode = cluster.readCode(position);
+            int target = centroids.findNearestCluster(signCode, clusterIndex);
+            if (target != clusterIndex) {
+                plan.moves().add(new MaintenancePlan.Move(cluster.getEntryId(position), signCode, target));
+            }
+        }
+        plan.refinedClusters().add(clusterIndex);
+        return cluster.getSize();
+    }
+
+    private void applyMove(MaintenancePlan.Move move) {
+        int listIndex = listIndexes.getInt(move.entryId());
+        CodeList source = listIndex == NO_LIST ? null : getList(listIndex);
+        if (source == null || !Arrays.equals(source.readCode(source.findEntry(move.entryId())), move.signCode())) {
+            return;
+        }
+        if (listIndex < 0) {
+            refinementCredit = Math.min(refinementCredit + 1, getEntryCount());
+        } else if (clusters.get(move.clusterIndex()).getSize() >= MAX_LIST_SIZE - 1) {
+            // Only a new entry may cause a split, or near-duplicates could move and split forever.
+            return;
+        }
+        if (clusters.isEmpty()) {
+            clusters.add(new CodeList(wordCount));
+            centroids.setCentroid(0, List.of(move.signCode()));
+        }
+        detachEntry(move.entryId());
+        addClusteredEntry(move.clusterIndex(), move.entryId(), move.signCode());
+        if (clusters.get(move.clusterIndex()).getSize() >= MAX_LIST_SIZE) {
+            splitCluster(move.clusterIndex());
+        }
+    }
+
+    /** Replaces a cluster by two. The next plans move the members that are now nearer to a third. */
     private void splitCluster(int firstIndex) {
         CodeList parent = clusters.set(firstIndex, new CodeList(wordCount));
         int secondIndex = clusters.size();
         clusters.add(new CodeList(wordCount));
         List<long[]> members = parent.readCodes();
         boolean[] inSecond = centroids.divideMembers(members);
-        List<long[]> first = new ArrayList<>();
-        List<long[]> second = new ArrayList<>();
         for (int position = 0; position < members.size(); position++) {
-            (inSecond[position] ? second : first).add(members.get(position));
+            addClusteredEntry(
+                    inSecond[position] ? secondIndex : firstIndex, parent.getEntryId(position), members.get(position));
         }
-        centroids.setCentroid(firstIndex, first);
-        centroids.setCentroid(secondIndex, second);
-        for (int position = 0; position < members.size(); position++) {
-            int ownIndex = inSecond[position] ? secondIndex : firstIndex;
-            int nearestIndex = centroids.findNearestCluster(members.get(position), ownIndex);
-            // Without this bound, near-duplicates could refill one cluster and make every insertion split it.
-            boolean hasCapacity = clusters.get(nearestIndex).getSize() < MAX_LIST_SIZE * 3 / 4;
-            boolean sibling = nearestIndex == firstIndex || nearestIndex == secondIndex;
-            int targetIndex = !sibling && hasCapacity ? nearestIndex : ownIndex;
-            addClusteredEntry(targetIndex, parent.getEntryId(position), members.get(position));
-        }
-    }
-
-    /** One step of Lloyd's algorithm for one cluster: it moves the centroid, and then the members that prefer another. */
-    private void refineCluster(int clusterIndex) {
-        CodeList cluster = clusters.get(clusterIndex);
-        List<long[]> members = cluster.readCodes();
-        refinementCredit -= members.size();
-        if (!members.isEmpty()) {
-            centroids.setCentroid(clusterIndex, members);
-        }
-        for (int position = members.size() - 1; position >= 0; position--) {
-            int nearestIndex = centroids.findNearestCluster(members.get(position), clusterIndex);
-            if (nearestIndex != clusterIndex && clusters.get(nearestIndex).getSize() < MAX_LIST_SIZE - 1) {
-                addClusteredEntry(nearestIndex, cluster.getEntryId(position), members.get(position));
-                cluster.removeEntry(position);
-            }
-        }
-        if (cluster.getSize() < MIN_CLUSTER_SIZE) {
-            dissolveCluster(clusterIndex);
+        for (int clusterIndex : List.of(firstIndex, secondIndex)) {
+            centroids.setCentroid(clusterIndex, clusters.get(clusterIndex).readCodes());
+            splitClusters.add(clusterIndex);
         }
     }
 
@@ -226,6 +278,11 @@ public final class CodeIndex {
         clusters.set(clusterIndex, moved);
         clusters.removeLast();
         centroids.removeCentroid(clusterIndex);
+        dissolutionCount++;
+        splitClusters.remove(clusterIndex);
+        if (splitClusters.remove(clusters.size()) && clusterIndex < clusters.size()) {
+            splitClusters.add(clusterIndex);
+        }
         for (int position = 0; position < moved.getSize(); position++) {
             listIndexes.set(moved.getEntryId(position), clusterIndex);
         }

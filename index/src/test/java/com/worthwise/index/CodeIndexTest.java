@@ -35,7 +35,7 @@ class CodeIndexTest {
         assertThat(measureRecall(10, () -> generator.createTopical(0, 100), _ -> true))
                 .isGreaterThan(0.95);
         while (index.getUnclusteredCount() > ENTRY_COUNT / 2) {
-            index.runMaintenanceStep();
+            index.applyMaintenance(index.planMaintenance());
         }
         assertThat(measureRecall(10, () -> generator.createTopical(0, 100), _ -> true))
                 .isGreaterThan(0.95);
@@ -116,12 +116,15 @@ class CodeIndexTest {
         for (int round = 0; round < 12; round++) {
             addEntries(random.nextInt(4000), () -> generator.createTopical(0, 10));
             for (int step = random.nextInt(80); step > 0 && index.needsMaintenance(); step--) {
-                index.runMaintenanceStep();
+                index.applyMaintenance(index.planMaintenance());
             }
+            MaintenancePlan outdatedPlan = index.planMaintenance();
             double removedShare = round % 4 == 3 ? 0.98 : 0.2;
             List.copyOf(entries.keySet()).stream()
                     .filter(_ -> random.nextDouble() < removedShare)
                     .forEach(this::removeEntry);
+            addEntries(50, generator::createIsotropic);
+            index.applyMaintenance(outdatedPlan);
             Shortlist all = index.findCandidates(codec.prepareQuery(generator.createIsotropic()), 100_000, _ -> true);
             assertThat(Arrays.stream(all.entryIds()).sorted().boxed().toList())
                     .isEqualTo(entries.keySet().stream().sorted().toList());
@@ -148,7 +151,7 @@ class CodeIndexTest {
 
     private void finishMaintenance() {
         while (index.needsMaintenance()) {
-            index.runMaintenanceStep();
+            index.applyMaintenance(index.planMaintenance());
         }
     }
 

@@ -175,7 +175,7 @@ final class CachedWorkspace {
     }
 
     private void runMaintenance() {
-        index.runMaintenance(context.clock());
+        index.runMaintenance();
         updateReservations();
         maintenanceScheduled.set(false);
         if (!index.isDropped()

@@ -3,10 +3,10 @@ package com.worthwise.vector.search;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.index.CodeIndex;
+import com.worthwise.index.MaintenancePlan;
 import com.worthwise.index.QueryVector;
 import com.worthwise.index.Shortlist;
 import com.worthwise.index.VectorCodec;
-import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.vector.pending.PendingAge;
 import com.worthwise.vector.rows.DocumentRow;
@@ -45,14 +45,9 @@ final class WorkspaceIndex {
 
     private static final int MAX_SHARED_ACCESS_COUNT = 256;
     private static final int PREFETCH_COUNT = 16;
-    private static final int FILL_BATCH_SIZE = 1024;
+    private static final int FILL_BATCH_SIZE = 16_384;
 
     private static final int MAX_INLINE_CHANGE_COUNT = 1024;
-    private static final int MIN_SLICE_MILLIS = 20;
-    private static final int MAX_SLICE_EXTENSION_MILLIS = 80;
-
-    /** A search needs about half a millisecond for this many unclustered entries. */
-    private static final int ENTRIES_PER_SLICE_MILLI = 40_000;
 
     private final ByteString workspaceKey;
     private final VectorCodec codec;
@@ -176,17 +171,18 @@ final class WorkspaceIndex {
         applyChange(() -> putVector(key, value), age);
     }
 
-    /** Applies the queue and clusters some entries. */
-    void runMaintenance(Clock clock) {
+    /** Applies the queue and clusters some entries. Searches continue during most of it. Not reentrant. */
+    void runMaintenance() {
+        MaintenancePlan plan;
+        lock.readLock().lock();
+        try {
+            plan = codes.needsMaintenance() ? codes.planMaintenance() : null;
+        } finally {
+            lock.readLock().unlock();
+        }
         runExclusively(() -> {
-            // Searches run between calls, so the work of a call grows with their cost, or clustering would starve.
-            int sliceMillis = MIN_SLICE_MILLIS
-                    + Math.min(MAX_SLICE_EXTENSION_MILLIS, codes.getUnclusteredCount() / ENTRIES_PER_SLICE_MILLI);
-            long endMillis = clock.getMonotonicMillis() + sliceMillis;
-            for (int step = 0;
-                    step < 4 * sliceMillis && codes.needsMaintenance() && clock.getMonotonicMillis() < endMillis;
-                    step++) {
-                codes.runMaintenanceStep();
+            if (plan != null) {
+                codes.applyMaintenance(plan);
             }
         });
     }

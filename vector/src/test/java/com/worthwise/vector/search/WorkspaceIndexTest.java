@@ -10,7 +10,6 @@ import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.DocumentFilter;
 import com.worthwise.protocol.message.SearchVectorsResponse;
-import com.worthwise.runtime.SystemClock;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.WriteBatch;
 import com.worthwise.runtime.settings.Settings;
@@ -59,7 +58,7 @@ class WorkspaceIndexTest {
         };
         Runnable maintainer = () -> {
             while (writing.get()) {
-                index.runMaintenance(new SystemClock());
+                index.runMaintenance();
             }
         };
         try (ExecutorService threads = Executors.newFixedThreadPool(3)) {
@@ -81,7 +80,7 @@ class WorkspaceIndexTest {
                 task.get();
             }
         }
-        index.runMaintenance(new SystemClock());
+        index.runMaintenance();
         assertThat(index.getStatistics().entryCount()).isEqualTo(DOCUMENT_COUNT + 50);
     }
 
