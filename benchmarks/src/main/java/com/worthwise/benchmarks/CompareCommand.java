@@ -56,8 +56,8 @@ public final class CompareCommand implements Callable<Integer> {
 
     /** The peers, with the defaults that were tuned for each. See journal/peer-comparison.md. */
     enum PeerKind {
-        POSTGRESQL(6000, 2500),
-        OPENSEARCH(2000, 20_000);
+        POSTGRESQL(5000, 3000),
+        OPENSEARCH(2000, 200_000);
 
         private final double editRate;
         private final long indexMinChunkCount;
@@ -89,7 +89,7 @@ public final class CompareCommand implements Callable<Integer> {
     private int roundCount = 3;
 
     @Option(names = "--rate", paramLabel = "N", description = "Edits per second for Worthwise.")
-    private double editRate = 10_000;
+    private double editRate = 20_000;
 
     @Option(
             names = "--peer-rate",

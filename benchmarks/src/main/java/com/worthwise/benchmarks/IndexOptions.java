@@ -21,8 +21,8 @@ final class IndexOptions {
     @Option(
             names = "--rerank-factor",
             paramLabel = "X",
-            description = "The binary index reranks X * sqrt(top_k * chunks) rows.")
-    double rerankFactor = 0.6;
+            description = "The binary index reranks X * top_k^0.5 * chunks^0.25 rows.")
+    double rerankFactor = 8.5;
 
     @Option(names = "--ivf-probes", paramLabel = "N", description = "Lists that IVFFlat scans, out of sqrt(chunks).")
     int ivfProbeCount = 130;
@@ -30,8 +30,8 @@ final class IndexOptions {
     @Option(
             names = "--hnsw-ef-search",
             paramLabel = "N",
-            description = "Length of the HNSW candidate list. PostgreSQL allows 1000.")
-    int efSearch = 1000;
+            description = "Length of the HNSW candidate list. PostgreSQL gets at most 1000.")
+    int efSearch = 2500;
 
     void checkRanges() {
         requireRange("--rerank-factor", rerankFactor, 0.01, 1000);

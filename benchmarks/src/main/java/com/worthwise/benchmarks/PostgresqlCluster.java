@@ -24,6 +24,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 final class PostgresqlCluster {
     private static final String USER = "benchmark";
     private static final int STANDBY_COUNT = 2;
+    private static final int MAX_EF_SEARCH = 1000;
     private static final long BUFFER_BYTES_PER_CHUNK = 5000;
 
     private final PeerHost host;
@@ -131,8 +132,8 @@ final class PostgresqlCluster {
         long bufferBytes = Math.min(
                 NodeResources.measureMachine(1).machineMemoryBytes() / 6,
                 (512 << 20) + setup.chunkCount() * BUFFER_BYTES_PER_CHUNK);
-        configuration.append(
-                "shared_buffers = %dMB\nhnsw.ef_search = %d\n".formatted(bufferBytes >> 20, setup.index().efSearch));
+        configuration.append("shared_buffers = %dMB\nhnsw.ef_search = %d\n"
+                .formatted(bufferBytes >> 20, Math.min(MAX_EF_SEARCH, setup.index().efSearch)));
         configuration.append("ivfflat.probes = %d\n".formatted(setup.index().ivfProbeCount));
         setup.settings().forEach((name, value) -> configuration.append("%s = '%s'\n".formatted(name, value)));
         return configuration.toString();

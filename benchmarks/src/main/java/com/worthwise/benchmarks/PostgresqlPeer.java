@@ -177,8 +177,8 @@ final class PostgresqlPeer implements Peer {
         if (scansCodes) {
             double rowCount = rowCountsByTable.getOrDefault(table, 0L);
             parameters.add(formatSignBits(query));
-            parameters.add(2L * search.getTopK()
-                    + Math.round(setup.index().rerankFactor * Math.sqrt(search.getTopK() * rowCount)));
+            double rerankCount = setup.index().rerankFactor * Math.sqrt(search.getTopK()) * Math.pow(rowCount, 0.25);
+            parameters.add(2L * search.getTopK() + Math.round(rerankCount));
         } else {
             parameters.add(workspace);
         }
