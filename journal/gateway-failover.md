@@ -20,7 +20,7 @@ and the data differed between runs, so they show no reliable gain:
 | Budget, except after 500 ms of silence (27 s, kept) | 19,026 | 1,797 | 53, 2,218 | 40,713 |
 
 No run had a violation. In the last one, 37,772 requests got 429 and 35,405 searches were `partial`, because the text and metadata stores
-lagged or did not answer while writes were still accepted. Refusing writes earlier is the open problem.
+lagged or did not answer while writes were still accepted. [overload.md](overload.md) continues from there.
 
 A replica that is cut off from the log answers promptly, with old data. Its lag alone proves nothing, because an embedder backlog looks the
 same. So the gateway asks both replicas for the next version, and avoids one only if its peer has it.

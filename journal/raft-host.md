@@ -71,7 +71,7 @@ those that failed: its leader halted before the acknowledgment arrived. It now s
 Ten nodes, 600 edits/s, load average above 60 on 32 cores, with 4 MiB of retained log so that every fault forced a copy.
 From the signal to the new leader's log line: `kill -9` 0.30 to 0.52 s, `SIGSTOP` 0.50 s. A handover took 2 to 130 ms.
 No election happened without a cause, and the benchmark found no violation. The kills were slower than in the simulator;
-we did not find out whether the kernel closed the sockets late or the timeout fired first.
+[search-through-election.md](search-through-election.md) measures the kernel's share on a quiet machine.
 
 At 2,000 edits/s one log node used about 1.3 cores: 0.44 in the groups' loops (apply included), 0.35 in network threads
 and 0.13 in the WAL thread. No Java method had more than 4% of the samples, so we expect gains from fewer entries,
