@@ -19,6 +19,8 @@ import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Priority;
+import org.rocksdb.RateLimiter;
+import org.rocksdb.RateLimiterMode;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.WriteBufferManager;
@@ -27,6 +29,8 @@ import org.rocksdb.WriteOptions;
 /** The RocksDB options, memory and threads that all databases of a node share. They live as long as the process. */
 final class RocksResources {
     private static final long MIB = 1 << 20;
+    private static final long MAX_BACKGROUND_BYTES_PER_SECOND = 2560 * MIB;
+    private static final long RATE_LIMITER_REFILL_MICROS = 4000;
     /** The Bloom filter of a memtable, as a share of its size. Each memtable allocates it, so it is kept small. */
     private static final double SMALL_ROW_FILTER_RATIO = 0.002;
 
@@ -58,6 +62,7 @@ final class RocksResources {
                 .setEnableWriteThreadAdaptiveYield(false)
                 .setAvoidUnnecessaryBlockingIO(true)
                 .setWriteBufferManager(new WriteBufferManager(memoryBytes / 2, cache))
+                .setRateLimiter(createRateLimiter())
                 .setMaxBackgroundJobs(4)
                 .setMaxFileOpeningThreads(2)
                 .setBytesPerSync(MIB)
@@ -75,6 +80,19 @@ final class RocksResources {
 
     ColumnFamilyOptions getTableOptions(Table.Layout layout) {
         return Objects.requireNonNull(tableOptions.get(layout));
+    }
+
+    /**
+     * Spreads flushes and compactions over time, since all replicas of a log node flush at once. RocksDB tunes the
+     * limit to the demand, by 5% every 100 refills, between a twentieth of the maximum and the maximum.
+     */
+    private static RateLimiter createRateLimiter() {
+        return new RateLimiter(
+                MAX_BACKGROUND_BYTES_PER_SECOND,
+                RATE_LIMITER_REFILL_MICROS,
+                RateLimiter.DEFAULT_FAIRNESS,
+                RateLimiterMode.WRITES_ONLY,
+                true);
     }
 
     private static ColumnFamilyOptions createTableOptions(Table.Layout layout, Cache cache) {
