@@ -1,8 +1,11 @@
 package com.worthwise.gateway.search;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.Freshness;
 import com.worthwise.protocol.message.Replica;
+import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.ShardDescriptor;
 import com.worthwise.runtime.Clock;
 import java.util.ArrayList;
@@ -15,7 +18,8 @@ import java.util.function.Supplier;
 /**
  * Orders the replicas of a shard for a read. Thread-safe.
  *
- * <p>A workspace keeps to one replica, so that each replica caches its share of the workspaces only. A replica that
+ * <p>A workspace keeps to one replica, so that each replica caches its share of the workspaces only. One that spans
+ * vector shards alternates instead: every replica holds its index, and its searches cost the most. A replica that
  * refused or lagged is avoided until a probe finds it current, and a silent node until it answers again. Once per
  * {@link #PROBE_INTERVAL_MILLIS}, one read tries a silent node, and hedging protects that read.
  */
@@ -42,6 +46,7 @@ final class ReplicaSelector {
     }
 
     private static final class ShardState {
+        final AtomicInteger readCount = new AtomicInteger();
         volatile Freshness lastFreshness = Freshness.getDefaultInstance();
         volatile long nextLagProbeMillis = Long.MIN_VALUE;
     }
@@ -54,14 +59,13 @@ final class ReplicaSelector {
         if (hedgeCredit.get() < MAX_HEDGE_CREDIT) {
             hedgeCredit.incrementAndGet();
         }
-        // Shard ranges depend on the high bytes of the workspace's hash, so use its low bytes.
-        int hash = (workspaceKey.byteAt(6) & 0xFF) << 8 | (workspaceKey.byteAt(7) & 0xFF);
+        int rotation = computeRotation(shard, workspaceKey);
         int replicaCount = shard.getReplicasCount();
         long nowMillis = clock.getMonotonicMillis();
         List<Replica> ordered = new ArrayList<>(replicaCount);
         int healthyCount = 0;
         for (int offset = 0; offset < replicaCount; offset++) {
-            Replica replica = shard.getReplicas(Math.floorMod(hash + shard.getShardId() + offset, replicaCount));
+            Replica replica = shard.getReplicas(Math.floorMod(rotation + shard.getShardId() + offset, replicaCount));
             if (isReplicaAvoided(replica, nowMillis) || isNodeAvoided(replica, nowMillis, healthyCount == 0)) {
                 ordered.add(replica);
             } else {
@@ -132,6 +136,15 @@ final class ReplicaSelector {
     /** Returns the freshness that {@code shard} last reported, or version 0. */
     Freshness getLastFreshness(ShardDescriptor shard) {
         return getShard(shard).lastFreshness;
+    }
+
+    private int computeRotation(ShardDescriptor shard, ByteString workspaceKey) {
+        if (shard.getStore() == Role.VECTOR
+                && !KeyRanges.containsRange(shard.getRange(), Keys.getPrefixRange(workspaceKey))) {
+            return getShard(shard).readCount.getAndIncrement();
+        }
+        // Shard ranges depend on the high bytes of the workspace's hash, so use its low bytes.
+        return (workspaceKey.byteAt(6) & 0xFF) << 8 | (workspaceKey.byteAt(7) & 0xFF);
     }
 
     private boolean isReplicaAvoided(Replica replica, long nowMillis) {
