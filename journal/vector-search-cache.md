@@ -65,5 +65,11 @@ with 1,800 edits/s and 435 searches/s, from 35 s after its import, one run each 
 | Clustering under the write lock | 274 ms | 963 ms | 0.8% | 0.969 |
 | Planned under the read lock; full codes filled in 16 times fewer batches | 28.5 ms | 104 ms | 0 | 0.967 |
 
+`hot-split` at scale 0.02 with 2,000 writes/s still had a search p99 of 909 and 1,982 ms. In thread dumps, 127 workers
+waited for the lock: a search with `min_version` queued for the write lock behind the planner's read lock, and all others
+behind it. The planner now copies its entries and computes without a lock, and such a search waits only if the queue
+holds its version. One run then had 394 ms, at a load average of 66, which is still above the limit of 200 ms. The cause
+of the rest is unknown.
+
 Planning uses one thread. Several would shorten the time after an import or a restart in which searches scan
 unclustered codes.

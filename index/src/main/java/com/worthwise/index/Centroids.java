@@ -52,9 +52,12 @@ final class Centroids {
         return query.scoreCode(codes, clusterIndex * codeBytes);
     }
 
-    /** Returns the cluster nearest to {@code signCode}, or {@code currentIndex}, unless it is -1, if none is nearer. */
+    /** Returns the cluster nearest to {@code signCode}, or {@code currentIndex}, unless it is -1, if none is nearer. Without clusters it returns -1. */
     int findNearestCluster(long[] signCode, int currentIndex) {
         int count = signCodes.getSize();
+        if (count == 0) {
+            return -1;
+        }
         if (distances.length < Kernels.roundUpToGroup(count)) {
             distances = new long[Kernels.roundUpToGroup(2 * count)];
         }

@@ -44,10 +44,8 @@ public final class CodeIndex {
 
     private int refinementIndex;
 
-    /** The clusters whose members have not been reassigned since their split. */
-    private final Set<Integer> splitClusters = new LinkedHashSet<>();
-
-    private int dissolutionCount;
+    /** The clusters to refine first, because they were split or are depleted. */
+    private final Set<Integer> priorityClusters = new LinkedHashSet<>();
 
     /** Creates an empty index that clusters its entries once it has {@code clusteringThreshold} of them. */
     public CodeIndex(VectorCodec codec, int clusteringThreshold) {
@@ -89,33 +87,35 @@ public final class CodeIndex {
         detachEntry(entryId);
         freeEntryIds.add(entryId);
         if (listIndex >= 0 && clusters.get(listIndex).getSize() < MIN_CLUSTER_SIZE) {
-            dissolveCluster(listIndex);
+            priorityClusters.add(listIndex);
         }
     }
 
     /** Returns true if {@link #planMaintenance} has work to do. */
     public boolean needsMaintenance() {
-        boolean refinementDue = !splitClusters.isEmpty() || (refinementCredit >= MAX_LIST_SIZE && !clusters.isEmpty());
-        return (unclusteredCount >= MIN_PLAN_SIZE || refinementDue) && getEntryCount() >= clusteringThreshold;
+        boolean refinementDue = refinementCredit >= MAX_LIST_SIZE && !clusters.isEmpty();
+        return !priorityClusters.isEmpty()
+                || ((unclusteredCount >= MIN_PLAN_SIZE || refinementDue) && getEntryCount() >= clusteringThreshold);
     }
 
     /**
-     * Finds the nearest clusters of some entries, which is most of the work of maintenance. It may run concurrently
-     * with searches, but not with itself.
+     * Selects some entries for {@link MaintenancePlan#computeMoves} and then {@link #applyMaintenance}. At most one plan
+     * may be in use at a time.
      */
     public MaintenancePlan planMaintenance() {
         // Small relative to the index, because the plan does not see the splits that it causes.
         int planSize = Math.clamp(clusters.size() * 16L, MIN_PLAN_SIZE, MAX_PLAN_SIZE);
-        MaintenancePlan plan = new MaintenancePlan(dissolutionCount, new ArrayList<>(), new ArrayList<>());
+        MaintenancePlan plan = new MaintenancePlan(centroids);
         int plannedCount = 0;
-        for (Iterator<Integer> split = splitClusters.iterator(); split.hasNext() && plannedCount < planSize; ) {
+        for (Iterator<Integer> split = priorityClusters.iterator(); split.hasNext() && plannedCount < planSize; ) {
             plannedCount += planRefinement(split.next(), plan);
         }
-        for (int index = unclusteredCount - 1; index >= 0 && plannedCount < planSize; index--, plannedCount++) {
+        int clusterableCount = getEntryCount() >= clusteringThreshold ? unclusteredCount : 0;
+        for (int index = clusterableCount - 1; index >= 0 && plannedCount < planSize; index--, plannedCount++) {
             CodeList list = unclusteredLists.get(index / MAX_LIST_SIZE);
             long[] signCode = list.readCode(index % MAX_LIST_SIZE);
-            int target = clusters.isEmpty() ? 0 : centroids.findNearestCluster(signCode, -1);
-            plan.moves().add(new MaintenancePlan.Move(list.getEntryId(index % MAX_LIST_SIZE), signCode, target));
+
+            plan.moves.add(new MaintenancePlan.Move(list.getEntryId(index % MAX_LIST_SIZE), signCode, -1));
         }
         for (int count = 0;
                 count < clusters.size() && plannedCount < planSize && refinementCredit >= MAX_LIST_SIZE;
@@ -130,15 +130,12 @@ public final class CodeIndex {
 
     /** Applies the parts of {@code plan} that changes since its creation have left valid. */
     public void applyMaintenance(MaintenancePlan plan) {
-        // Dissolving a cluster renumbers another.
-        if (plan.dissolutionCount() != dissolutionCount) {
-            return;
-        }
-        plan.refinedClusters().forEach(splitClusters::remove);
-        for (MaintenancePlan.Move move : plan.moves()) {
+
+        plan.refinedClusters.forEach(priorityClusters::remove);
+        for (MaintenancePlan.Move move : plan.moves) {
             applyMove(move);
         }
-        for (int clusterIndex : new TreeSet<>(plan.refinedClusters()).reversed()) {
+        for (int clusterIndex : new TreeSet<>(plan.refinedClusters).reversed()) {
             if (clusters.get(clusterIndex).getSize() < MIN_CLUSTER_SIZE) {
                 dissolveCluster(clusterIndex);
             } else {
@@ -222,13 +219,10 @@ public final class CodeIndex {
     private int planRefinement(int clusterIndex, MaintenancePlan plan) {
         CodeList cluster = clusters.get(clusterIndex);
         for (int position = 0; position < cluster.getSize(); position++) {
-            long[] signCode = cluster.readCode(position);
-            int target = centroids.findNearestCluster(signCode, clusterIndex);
-            if (target != clusterIndex) {
-                plan.moves().add(new MaintenancePlan.Move(cluster.getEntryId(position), signCode, target));
-            }
+            plan.moves.add(
+                    new MaintenancePlan.Move(cluster.getEntryId(position), cluster.readCode(position), clusterIndex));
         }
-        plan.refinedClusters().add(clusterIndex);
+        plan.refinedClusters.add(clusterIndex);
         return cluster.getSize();
     }
 
@@ -268,7 +262,7 @@ public final class CodeIndex {
         }
         for (int clusterIndex : List.of(firstIndex, secondIndex)) {
             centroids.setCentroid(clusterIndex, clusters.get(clusterIndex).readCodes());
-            splitClusters.add(clusterIndex);
+            priorityClusters.add(clusterIndex);
         }
     }
 
@@ -278,10 +272,10 @@ public final class CodeIndex {
         clusters.set(clusterIndex, moved);
         clusters.removeLast();
         centroids.removeCentroid(clusterIndex);
-        dissolutionCount++;
-        splitClusters.remove(clusterIndex);
-        if (splitClusters.remove(clusters.size()) && clusterIndex < clusters.size()) {
-            splitClusters.add(clusterIndex);
+
+        priorityClusters.remove(clusterIndex);
+        if (priorityClusters.remove(clusters.size()) && clusterIndex < clusters.size()) {
+            priorityClusters.add(clusterIndex);
         }
         for (int position = 0; position < moved.getSize(); position++) {
             listIndexes.set(moved.getEntryId(position), clusterIndex);

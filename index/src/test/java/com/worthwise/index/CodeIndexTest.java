@@ -35,7 +35,7 @@ class CodeIndexTest {
         assertThat(measureRecall(10, () -> generator.createTopical(0, 100), _ -> true))
                 .isGreaterThan(0.95);
         while (index.getUnclusteredCount() > ENTRY_COUNT / 2) {
-            index.applyMaintenance(index.planMaintenance());
+            index.applyMaintenance(computePlan());
         }
         assertThat(measureRecall(10, () -> generator.createTopical(0, 100), _ -> true))
                 .isGreaterThan(0.95);
@@ -116,9 +116,9 @@ class CodeIndexTest {
         for (int round = 0; round < 12; round++) {
             addEntries(random.nextInt(4000), () -> generator.createTopical(0, 10));
             for (int step = random.nextInt(80); step > 0 && index.needsMaintenance(); step--) {
-                index.applyMaintenance(index.planMaintenance());
+                index.applyMaintenance(computePlan());
             }
-            MaintenancePlan outdatedPlan = index.planMaintenance();
+            MaintenancePlan outdatedPlan = computePlan();
             double removedShare = round % 4 == 3 ? 0.98 : 0.2;
             List.copyOf(entries.keySet()).stream()
                     .filter(_ -> random.nextDouble() < removedShare)
@@ -149,9 +149,15 @@ class CodeIndexTest {
         entries.remove(entryId);
     }
 
+    private MaintenancePlan computePlan() {
+        MaintenancePlan plan = index.planMaintenance();
+        plan.computeMoves();
+        return plan;
+    }
+
     private void finishMaintenance() {
         while (index.needsMaintenance()) {
-            index.applyMaintenance(index.planMaintenance());
+            index.applyMaintenance(computePlan());
         }
     }
 

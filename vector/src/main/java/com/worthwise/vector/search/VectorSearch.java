@@ -101,7 +101,7 @@ public final class VectorSearch {
     private boolean searchIndex(CachedWorkspace cached, SearchVectorsResponse.Builder response) {
         context.metrics().indexSearches.increment();
         WorkspaceIndex.Matches matches = cached.getIndex()
-                .findMatches(query, filter, candidates, request.getTarget().getMinVersion() > 0);
+                .findMatches(query, filter, candidates, request.getTarget().getMinVersion());
         response.setFreshness(matches.queuedAge().limitFreshness(response.getFreshness()));
         int readCount = matches.unscored().isEmpty() ? 0 : rerankFromDatabase(matches.shortlist(), matches.unscored());
         cached.recordSearch(readCount);

@@ -180,6 +180,9 @@ final class WorkspaceIndex {
         } finally {
             lock.readLock().unlock();
         }
+        if (plan != null) {
+            plan.computeMoves();
+        }
         runExclusively(() -> {
             if (plan != null) {
                 codes.applyMaintenance(plan);
@@ -188,11 +191,14 @@ final class WorkspaceIndex {
     }
 
     /**
-     * Offers the best vectors to {@code candidates} if their full codes are here, and otherwise returns them. If {@code
-     * current} is true, it first waits until it can apply every earlier change.
+     * Offers the best vectors to {@code candidates} if their full codes are here, and otherwise returns them. It first waits to
+     * apply the queue if that holds a change at or below {@code minVersion}.
      */
-    Matches findMatches(QueryVector query, AccessFilter filter, TopCandidates candidates, boolean current) {
-        if (queuedCount.get() > 0 && !tryApplyQueue() && current) {
+    Matches findMatches(QueryVector query, AccessFilter filter, TopCandidates candidates, long minVersion) {
+        if (queuedCount.get() > 0
+                && !tryApplyQueue()
+                && minVersion > 0
+                && computeQueuedAge().version() <= minVersion) {
             // Not a downgrade to the read lock: under constant changes, that would run the searches one at a time.
             runExclusively(() -> {});
         }
@@ -260,7 +266,7 @@ final class WorkspaceIndex {
         return true;
     }
 
-    /** Call it under the read lock, which keeps changes from leaving the queue. */
+    /** Under the read lock no change leaves the queue, so the result covers all that the index lacks. */
     private PendingAge computeQueuedAge() {
         PendingAge age = PendingAge.NONE;
         for (QueuedChange change : queuedChanges) {

@@ -134,7 +134,8 @@ class WorkspaceIndexTest {
             WorkspaceIndex target, int seed, TopCandidates candidates, boolean current) {
         AccessFilter filter =
                 new AccessFilter(DocumentFilter.newBuilder().addPrincipals("*").build());
-        return target.findMatches(codec.prepareQuery(createVector(seed)), filter, candidates, current);
+        return target.findMatches(
+                codec.prepareQuery(createVector(seed)), filter, candidates, current ? Long.MAX_VALUE : 0);
     }
 
     private static long getBestSeed(TopCandidates candidates) {
