@@ -12,7 +12,12 @@ import com.worthwise.runtime.Clock;
  */
 public final class LogClock {
     private static final long REAL_TIME_TOLERANCE_MILLIS = 250;
-    private static final long REAL_TIME_SPAN_MILLIS = 900;
+    private static final long MIN_STEP_MILLIS = 450;
+    /**
+     * A replica that starts sees old entries in at most four bursts: its stored state, the replay, a copy, and the entries
+     * that commit after an election. Those three steps can match the pace of idle ticks by chance; a fourth cannot.
+     */
+    private static final int REAL_TIME_STEP_COUNT = 4;
     /** Covers the delay between stamping a command and applying it here, so that a failover loses no time. */
     private static final long TAKEOVER_MARGIN_MILLIS = 20;
 
@@ -20,12 +25,13 @@ public final class LogClock {
     private volatile long offsetMillis;
     private boolean followedInRealTime;
     private long spanOffsetMillis;
-    private long spanStartMillis;
+    private long lastStepMillis;
+    private int stepCount;
 
     public LogClock(Clock clock) {
         this.clock = clock;
-        spanStartMillis = clock.getMonotonicMillis();
-        offsetMillis = -spanStartMillis;
+        lastStepMillis = clock.getMonotonicMillis();
+        offsetMillis = -lastStepMillis;
         spanOffsetMillis = offsetMillis;
     }
 
@@ -48,9 +54,11 @@ public final class LogClock {
         offsetMillis = Math.max(offsetMillis, observedOffsetMillis);
         if (Math.abs(observedOffsetMillis - spanOffsetMillis) > REAL_TIME_TOLERANCE_MILLIS) {
             spanOffsetMillis = observedOffsetMillis;
-            spanStartMillis = nowMillis;
-        } else if (nowMillis - spanStartMillis >= REAL_TIME_SPAN_MILLIS) {
-            followedInRealTime = true;
+            lastStepMillis = nowMillis;
+            stepCount = 0;
+        } else if (!followedInRealTime && nowMillis - lastStepMillis >= MIN_STEP_MILLIS) {
+            lastStepMillis = nowMillis;
+            followedInRealTime = ++stepCount >= REAL_TIME_STEP_COUNT;
         }
     }
 
