@@ -1,0 +1,86 @@
+# The least that an edit and a search can cost
+
+**Problem.** The target is 475 µs of server CPU for one edit with its 0.24 searches. To know which gap to close, we need the
+limit for each part and a profile beside it.
+
+## Unit costs
+
+Measured in loops on the 32-core AMD EPYC machine and on an 8-core VM, once each.
+
+| Operation | 32 cores | 8 cores |
+|---|---|---|
+| Compress a page of 6,576 bytes to 2,485 (zstd level 1) | 31 µs | 48 µs |
+| Chunk and hash it | 2.3 µs | 4.1 µs |
+| Write and read it on a loopback socket | 9 µs | 11 µs |
+| Write 256 KB and fdatasync (CPU) | 109 µs | 101 µs |
+| One dependent cache miss | 0.24 µs | 0.23 µs |
+| Sleep and wake | 31 µs | 40 µs |
+
+## The limit
+
+These are estimates from the left column, for batches so large that wake-ups and fsyncs vanish.
+
+| One edit | Least work | µs |
+|---|---|---|
+| HTTP, JSON, chunking | 2 messages, 6.6 KB copied twice | 15 |
+| Compression of the whole page | once | 31 |
+| Replication and feed | 2.5 KB to 6 nodes, headers to 3; no message of its own | 25 |
+| Disk | 21 KB: three WALs, three log states, two text replicas. 100 fsyncs a second for each log node, whatever the rate | 9 |
+| Rows | 9 replicas, about 10 cache misses each | 22 |
+| Vectors | 1.5 chunks received, decoded, rotated and quantized | 24 |
+| **Sum** | | **126** |
+
+| One search | Least work | µs |
+|---|---|---|
+| HTTP and JSON | 2 messages, 18 KB written | 35 |
+| Query embedding and four RPCs, batched | 10 messages that share system calls | 45 |
+| Scan | about 9,000 sign codes on average, if the large workspace reads 5% of its codes | 90 |
+| Rerank | 150 codes, 2 misses each | 70 |
+| Join | 22 hits in 3 stores, 3 misses each, and 22 chunks decompressed | 90 |
+| **Sum** | | **330** |
+
+The mix is 126 + 0.24 × 330 = 205 µs, or 4,900 edits/s for a core. The target allows 2.3 times that.
+
+## Where the rest goes
+
+Profile of commit `01183f4` at size `medium` and 25,000 edits/s offered, 8 s, on the saturated 32-core machine. About a tenth of the
+writes and half of the searches were failing or slow, so divide with care: the figures assume 22,500 edits/s.
+
+| Part | µs for an edit | Limit | What is left to try |
+|---|---|---|---|
+| Searches and reads on workers | 293 | 60 | Sign-code scans alone take 86, because a short query reads a fifth to a quarter of a large workspace. Text reads take 70: a hit loads its whole page from a blob and decompresses 16 KiB |
+| Event loops: apply on nine replicas | 243 | 45 | RocksDB writes take 86 and the reads before them 34. Fewer rows for an edit; log only changed chunks |
+| Network threads | 229 | 90 | Compression takes 41, writing responses 31, polling and socket reads 45. Recompress only changed blocks |
+| Flush and compaction | 143 | 9 | Whole pages are rewritten for one changed paragraph: the disk took 850 MB/s, against 525 MB/s without compaction |
+| Collector, compiler, timer, index maintenance | 79 | | |
+| **Sum** | **987** | **205** | |
+
+The first profile, at 6,000 edits/s and 1 million chunks, summed to 2,458 µs. The steps from there are in
+[threads-and-wake-ups](threads-and-wake-ups.md), [storage-row-cache](storage-row-cache.md),
+[vector-search-cache](vector-search-cache.md) and [gateway-cpu](gateway-cpu.md).
+
+The two changes of design with the most to gain are to store and replicate changed chunks instead of whole pages, which
+touches compression, apply, compaction and text reads at once, and an index whose cost does not grow in proportion to a large
+workspace. Neither is built.
+
+## Runs at size medium
+
+Both used `--nodes all=3` on the 32-core machine with 128 GiB, and the Parallel collector for the generator.
+
+- **25,000 edits/s.** The nodes used 21 cores, the generator and the embedder 4.5, and a test run 3.4; under 8% was idle. We
+  stopped it after 81 s, with 12% of the edits and 53% of the searches failed or slow. The nodes had just restarted.
+- **16,000 edits/s**, the full 5 minutes. It failed too. For the first 70 s a tenth of the searches took over 200 ms, while two
+  shards were being moved for balance and two small builds ran; we suspect that the large workspace was still being clustered.
+  From 245 s writes stalled several times for up to 1.4 s, with 64 GB resident. We did not find that cause.
+
+## Under a memory limit
+
+Three nodes in one memory cgroup on an 8-core VM, size `small`, 5 minutes each, with heaps and `storage.memory` set to fit.
+
+| Limit beyond 1 GiB a node | Heap, `storage.memory` | Edits/s | µs for an edit | Result |
+|---|---|---|---|---|
+| 200 bytes a chunk | 480 MiB, 160 MiB | 1,500 | 4,879 | Saturated, 18% errors. Small memtables made flush and compaction cost 1,300 µs, and reranking read from RocksDB |
+| 200 bytes a chunk | the same | 500 | 8,157 | No errors, but search p99 in the large workspace was 537 ms |
+| 1,500 bytes a chunk | 900 MiB, 450 MiB | 1,500 | 2,933 | Search p99 206 ms, and 253 ms in the large workspace |
+
+So the CPU figures were bought with memory, and the target of 200 bytes is missed.
