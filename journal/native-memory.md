@@ -1,0 +1,54 @@
+# malloc arenas retained more memory than the caches used
+
+## Problem
+
+A node with a 3.2 GB heap and 2.1 GB of `storage.memory` was killed by the kernel at 10.5 GB of resident memory, during
+
+```sh
+bin/worthwise scenario hot-split --scale 0.085 --nodes all=3 --dimensions 384 --paragraph-bytes 400
+```
+
+on one VM with 8 cores and 32 GiB, which this scenario overloads. The suspects were memtables beyond their budget, index
+and filter blocks outside the cache, leaked RocksDB objects, direct buffers and glibc's malloc (2.36).
+
+## Cause
+
+`jcmd PID VM.info` reports the bytes that malloc has handed out and the free bytes that it retains. The former stopped
+growing near `storage.memory`, which rules out the first four suspects in this run. The latter kept growing, and
+`/proc/PID/smaps` placed the growth in the 64 MiB heaps of the malloc arenas.
+
+glibc creates up to 8 arenas per core, and a freed block returns to the arena that allocated it. Any thread can allocate
+cache blocks and memtables, so the contents of the caches move among the arenas, and each arena keeps its own peak.
+
+The table shows the largest node, in MiB, with one run and one VM for each setting, at commit 01183f4.
+
+| Seconds | Default: resident | in use | retained | `arena_max=2`: resident | in use | retained |
+|---|---|---|---|---|---|---|
+| 70 | 2,484 | 819 | 564 | 1,998 | 690 | 42 |
+| 200 | 6,551 | 2,071 | 1,770 | 5,408 | 1,899 | 604 |
+| 390 | 8,421 | 2,249 | 3,339 | 6,065 | 2,038 | 868 |
+| 600 | 9,990 | 2,207 | 4,780 | 6,545 | 2,257 | 941 |
+
+Huge pages are not the cause: with `hugetlb=0`, malloc retained 511 MiB after 70 s.
+
+## Options
+
+`worthwise bench --size 500000 --rate 2000 --warmup 40s --duration 30s` on three nodes on one 8-core VM, one run each:
+
+| Option | CPU per edit, µs | Search p99, ms | Acknowledgement p99, ms |
+|---|---|---|---|
+| Default | 2,192 | 93 | 85 |
+| `glibc.malloc.arena_max=2` | 2,215 | 87 | 80 |
+| `-XX:TrimNativeHeapInterval=5000` | 2,372 | 119 | 110 |
+
+## Choice
+
+`bin/worthwise` sets `glibc.malloc.arena_max=2`, which prevents the retention instead of returning the pages periodically.
+A node peaked at 6,650 MiB, about 1,300 MiB more than its heap and `storage.memory`, mostly retained memory.
+
+The scenario then reached its final audit at 5.5 million chunks. It still exceeds its limits on this VM, with a search p99
+of 1,871 ms during splits and 1,451 refused or failed writes.
+
+Contention for two arenas was not measured on more than 8 cores. If a profile shows lock waits in malloc,
+`GLIBC_TUNABLES=glibc.malloc.arena_max=8` overrides the limit. The write buffer manager does not stall writes, so a disk
+that is slower than these can still let memtables exceed their share.
