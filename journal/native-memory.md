@@ -33,12 +33,13 @@ Huge pages are not the cause: with `hugetlb=0`, malloc retained 511 MiB after 70
 
 ## Options
 
-`worthwise bench --size 500000 --rate 2000 --warmup 40s --duration 30s` on three nodes on one 8-core VM, one run each:
+`worthwise bench --size 500000 --rate 2000 --warmup 40s --duration 30s` on three nodes on one 8-core VM. The second run of
+`arena_max=2` shows that the differences are close to the noise:
 
 | Option | CPU per edit, µs | Search p99, ms | Acknowledgement p99, ms |
 |---|---|---|---|
 | Default | 2,192 | 93 | 85 |
-| `glibc.malloc.arena_max=2` | 2,215 | 87 | 80 |
+| `glibc.malloc.arena_max=2`, two runs | 2,215 and 2,268 | 87 and 100 | 80 and 99 |
 | `-XX:TrimNativeHeapInterval=5000` | 2,372 | 119 | 110 |
 
 ## Choice
@@ -46,7 +47,7 @@ Huge pages are not the cause: with `hugetlb=0`, malloc retained 511 MiB after 70
 `bin/worthwise` sets `glibc.malloc.arena_max=2`, which prevents the retention instead of returning the pages periodically.
 A node peaked at 6,650 MiB, about 1,300 MiB more than its heap and `storage.memory`, mostly retained memory.
 
-The scenario then reached its final audit at 5.5 million chunks. It still exceeds its limits on this VM, with a search p99
+The scenario then completed with 5.5 million chunks and a clean audit. It still fails on this VM, with a search p99
 of 1,871 ms during splits and 1,451 refused or failed writes.
 
 Contention for two arenas was not measured on more than 8 cores. If a profile shows lock waits in malloc,
