@@ -14,8 +14,12 @@ found no missing, orphaned or mismatched row.
 | `random-faults --duration 30m`, seeds 1 and 2 | `f623985` | | **Failed** after 6.5 and 4 minutes: a killed node could not restart |
 | `random-faults --duration 30m --seed 1` | `e6fb68c`, with the port fix | 1,322,097 | Clean, 167 faults |
 | `random-faults --duration 30m --seed 2` | `e6fb68c`, with the port fix | 1,339,014 | Clean, 168 faults |
+| `random-faults --duration 30m --seed 3` | `51b1ce9` | 1,384,342 | Clean, 181 faults |
+| `random-faults --duration 30m --seed 4` | `51b1ce9` | 1,350,089 | Clean, 170 faults |
 | `hot-split --scale 0.003` | `f623985` | 158,308 | **Failed**: search p99 6,311 ms. No other violation |
 | `hot-split --scale 0.085 --nodes all=3 --dimensions 384 --paragraph-bytes 400` | `a0cf173` | | **Stopped** after 7 minutes without progress |
+| The same | `51b1ce9` | 2,330,167 | **Failed** at 5.1 million chunks: no exact search completed for 5 minutes, and the kernel killed a node for memory |
+| The same, twice, to examine memory | `01183f4` | | **Stopped** at 2.6 million chunks, and at 3.8 million after 6 minutes in one round |
 
 ## Figures
 
@@ -38,6 +42,12 @@ One node also connected to itself. The launcher now reads the kernel's range. Th
 every second delete, which makes about 270 a second, all in one workspace. At `a0cf173` one of them cost about 8 ms in
 RocksDB point reads. They filled the node's FIFO worker pool, three quarters of them expired in its queue, and batch
 parsing and embedder responses waited behind them: 295,000 of 403,000 chunks were pending, the oldest for 274 s. The
-search cache and the read queue ("Keep goodput under overload") were the answers.
+search cache and the read queue ("Keep goodput under overload") were the answers. With them the import finishes, but 8
+cores still cannot carry three nodes, the embedder and this load: 18% of the searches were complete.
 
-The runs on several machines are in [cluster-bottlenecks.md](cluster-bottlenecks.md).
+**The killed node** had 10.5 GB resident, with a 3.2 GB heap and 2.1 GB of `storage.memory`. In a second run,
+`jcmd System.trim_native_heap` took a node from 8.2 to 5.7 GB, so glibc was retaining freed memory. See
+[native-memory.md](native-memory.md).
+
+The runs on several machines are in [performance-cluster.md](../docs/performance-cluster.md) and
+[cluster-bottlenecks.md](cluster-bottlenecks.md).
