@@ -18,6 +18,7 @@ found no missing, orphaned or mismatched row.
 | `random-faults --duration 30m --seed 4` | `51b1ce9` | 1,350,089 | Clean, 170 faults |
 | `hot-split --scale 0.003` | `f623985` | 158,308 | **Failed**: search p99 6,311 ms. No other violation |
 | `hot-split --scale 0.085 --nodes all=3 --dimensions 384 --paragraph-bytes 400` | `a0cf173` | | **Stopped** after 7 minutes without progress |
+| `hot-split --scale 0.085`, on the otherwise idle 32-core machine | `4c380ee` | 1,246,358 | **Failed**: search p99 1,518 ms during the splits. No other violation |
 | The same | `51b1ce9` | 2,330,167 | **Failed** at 5.1 million chunks: no exact search completed for 5 minutes, and the kernel killed a node for memory |
 | The same, twice, to examine memory | `01183f4` | | **Stopped** at 2.6 million chunks, and at 3.8 million after 6 minutes in one round |
 
@@ -48,6 +49,11 @@ cores still cannot carry three nodes, the embedder and this load: 18% of the sea
 **The killed node** had 10.5 GB resident, with a 3.2 GB heap and 2.1 GB of `storage.memory`. In a second run,
 `jcmd System.trim_native_heap` took a node from 8.2 to 5.7 GB, so glibc was retaining freed memory. See
 [native-memory.md](native-memory.md).
+
+On 32 cores the same scale met everything but the latency limit: 5,474,177 chunks, 2,004 writes/s with none refused, 32 equal
+exact searches, recall 0.979 at 10 and 0.973 at 100, no chunk embedded again, and a clean verification. 3,052 of 62,081 searches
+were partial or refused. We did not profile it. Each split starts right after an import of 1.3 million chunks, clustering runs on
+one thread, and a replica may cut over with a million unclustered codes, so flat scans are the first suspect.
 
 The runs on several machines are in [performance-cluster.md](../docs/performance-cluster.md) and
 [cluster-bottlenecks.md](cluster-bottlenecks.md).
