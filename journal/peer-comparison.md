@@ -77,3 +77,14 @@ artifact has no native libraries, and conda-forge's package no plugins), and gRP
 | `bd62d55` | 10,000 | 825 | 61 ms | 62 ms | 5,403 | passing |
 | `2d441f4` | 20,000 | 1,383 | 65 ms | 58 ms | 5,676 | passing |
 | `9d3d846` | 25,000 | 1,403 | 387 ms | 407 ms | 5,458 | not passing: latency, and 0.47% errors |
+
+## Result
+
+`docs/performance-peers.md` has the alternating runs of `2e14934`: 1,343 edits/s per core against 468 for PostgreSQL and
+231 for OpenSearch. That is 2.9 times the best peer, short of the target of 4. PostgreSQL's 468 is below the 561 of its
+tuning run, although it reranks fewer rows in the large workspace. Its exact scans of small workspaces were slower too
+(search p50 3.8 ms against 2.9 ms), and the runs were longer and on another machine; the cause was not isolated. Against
+561, the ratio would be 2.4.
+
+The load generator of `baseline` ended with an exception in two of six runs, early in the warm-up. The one message that
+was kept is `NoSuchElementException: No value present`; the cause was not found. No run of a later commit showed it.
