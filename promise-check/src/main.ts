@@ -17,6 +17,7 @@ const { values: options } = parseArgs({
     nodes: { type: "string", default: "all=3" },
     set: { type: "string", multiple: true, default: [] },
     rounds: { type: "string", default: "1" },
+    "full-restarts": { type: "string", default: "1" },
     "pause-ms": { type: "string", default: "4000" },
     "healthy-ms": { type: "string", default: "3000" },
     "interval-ms": { type: "string", default: "80" },
@@ -25,7 +26,7 @@ const { values: options } = parseArgs({
   },
 });
 
-function parseInteger(name: "seed" | "rounds" | "pause-ms" | "healthy-ms" | "interval-ms"): number {
+function parseInteger(name: "seed" | "rounds" | "full-restarts" | "pause-ms" | "healthy-ms" | "interval-ms"): number {
   if (!/^[1-9]\d*$/.test(options[name])) throw new Error(`--${name} must be a positive integer: ${options[name]}`);
   return Number(options[name]);
 }
@@ -70,6 +71,7 @@ const isPassed = options.record
       nodes: options.nodes,
       settings: [...DEFAULT_SETTINGS, ...options.set],
       roundCount: parseInteger("rounds"),
+      fullRestartCount: parseInteger("full-restarts"),
       pauseMs: parseInteger("pause-ms"),
       healthyMs: parseInteger("healthy-ms"),
       intervalMs: parseInteger("interval-ms"),

@@ -26,8 +26,8 @@ export class FaultInjector {
     this.recorder.appendNote("fault", { description, timeMs });
   }
 
-  /** Runs every fault once, in random order, each while a shard is split. */
-  async runRound(): Promise<void> {
+  /** Kills all nodes `fullRestartCount` times and runs each other fault once, in random order, each during a split. */
+  async runRound(fullRestartCount: number): Promise<void> {
     const storeRole = () => this.random.pickElement(["text", "metadata", "vector", "vector"]);
     const anyRole = () => this.random.pickElement(["log", "gateway", storeRole()]);
     const [emptyRole = "", oldRole = ""] = this.random.shuffleElements(["log", storeRole()]);
@@ -38,7 +38,7 @@ export class FaultInjector {
       async () => this.pauseNode(await this.pickNode(longPauseRole), this.pauseMs),
       async () => this.restartWithEmptyDisk(await this.pickNode(emptyRole)),
       async () => this.restartWithOldDisk(await this.pickNode(oldRole)),
-      () => this.restartAllNodes(),
+      ...Array.from({ length: fullRestartCount }, () => () => this.restartAllNodes()),
     ];
     for (const injectFault of this.random.shuffleElements(faults)) {
       const errorRate = this.random.pickElement([0, 0, 0.3]);

@@ -19,6 +19,7 @@ export interface ScenarioOptions {
   nodes: string;
   settings: string[];
   roundCount: number;
+  fullRestartCount: number;
   pauseMs: number;
   healthyMs: number;
   /** Mean delay between two actions of one client. */
@@ -55,7 +56,9 @@ export class Scenario {
       // Lets the requests of the healthy phase finish before the first fault.
       await sleep(1000);
       await this.probeBacklog();
-      for (let round = 0; round < this.options.roundCount; round++) await this.faults.runRound();
+      for (let round = 0; round < this.options.roundCount; round++) {
+        await this.faults.runRound(this.options.fullRestartCount);
+      }
     });
     this.recorder.phase = "final";
     await this.readFinalState();
