@@ -87,4 +87,5 @@ tuning run, although it reranks fewer rows in the large workspace. Its exact sca
 561, the ratio would be 2.4.
 
 The load generator of `baseline` ended with an exception in two of six runs, early in the warm-up. The one message that
-was kept is `NoSuchElementException: No value present`; the cause was not found. No run of a later commit showed it.
+was kept is `NoSuchElementException: No value present`; the likely cause is that it ran out of file descriptors while
+reading its CPU time, which `e6fb68c` addresses. No run of a later commit showed it.
