@@ -53,3 +53,10 @@ of 1,871 ms during splits and 1,451 refused or failed writes.
 Contention for two arenas was not measured on more than 8 cores. If a profile shows lock waits in malloc,
 `GLIBC_TUNABLES=glibc.malloc.arena_max=8` overrides the limit. The write buffer manager does not stall writes, so a disk
 that is slower than these can still let memtables exceed their share.
+
+## On 32 cores
+
+One pair of 25 s runs at 18,000 edits/s and 1 million chunks, on the otherwise idle machine, showed no cost: 809 µs for an edit and
+a search p99 of 93 ms with two arenas, against 870 µs and 155 ms with 256. In so short a run two arenas did not save memory (26.9 GB
+resident against 20.9). A run with two arenas on a much more contended host had a search p99 of 401 ms at 20,000 edits/s; it had no
+counterpart with the old setting.
