@@ -55,3 +55,14 @@ second, directly after a compaction that took less. It now waits for the next sa
 
 Neither loses data or gives a wrong answer, and both are in `docs/guarantees.md`. A removed voter that alone holds its uncommitted
 removal blocks elections until the old leader returns. The disk guard looks at the leader's disk only.
+
+## A limit that was loosened and is not restored
+
+`OwnershipTest` required a follower to embed for itself within 4 s when its owner answers but applies no changes. Commit `81557db`
+made the follower wait four owner timeouts in that case, because under overload it had embedded the same chunks twice, and raised the
+limit to 13 s in the same commit. That broke `SearchSimulationTest`, so the wait is now three timeouts (9 s) and the limit 10 s.
+
+The test is therefore weaker than it was, and an owner that is cut off from the log delays new chunks by 9 s instead of 3. The limit
+cannot simply be put back: `followerWaitsForALaggingOwner` pauses the owner's feed for 8 s and requires that the follower waits. The
+fix is to tell an owner that is slow from one that is stuck, for example by whether its applied version advances, and then to
+restore the 4 s.
