@@ -37,8 +37,7 @@ leader's wall clock had been set back by 9 minutes, so it added no downtime. The
 | Use the magnitude of the difference (chosen) | Still understates if the clock is behind by less than twice the downtime |
 
 **A follower waited 12 s for an owner that was cut off from the log.** A change for overloaded owners had raised the wait from 3 s,
-and its unit test's limit from 4 s to 13 s. A whole-cluster test with a limit of 10 s then failed. The wait is now 9 s, which passes
-both. This remains a trade: the follower cannot tell a starved owner from a disconnected one.
+and its unit test's limit from 4 s to 13 s. A whole-cluster test with a limit of 10 s then failed. The last section has the fix.
 
 **`delete-during-backlog` could not pass at a small scale.** It derived its disk limit from replica sizes that are sampled once a
 second, directly after a compaction that took less. It now waits for the next sample; the limit's formula is unchanged.
@@ -56,13 +55,18 @@ second, directly after a compaction that took less. It now waits for the next sa
 Neither loses data or gives a wrong answer, and both are in `docs/guarantees.md`. A removed voter that alone holds its uncommitted
 removal blocks elections until the old leader returns. The disk guard looks at the leader's disk only.
 
-## A limit that was loosened and is not restored
+## A limit that was loosened, and restored
 
 `OwnershipTest` required a follower to embed for itself within 4 s when its owner answers but applies no changes. Commit `81557db`
 made the follower wait four owner timeouts in that case, because under overload it had embedded the same chunks twice, and raised the
-limit to 13 s in the same commit. That broke `SearchSimulationTest`, so the wait is now three timeouts (9 s) and the limit 10 s.
+limit to 13 s in the same commit. That broke `SearchSimulationTest`, so the wait became three timeouts and the limit 10 s.
 
-The test is therefore weaker than it was, and an owner that is cut off from the log delays new chunks by 9 s instead of 3. The limit
-cannot simply be put back: `followerWaitsForALaggingOwner` pauses the owner's feed for 8 s and requires that the follower waits. The
-fix is to tell an owner that is slow from one that is stuck, for example by whether its applied version advances, and then to
-restore the 4 s.
+The longer wait hid a bug. A follower already counted an owner whose applied version advanced as active. But pulls overlap, and only
+the first response after an advance shows it. The next one dated the owner's silence from its own start, which with slow responses
+was seconds before that advance. Silence now begins no earlier than the last observed advance. The wait is one timeout again, and
+the limit 4 s.
+
+`followerWaitsForALaggingOwner` stopped the owner's feed for 8 s and required that the follower waits, which contradicts that limit.
+It now keeps the owner behind every requested chunk for 20 s, while it applies one change every 0.1, 1 or 2.5 s, and also requires
+that no timeout is counted. The new `followerWaitsForAnOwnerThatAdvancesAndAnswersSlowly` fails without the fix: 7,548 embedder
+inputs for 3,800 chunks.

@@ -20,7 +20,7 @@ would need a pull by key as a fallback. The pull alone is enough if the owner ho
 | Observation | Cause | Change |
 |---|---|---|
 | In a real import of 44,854 chunks at load average 150, 35% were embedded twice after one timeout | The substitute had submitted its whole backlog, so it never asked the owner again | It keeps probing, and the owner takes over and pulls its results |
-| Followers became substitutes five times in one bulk load on 8 saturated cores | Probably the pull timeout of 1 s, or the owner's feed lagging | A pull may take the whole owner timeout, and an owner that answers gets three. A later load, on a machine at load average 98, had one substitution of 1.5 s |
+| Followers became substitutes five times in one bulk load on 8 saturated cores | Probably the pull timeout of 1 s, or the owner's feed lagging | A pull may take the whole owner timeout, and silence is never dated before the owner's last advance. Three timeouts for an owner that answers were tried and removed; see [test-review.md](test-review.md) |
 | A server that fails every input got calls at an unbounded rate | Retries of single inputs were exempt from the pause, so that one bad input cannot slow others | They no longer count as evidence, but obey a pause that other evidence caused |
 
 ## Concurrency

@@ -119,19 +119,51 @@ class OwnershipTest {
         assertThat(cluster.embedder.embeddedTexts).hasSizeBetween(7200, 7200 + 800);
     }
 
-    @Test
-    void followerWaitsForALaggingOwner() {
-        cluster.getReplica(1).feedPaused = true;
-        writeDocumentsFor(8000);
-        cluster.getReplica(1).feedPaused = false;
+    @ParameterizedTest
+    @ValueSource(ints = {100, 1000, 2500})
+    void followerWaitsForALaggingOwner(int batchIntervalMillis) {
+        TestReplica owner = cluster.getReplica(1);
+        owner.feedPaused = true;
+        // The owner advances through these deletions, so it has none of the chunks that the follower requests.
+        for (int index = 0; index < 200; index++) {
+            cluster.log.deleteDocument("w", "absent");
+        }
+        for (int elapsed = 0; elapsed < 20_000; elapsed += batchIntervalMillis) {
+            writeDocumentsFor(batchIntervalMillis);
+            owner.applyOneChange();
+        }
+        owner.feedPaused = false;
         assertEachChunkWasEmbeddedOnce();
+        assertThat(cluster.getReplica(2).getMeter("owner.timeouts")).isZero();
+    }
+
+    @Test
+    void followerWaitsForAnOwnerThatAdvancesAndAnswersSlowly() {
+        TestReplica owner = cluster.getReplica(1);
+        owner.feedPaused = true;
+        for (int index = 0; index < 10; index++) {
+            cluster.log.deleteDocument("w", "absent");
+        }
+        for (int round = 0; round < 10; round++) {
+            owner.applyOneChange();
+            cluster.runFor(1);
+            owner.node.pause();
+            writeDocumentsFor(2000);
+            owner.node.resume();
+            writeDocumentsFor(1500);
+            owner.applyOneChange();
+            writeDocumentsFor(300);
+        }
+        owner.feedPaused = false;
+        assertEachChunkWasEmbeddedOnce();
+        assertThat(cluster.getReplica(2).getMeter("owner.timeouts")).isZero();
     }
 
     @Test
     void followerEmbedsForAnOwnerThatIsCutOffFromTheLog() {
         cluster.getReplica(1).feedPaused = true;
         writeDocumentsFor(500);
-        cluster.waitUntilEmbedded(2, Duration.ofSeconds(10));
+        cluster.waitUntilEmbedded(2, Duration.ofSeconds(4));
         cluster.getReplica(1).feedPaused = false;
         cluster.assertConverged();
     }

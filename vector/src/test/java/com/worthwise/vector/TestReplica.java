@@ -104,6 +104,11 @@ final class TestReplica implements ReadAdmission {
         handle.getLoop().execute(() -> store.handleReplicaChange());
     }
 
+    /** Advances the applied version by 1, also while {@link #feedPaused} is set. */
+    void applyOneChange() {
+        handle.getLoop().execute(() -> applyBatch(1));
+    }
+
     boolean isCaughtUp() {
         return store != null && handle.getAppliedVersion() == log.history.size();
     }
@@ -153,11 +158,14 @@ final class TestReplica implements ReadAdmission {
     }
 
     private void applyNextBatch() {
-        if (feedPaused) {
-            return;
+        if (!feedPaused) {
+            applyBatch(MAX_BATCH_SIZE);
         }
+    }
+
+    private void applyBatch(int maxChangeCount) {
         int afterVersion = (int) handle.getAppliedVersion();
-        int throughVersion = Math.min(log.history.size(), afterVersion + MAX_BATCH_SIZE);
+        int throughVersion = Math.min(log.history.size(), afterVersion + maxChangeCount);
         long timeMillis = throughVersion < log.history.size()
                 ? log.history.get(throughVersion).getLogTimeMillis()
                 : log.getTimeMillis();

@@ -34,9 +34,6 @@ import org.slf4j.LoggerFactory;
 final class PeerGroup {
     private static final Logger LOGGER = LoggerFactory.getLogger(PeerGroup.class);
     private static final RpcMethod<PullVectorsRequest, PullVectorsResponse> METHOD = PullServer.PULL_VECTORS;
-    /** An owner that answers but applies no changes is usually just overloaded, so it gets this many timeouts. */
-    private static final int LAGGING_OWNER_FACTOR = 3;
-
     private static final Duration PROBE_INTERVAL = Duration.ofMillis(250);
     private static final long NEVER = Long.MAX_VALUE;
 
@@ -62,6 +59,7 @@ final class PeerGroup {
     private long substitutionVersion;
     private long reclaimedVersion;
     private long ownerSilentSinceMillis = NEVER;
+    private long ownerActiveMillis = Long.MIN_VALUE;
 
     /** {@code changeListener} runs when the mode has changed or a peer's state may allow more work. */
     PeerGroup(EmbeddingContext context, ReplicaHandle replica, Runnable changeListener) {
@@ -180,19 +178,20 @@ final class PeerGroup {
             return;
         }
         if (active) {
+            ownerActiveMillis = clock.getMonotonicMillis();
             ownerSilentSinceMillis = NEVER;
             changeMode(Mode.FOLLOWER);
             return;
         }
-        ownerSilentSinceMillis = Math.min(ownerSilentSinceMillis, startMillis);
+        // Pulls overlap, so this one can have begun before another saw the owner advance.
+        ownerSilentSinceMillis = Math.min(ownerSilentSinceMillis, Math.max(startMillis, ownerActiveMillis));
         // A reachable peer ahead gets the first chance to substitute, so that only one replica does.
         long turnCount = 1
                 + peers.stream()
                         .skip(1)
                         .filter(peer -> peer.ahead && peer.isReachable())
                         .count();
-        boolean ownerLagging = peers.stream().anyMatch(peer -> peer.ahead && peer.isReachable() && peer.embedding);
-        long timeoutMillis = context.ownerTimeout().toMillis() * (ownerLagging ? LAGGING_OWNER_FACTOR : turnCount);
+        long timeoutMillis = turnCount * context.ownerTimeout().toMillis();
         if (mode == Mode.FOLLOWER
                 && replica.hasCaughtUp()
                 && replica.getShard().getEpoch() >= fencingEpoch
@@ -221,7 +220,6 @@ final class PeerGroup {
                 response -> {
                     peer.failingSinceMillis = NEVER;
                     peer.modelMismatched = false;
-                    peer.embedding = response.getEmbedding();
                     callback.accept(response);
                 },
                 failure -> {
@@ -314,7 +312,6 @@ final class PeerGroup {
     static final class Peer {
         private final Replica replica;
         private boolean ahead;
-        private boolean embedding;
         private boolean awaitingProbe;
         private boolean probeScheduled;
         private boolean modelMismatched;
