@@ -3,16 +3,24 @@ package com.worthwise.testkit.history;
 import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.Chunker;
 import com.worthwise.testkit.workload.TextGenerator;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The text of one put, as the seeds of its paragraphs, with the upper half of each chunk's hash. */
 final class PageContent {
     static final PageContent EMPTY = new PageContent(0, new int[0], 0);
 
     private static final byte[] SEPARATOR = {'\n', '\n'};
+
+    /** A direct-mapped cache. Each edit renders its whole page twice, on the thread that also measures latency. */
+    private static final AtomicReferenceArray<Map.@Nullable Entry<ParagraphKey, byte[]>> RECENT_PARAGRAPHS =
+            new AtomicReferenceArray<>(16_384);
 
     private final long pageSeed;
     private final int[] paragraphIds;
@@ -59,11 +67,24 @@ final class PageContent {
     }
 
     private byte[] renderBytes() {
-        ByteArrayOutputStream text = new ByteArrayOutputStream();
+        ByteArrayOutputStream text = new ByteArrayOutputStream(paragraphIds.length * (paragraphBytes + 2));
         for (int paragraphId : paragraphIds) {
-            text.writeBytes(TextGenerator.createParagraph(pageSeed, paragraphId, paragraphBytes));
+            text.writeBytes(renderParagraph(paragraphId));
             text.writeBytes(SEPARATOR);
         }
         return text.toByteArray();
     }
+
+    private byte[] renderParagraph(int paragraphId) {
+        ParagraphKey key = new ParagraphKey(pageSeed, paragraphId, paragraphBytes);
+        int index = Math.floorMod(HashCommon.mix(key.hashCode()), RECENT_PARAGRAPHS.length());
+        Map.Entry<ParagraphKey, byte[]> entry = RECENT_PARAGRAPHS.get(index);
+        if (entry == null || !entry.getKey().equals(key)) {
+            entry = Map.entry(key, TextGenerator.createParagraph(pageSeed, paragraphId, paragraphBytes));
+            RECENT_PARAGRAPHS.set(index, entry);
+        }
+        return entry.getValue();
+    }
+
+    private record ParagraphKey(long pageSeed, int paragraphId, int sizeBytes) {}
 }
