@@ -28,8 +28,8 @@ public interface NodeEnvironment {
     /** Returns the pool, one thread for each core, for reads and parsing that a request waits for. */
     Executor getWorkerExecutor();
 
-    /** Returns a second such pool for vector scans, whose queue would otherwise starve writes and nearly finished searches. */
-    Executor getScanExecutor();
+    /** Returns a new such pool with {@code coreShare} threads for each core, and at least two, for work that would starve the first. */
+    Executor createWorkerPool(double coreShare);
 
     /** Returns the pool for long or blocking work, such as flushes, compactions and index builds. */
     Executor getBackgroundExecutor();

@@ -48,8 +48,8 @@ public final class ProcessEnvironment implements NodeEnvironment {
     // A task of an event loop can block on the disk, so this pool has no limit below the number of loops.
     private final Executor loopPool = new WorkerPool(
             Executors.newCachedThreadPool(new DefaultThreadFactory("loop", true)), timer, Integer.MAX_VALUE);
-    private final Executor workerPool;
-    private final Executor scanPool;
+    private final Executor workerThreads = Executors.newCachedThreadPool(new DefaultThreadFactory("worker", true));
+    private final Executor workerPool = createWorkerPool(1);
     // Callers bound their own number of background tasks, and a limit here would let a compaction delay an fsync.
     private final Executor backgroundPool = Executors.newCachedThreadPool(new DefaultThreadFactory("background", true));
 
@@ -67,9 +67,6 @@ public final class ProcessEnvironment implements NodeEnvironment {
         transport =
                 new NettyTransport(address, networkThreads, nodeSecret, TlsContexts.createNodeClientContext(settings));
         disk = new LocalDisk(dataDirectory, settings.get(RuntimeSettings.STORAGE_MEMORY));
-        Executor workerThreads = Executors.newCachedThreadPool(new DefaultThreadFactory("worker", true));
-        workerPool = new WorkerPool(workerThreads, timer, Math.max(2, coreCount));
-        scanPool = new WorkerPool(workerThreads, timer, Math.max(2, coreCount * 3 / 4));
     }
 
     /** Serves RPC and HTTP on {@code listenAddress}. */
@@ -112,12 +109,14 @@ public final class ProcessEnvironment implements NodeEnvironment {
 
     @Override
     public Executor getWorkerExecutor() {
-        return task -> workerPool.execute(() -> runTask(task));
+        return workerPool;
     }
 
     @Override
-    public Executor getScanExecutor() {
-        return task -> scanPool.execute(() -> runTask(task));
+    public Executor createWorkerPool(double coreShare) {
+        int threadCount = (int) (coreShare * Runtime.getRuntime().availableProcessors());
+        Executor pool = new WorkerPool(workerThreads, timer, Math.max(2, threadCount));
+        return task -> pool.execute(() -> runTask(task));
     }
 
     @Override

@@ -133,7 +133,7 @@ public final class SimulatedNode implements NodeEnvironment, Clock {
     }
 
     @Override
-    public Executor getScanExecutor() {
+    public Executor createWorkerPool(double coreShare) {
         return getWorkerExecutor();
     }
 

@@ -16,9 +16,9 @@ public interface ReadOperation<S extends Store, R> {
         return true;
     }
 
-    /** Returns true if the read is long enough to belong in the scan pool. */
-    default boolean isScan() {
-        return false;
+    /** Called on any thread. */
+    default ReadCost estimateCost(S store) {
+        return ReadCost.LOOKUP;
     }
 
     /** Reads on a worker thread. {@code freshness} was read just before the call. */

@@ -9,7 +9,11 @@ import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import java.time.Duration;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -26,8 +30,7 @@ final class ReadScheduler implements ReadAdmission {
     private final StoreContext context;
     private final ReplicaRegistry registry;
     private final int maxReadCount;
-    private final ReadQueue scanQueue;
-    private final ReadQueue lookupQueue;
+    private final Map<ReadCost, ReadQueue> queuesByCost = new EnumMap<>(ReadCost.class);
     private final AtomicInteger readCount = new AtomicInteger();
 
     ReadScheduler(StoreContext context, ReplicaRegistry registry) {
@@ -35,8 +38,14 @@ final class ReadScheduler implements ReadAdmission {
         this.registry = registry;
         NodeEnvironment environment = context.environment();
         maxReadCount = environment.getSettings().get(StoreSettings.MAX_QUEUED_READS);
-        scanQueue = new ReadQueue(environment.getClock(), environment.getScanExecutor());
-        lookupQueue = new ReadQueue(environment.getClock(), environment.getWorkerExecutor());
+        for (ReadCost cost : ReadCost.values()) {
+            Executor executor = switch (cost) {
+                case LOOKUP -> environment.getWorkerExecutor();
+                case SHORT_SCAN, LONG_SCAN -> environment.createWorkerPool(0.75);
+                case FULL_SCAN -> environment.createWorkerPool(0.375);
+            };
+            queuesByCost.put(cost, new ReadQueue(environment.getClock(), executor));
+        }
     }
 
     @Override
@@ -175,7 +184,7 @@ final class ReadScheduler implements ReadAdmission {
             try {
                 if (isReady() && claimDecision()) {
                     long maxQueueMillis = Integer.toUnsignedLong(target.getMaxQueueMillis());
-                    ReadQueue queue = operation.isScan() ? scanQueue : lookupQueue;
+                    ReadQueue queue = Objects.requireNonNull(queuesByCost.get(operation.estimateCost(store)));
                     queue.addRead(
                             maxQueueMillis == 0 ? Long.MAX_VALUE : maxQueueMillis,
                             () -> runRead(replica, this::readRows, result),

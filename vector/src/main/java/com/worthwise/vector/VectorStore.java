@@ -8,9 +8,11 @@ import com.worthwise.protocol.message.Freshness;
 import com.worthwise.protocol.message.ReportBacklogRequest;
 import com.worthwise.protocol.message.SearchVectorsRequest;
 import com.worthwise.protocol.message.SearchVectorsResponse;
+import com.worthwise.protocol.message.StoreReplicaStatus;
 import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.runtime.disk.WriteBatch;
 import com.worthwise.store.ChangeBatch;
+import com.worthwise.store.ReadCost;
 import com.worthwise.store.ReplicaHandle;
 import com.worthwise.store.Store;
 import com.worthwise.store.VerificationReport;
@@ -81,6 +83,13 @@ final class VectorStore implements Store {
         return pendingSet.getWorkspaceAgeBound(workspaceKey);
     }
 
+    /** Thread-safe, and it never blocks. */
+    ReadCost estimateSearchCost(SearchVectorsRequest request) {
+        return request.getCandidateCount() == 0
+                ? ReadCost.LOOKUP
+                : indexes.estimateSearchCost(request.getWorkspaceKey(), request.getExact());
+    }
+
     /** Thread-safe. {@code freshness} must have been read before the call. */
     SearchVectorsResponse searchVectors(SearchVectorsRequest request, Freshness freshness, long deadlineMillis) {
         SearchVectorsResponse.Builder response = SearchVectorsResponse.newBuilder()
@@ -121,6 +130,9 @@ final class VectorStore implements Store {
 
     @Override
     public void handleReplicaChange() {
+        if (replica.getState() == StoreReplicaStatus.State.RETIRED) {
+            indexes.close();
+        }
         supplier.updatePeers();
         pullServer.answerReadyPulls();
     }

@@ -21,6 +21,7 @@ import com.worthwise.runtime.rpc.RpcStatus;
 import com.worthwise.runtime.rpc.Transport;
 import com.worthwise.runtime.settings.Settings;
 import com.worthwise.store.ReadAdmission;
+import com.worthwise.store.ReadCost;
 import com.worthwise.store.ReadOperation;
 import com.worthwise.store.ReplicaHandle;
 import com.worthwise.store.Store;
@@ -41,6 +42,7 @@ import org.slf4j.LoggerFactory;
 /** The vector store of one node. Its replicas share one embedding scheduler and one index cache. Thread-safe. */
 public final class VectorStoreFactory implements StoreFactory {
     private static final double DEFAULT_HEAP_SHARE = 0.4;
+    private static final double CLUSTERING_CORE_SHARE = 0.25;
     private static final int MAX_CANDIDATE_COUNT = 1 << 17;
 
     private final NodeEnvironment environment;
@@ -72,6 +74,7 @@ public final class VectorStoreFactory implements StoreFactory {
                 new IndexCache(cacheBytes > 0 ? cacheBytes : defaultCacheBytes, metrics),
                 settings.get(VectorSettings.CACHE_THRESHOLD),
                 settings.get(VectorSettings.CLUSTERING_THRESHOLD),
+                environment.createWorkerPool(CLUSTERING_CORE_SHARE),
                 environment.getClock(),
                 metrics);
         openStores = new OpenStores(settings.get(VectorSettings.MAX_RESIDENT_CHUNKS));
@@ -184,8 +187,8 @@ public final class VectorStoreFactory implements StoreFactory {
         }
 
         @Override
-        public boolean isScan() {
-            return request.getCandidateCount() > 0;
+        public ReadCost estimateCost(VectorStore store) {
+            return store.estimateSearchCost(request);
         }
 
         @Override

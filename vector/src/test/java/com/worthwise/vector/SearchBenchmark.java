@@ -103,6 +103,7 @@ public final class SearchBenchmark {
                     new IndexCache(cacheBytes, metrics),
                     method.equals("scan") ? Integer.MAX_VALUE : 1,
                     Settings.DEFAULTS.get(VectorSettings.CLUSTERING_THRESHOLD),
+                    loop,
                     new SystemClock(),
                     metrics);
             ReplicaIndexes indexes = new ReplicaIndexes(context, new FakeReplicaHandle(1, loop, loop, database));

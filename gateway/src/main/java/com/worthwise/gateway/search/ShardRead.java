@@ -253,7 +253,8 @@ final class ShardRead<Q extends MessageLite, R extends MessageLite> {
             // A read that waits for a version asks every replica, because any of them can get there first.
             return true;
         }
-        boolean due = !responsive || nowMillis - startMillis >= SLOW_READ_DELAY_COUNT * delayMillis;
+        boolean due = !responsive
+                || (!request.longRunning() && nowMillis - startMillis >= SLOW_READ_DELAY_COUNT * delayMillis);
         boolean hedged = due && (selector.tryAcquireHedge(!responsive) || (!responsive && hasLongSilence(nowMillis)));
         if (hedged) {
             context.metrics().countEvent(GatewayMetrics.Event.HEDGED_READ);

@@ -17,15 +17,19 @@ import com.worthwise.runtime.rpc.RpcMethod;
 import java.util.List;
 import java.util.function.Function;
 
-/** One kind of read from a store shard, to be sent to any of its replicas. */
+/** One kind of read from a store shard, to be sent to any of its replicas. A {@code longRunning} one is not hedged for being slow. */
 record ShardRequest<Q extends MessageLite, R extends MessageLite>(
-        RpcMethod<Q, R> method, Function<ReadTarget, Q> createRequest, Function<R, Freshness> getFreshness) {
+        RpcMethod<Q, R> method,
+        Function<ReadTarget, Q> createRequest,
+        Function<R, Freshness> getFreshness,
+        boolean longRunning) {
 
     static ShardRequest<SearchVectorsRequest, SearchVectorsResponse> forVectors(SearchVectorsRequest template) {
         return new ShardRequest<>(
                 StoreMethods.SEARCH_VECTORS,
                 target -> template.toBuilder().setTarget(target).build(),
-                SearchVectorsResponse::getFreshness);
+                SearchVectorsResponse::getFreshness,
+                template.getExact());
     }
 
     /** Returns a read that asks a shard of {@code store} for nothing but its freshness. */
@@ -49,7 +53,8 @@ record ShardRequest<Q extends MessageLite, R extends MessageLite>(
                         .setTarget(target)
                         .addAllDocumentKeys(documentKeys)
                         .build(),
-                GetMetadataResponse::getFreshness);
+                GetMetadataResponse::getFreshness,
+                false);
     }
 
     static ShardRequest<GetChunkTextsRequest, GetChunkTextsResponse> forTexts(List<ChunkReference> chunks) {
@@ -59,6 +64,7 @@ record ShardRequest<Q extends MessageLite, R extends MessageLite>(
                         .setTarget(target)
                         .addAllChunks(chunks)
                         .build(),
-                GetChunkTextsResponse::getFreshness);
+                GetChunkTextsResponse::getFreshness,
+                false);
     }
 }

@@ -51,7 +51,12 @@ public final class VectorRows {
     }
 
     public static ChunkHash getHash(byte[] value) {
-        ByteBuffer buffer = ByteBuffer.wrap(value);
+        return getHash(value, 0);
+    }
+
+    /** Returns the hash of the value that starts at {@code offset}. */
+    public static ChunkHash getHash(byte[] bytes, int offset) {
+        ByteBuffer buffer = ByteBuffer.wrap(bytes, offset, CODE_OFFSET);
         return new ChunkHash(buffer.getLong(), buffer.getLong());
     }
 

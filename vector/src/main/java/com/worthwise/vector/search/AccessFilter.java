@@ -51,18 +51,21 @@ final class AccessFilter {
     }
 
     boolean matchesAccess(CachedAccess access) {
-        return matcher.matchesReaders(access.readers())
+        return ((access.signature() & principalSignature & EVERYONE_BIT) != 0
+                        || matcher.matchesReaders(access.readers()))
                 && (!matcher.hasConditions() || matchesAccess(access.encoded()));
     }
 
     boolean matchesAccess(ByteString encodedAccess) {
-        Boolean known = resultsByAccess.get(encodedAccess);
+        // A full memo means that the values are mostly distinct, and hashing them would be wasted.
+        boolean memoized = resultsByAccess.size() < MAX_MEMO_SIZE;
+        Boolean known = memoized ? resultsByAccess.get(encodedAccess) : null;
         if (known != null) {
             return known;
         }
         DocumentAccess access = parseAccess(encodedAccess);
         boolean matches = matcher.matchesDocument(access.getReadersList(), access.getAttributesList());
-        if (resultsByAccess.size() < MAX_MEMO_SIZE) {
+        if (memoized) {
             resultsByAccess.put(encodedAccess, matches);
         }
         return matches;

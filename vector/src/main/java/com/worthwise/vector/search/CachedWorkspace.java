@@ -5,13 +5,11 @@ import com.worthwise.index.VectorCodec;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.store.ReplicaHandle;
 import com.worthwise.vector.rows.VectorRows;
-import java.time.Duration;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
- * Keeps one {@link WorkspaceIndex} within the node's memory budget and runs its background work. Thread-safe.
+ * Keeps one {@link WorkspaceIndex} within the node's memory budget, and loads it. Thread-safe.
  *
  * <p>A workspace below the cache threshold is cached with its full codes or not at all. A larger one keeps its sign
  * codes when it loses its full codes, and regains those when there is free memory or its searches have paid for it.
@@ -21,7 +19,7 @@ final class CachedWorkspace {
     static final int ESSENTIAL_CHUNK_COUNT = 48 * VectorRows.SAMPLE_INTERVAL;
 
     private static final int TYPICAL_CHUNKS_PER_DOCUMENT = 8;
-    private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(150);
+    private static final int CHUNKS_PER_LOAD_STEP = 1 << 15;
     private static final int MAX_QUEUED_COUNT = 1 << 18;
 
     private final SearchContext context;
@@ -33,10 +31,11 @@ final class CachedWorkspace {
     private final IndexCache.Reservation signReservation = new IndexCache.Reservation(this::dropIndex);
     private final IndexCache.Reservation fullCodeReservation = new IndexCache.Reservation(this::dropFullCodes);
 
-    /** True from the start, because the load ends with maintenance. */
-    private final AtomicBoolean maintenanceScheduled = new AtomicBoolean(true);
-
+    private final IndexMaintenance maintenance;
     private final AtomicLong databaseReadCount = new AtomicLong();
+
+    /** The cache's use count when {@link #databaseReadCount} was 0. */
+    private volatile long firstReadUseCount;
 
     // Written under the cache's lock.
     private volatile long reservedChunkCount;
@@ -54,6 +53,7 @@ final class CachedWorkspace {
         this.workspaceKey = workspaceKey;
         this.dropListener = dropListener;
         index = new WorkspaceIndex(workspaceKey, context.codec(), context.clusteringThreshold());
+        maintenance = new IndexMaintenance(replica, context.clusteringExecutor(), index, this::updateReservations);
     }
 
     /** Returns the size of a workspace with its full codes. */
@@ -80,30 +80,16 @@ final class CachedWorkspace {
             index.startKeepingFullCodes();
         }
         reserveMemory(chunkCount, estimateSignBytes(context.codec(), chunkCount));
-        Database.Snapshot snapshot = replica.getDatabase().createPrefixSnapshot(workspaceKey.toByteArray());
-        replica.runInBackground(() -> {
-            try (snapshot) {
-                index.loadSnapshot(snapshot);
-            } finally {
-                onCompletion.run();
-            }
-            if (index.isLoaded()) {
-                context.metrics().indexLoads.increment();
-                runMaintenance();
-            }
-        });
+        loadNextDocuments(onCompletion);
     }
 
     /** Call it on the replica's loop after each change of the index. */
     void handleChange() {
-        int queuedCount = index.getQueuedCount();
-        if (queuedCount > MAX_QUEUED_COUNT) {
+        if (index.getQueuedCount() > MAX_QUEUED_COUNT) {
             dropIndex();
         } else if (index.isLoaded()) {
             updateReservations();
-            if (queuedCount > 0 || index.getStatistics().clusteringDue()) {
-                scheduleMaintenance();
-            }
+            maintenance.scheduleDueWork();
         }
     }
 
@@ -114,12 +100,18 @@ final class CachedWorkspace {
             cache.recordUse(fullCodeReservation);
         }
         if (readCount > 0 && !index.keepsFullCodes()) {
+            long previousCount = databaseReadCount.getAndAdd(readCount);
+            if (previousCount == 0) {
+                firstReadUseCount = cache.getUseCount();
+            }
+            long sizeBytes = WorkspaceIndex.estimateFullCodeBytes(context.codec(), reservedChunkCount);
             // A read by key costs about eight times as much as loading a row, which bounds the share of loading.
-            boolean paidFor = databaseReadCount.addAndGet(readCount) >= reservedChunkCount;
-            if (paidFor
-                    || cache.hasFreeMemory(WorkspaceIndex.estimateFullCodeBytes(context.codec(), reservedChunkCount))) {
+            if (previousCount + readCount >= reservedChunkCount || cache.hasFreeMemory(sizeBytes)) {
                 databaseReadCount.set(0);
-                replica.getLoop().execute(this::loadFullCodes);
+                // The shards of a large workspace are searched equally often, and would evict each other in turn.
+                if (!isEssential() || cache.hasIdleMemory(sizeBytes, firstReadUseCount)) {
+                    replica.getLoop().execute(this::loadFullCodes);
+                }
             }
         }
     }
@@ -162,26 +154,25 @@ final class CachedWorkspace {
         }
     }
 
-    private void scheduleMaintenance() {
-        if (!maintenanceScheduled.get() && maintenanceScheduled.compareAndSet(false, true)) {
-            // Maintenance stalls searches, so it leaves them an interval unless many entries are unclustered.
-            WorkspaceIndex.Statistics statistics = index.getStatistics();
-            boolean urgent = statistics.clusteringDue() && statistics.unclusteredCount() > statistics.entryCount() / 32;
-            replica.getLoop()
-                    .schedule(
-                            urgent ? Duration.ZERO : MAINTENANCE_INTERVAL,
-                            () -> replica.runInBackground(this::runMaintenance));
-        }
-    }
-
-    private void runMaintenance() {
-        index.runMaintenance();
-        updateReservations();
-        maintenanceScheduled.set(false);
-        if (!index.isDropped()
-                && (index.getQueuedCount() > 0 || index.getStatistics().clusteringDue())) {
-            scheduleMaintenance();
-        }
+    /** Each step has a snapshot of its own, so the index queues the changes of one step and not of the whole load. */
+    private void loadNextDocuments(Runnable onCompletion) {
+        Database.Snapshot snapshot = replica.getDatabase().createPrefixSnapshot(workspaceKey.toByteArray());
+        index.discardUnloadedChanges();
+        replica.runInBackground(() -> {
+            try (snapshot) {
+                index.loadDocuments(snapshot, CHUNKS_PER_LOAD_STEP);
+            }
+            if (index.isDropped()) {
+                onCompletion.run();
+            } else if (index.isLoaded()) {
+                onCompletion.run();
+                context.metrics().indexLoads.increment();
+                updateReservations();
+                maintenance.scheduleDueWork();
+            } else {
+                replica.getLoop().execute(() -> loadNextDocuments(onCompletion));
+            }
+        });
     }
 
     private void updateReservations() {

@@ -8,6 +8,7 @@ import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.vector.rows.DocumentRow;
 import com.worthwise.vector.rows.VectorRows;
 import com.worthwise.vector.rows.VectorTables;
+import java.util.function.Predicate;
 
 /** Finds the document rows of vectors that are visited in key order. */
 final class DocumentCursor implements AutoCloseable {
@@ -46,6 +47,18 @@ final class DocumentCursor implements AutoCloseable {
         }
         row = new DocumentRow(cursor.getValue());
         return true;
+    }
+
+    /** Moves to the next document that passes {@code filter}, and returns false if there is none. */
+    boolean moveToNextMatch(Predicate<DocumentRow> filter) {
+        while (cursor.advance()) {
+            row = new DocumentRow(cursor.getValue());
+            if (filter.test(row)) {
+                key = cursor.getKey();
+                return true;
+            }
+        }
+        return false;
     }
 
     ByteString getKey() {

@@ -1,14 +1,23 @@
 package com.worthwise.vector.search;
 
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
+import java.util.BitSet;
+import java.util.List;
 
-/** The values of the vector table by entry ID. The lock of their {@link WorkspaceIndex} guards them. */
+/**
+ * The values of the vector table by entry ID. The lock of their {@link WorkspaceIndex} guards them.
+ *
+ * <p>Values are packed into pages and overwritten in place, so the garbage collector has no object to trace or copy for
+ * each.
+ */
 final class FullCodes {
     private static final int CACHE_LINE_BYTES = 64;
+    private static final int VALUES_PER_PAGE = 64;
 
-    private byte[] @Nullable [] values = {};
+    private final int valueBytes;
+    private final List<byte[]> pages = new ArrayList<>();
+    private final BitSet writtenEntryIds = new BitSet();
 
     /** False while older vectors are still being read from the database. */
     volatile boolean complete;
@@ -16,26 +25,48 @@ final class FullCodes {
     @SuppressWarnings("unused") // The write keeps the compiler from removing the reads of prefetchValues.
     private int prefetchSum;
 
-    byte @Nullable [] getValue(int entryId) {
-        return entryId < values.length ? values[entryId] : null;
+    FullCodes(int valueBytes) {
+        this.valueBytes = valueBytes;
+        // The first page grows on demand, because most workspaces do not fill it.
+        pages.add(new byte[0]);
+    }
+
+    /** Returns the array that holds the value of {@code entryId} at {@link #getOffset}. */
+    byte[] getPage(int entryId) {
+        return pages.get(entryId / VALUES_PER_PAGE);
+    }
+
+    int getOffset(int entryId) {
+        return entryId % VALUES_PER_PAGE * valueBytes;
+    }
+
+    boolean hasValue(int entryId) {
+        return writtenEntryIds.get(entryId);
     }
 
     /** Reads a byte of each cache line, so that the misses of several values overlap. Java has no prefetch. */
     void prefetchValues(int[] entryIds, int startRank, int endRank) {
         int sum = 0;
-        int length = Objects.requireNonNull(values[entryIds[startRank]]).length;
-        for (int offset = 0; offset < length; offset += CACHE_LINE_BYTES) {
-            for (int rank = startRank; rank < endRank; rank++) {
-                sum += Objects.requireNonNull(values[entryIds[rank]])[offset];
+        for (int rank = startRank; rank < endRank; rank++) {
+            byte[] page = getPage(entryIds[rank]);
+            int start = getOffset(entryIds[rank]);
+            for (int offset = 0; offset < valueBytes; offset += CACHE_LINE_BYTES) {
+                sum += page[start + offset];
             }
         }
         prefetchSum = sum;
     }
 
-    void setValue(int entryId, byte @Nullable [] value) {
-        if (entryId >= values.length) {
-            values = Arrays.copyOf(values, entryId + entryId / 4 + 16);
+    void setValue(int entryId, byte[] value) {
+        int pageBytes = VALUES_PER_PAGE * valueBytes;
+        while (pages.size() <= entryId / VALUES_PER_PAGE) {
+            pages.add(new byte[pageBytes]);
         }
-        values[entryId] = value;
+        int end = getOffset(entryId) + valueBytes;
+        if (end > getPage(entryId).length) {
+            pages.set(0, Arrays.copyOf(pages.getFirst(), Math.min(pageBytes, end + end / 8)));
+        }
+        System.arraycopy(value, 0, getPage(entryId), getOffset(entryId), valueBytes);
+        writtenEntryIds.set(entryId);
     }
 }

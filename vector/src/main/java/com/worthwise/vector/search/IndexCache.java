@@ -26,6 +26,7 @@ public final class IndexCache {
         private final Runnable evictionAction;
         private @Nullable Tier tier;
         private long sizeBytes;
+        private long lastUseNumber;
 
         Reservation(Runnable evictionAction) {
             this.evictionAction = evictionAction;
@@ -42,6 +43,7 @@ public final class IndexCache {
     private final long[] usedBytesByTier = new long[Tier.values().length];
     private long usedBytes;
     private long missCount;
+    private long useCount;
 
     public IndexCache(long capacityBytes, VectorMetrics metrics) {
         this.capacityBytes = capacityBytes;
@@ -50,6 +52,22 @@ public final class IndexCache {
 
     synchronized boolean hasFreeMemory(long sizeBytes) {
         return sizeBytes <= capacityBytes - usedBytes;
+    }
+
+    synchronized long getUseCount() {
+        return useCount;
+    }
+
+    /** Returns true if {@code sizeBytes} fit without evicting full codes that were used after {@code sinceUseCount}. */
+    synchronized boolean hasIdleMemory(long sizeBytes, long sinceUseCount) {
+        long missingBytes = sizeBytes - (capacityBytes - usedBytes);
+        for (Reservation reservation : reservations.get(Tier.FULL_CODES.ordinal())) {
+            if (missingBytes <= 0 || reservation.lastUseNumber > sinceUseCount) {
+                break;
+            }
+            missingBytes -= reservation.sizeBytes;
+        }
+        return missingBytes <= 0;
     }
 
     /** Returns true if the full codes of a workspace that a search has just scanned should be loaded. */
@@ -77,6 +95,7 @@ public final class IndexCache {
         }
         reservation.tier = tier;
         reservation.sizeBytes = sizeBytes;
+        reservation.lastUseNumber = ++useCount;
         reservations.get(tier.ordinal()).add(reservation);
         addUsedBytes(tier, sizeBytes);
         return true;
@@ -85,6 +104,7 @@ public final class IndexCache {
     synchronized void recordUse(Reservation reservation) {
         if (reservation.tier != null) {
             reservations.get(reservation.tier.ordinal()).addLast(reservation);
+            reservation.lastUseNumber = ++useCount;
         }
     }
 

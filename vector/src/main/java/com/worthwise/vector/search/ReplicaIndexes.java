@@ -5,6 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
 import com.worthwise.runtime.disk.DatabaseReader;
+import com.worthwise.store.ReadCost;
 import com.worthwise.store.ReplicaHandle;
 import com.worthwise.vector.pending.PendingAge;
 import com.worthwise.vector.rows.VectorRows;
@@ -29,8 +30,8 @@ public final class ReplicaIndexes {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaIndexes.class);
     private static final int MAX_LOAD_COUNT = 8;
 
-    /** The most unclustered entries with which a replica takes over from one that has a complete index. */
-    private static final int MAX_CUT_OVER_UNCLUSTERED_COUNT = 1 << 20;
+    /** A target takes over with at most this many unclustered entries, plus a sixteenth of all. Every search scans them. */
+    private static final int MAX_CUT_OVER_UNCLUSTERED_COUNT = 1 << 16;
 
     private static final Duration REFUSAL_DELAY = Duration.ofSeconds(30);
 
@@ -40,6 +41,7 @@ public final class ReplicaIndexes {
     private final Set<ByteString> refusedWorkspaceKeys = ConcurrentHashMap.newKeySet();
     private final AtomicInteger loadCount = new AtomicInteger();
     private boolean largeWorkspacesFound;
+    private boolean closed;
 
     public ReplicaIndexes(SearchContext context, ReplicaHandle replica) {
         this.context = context;
@@ -68,7 +70,8 @@ public final class ReplicaIndexes {
     public boolean areLargeWorkspacesClustered() {
         return workspaces.values().stream()
                 .map(cached -> cached.getIndex().getStatistics())
-                .noneMatch(index -> index.clusteringDue() && index.unclusteredCount() > MAX_CUT_OVER_UNCLUSTERED_COUNT);
+                .noneMatch(index -> index.clusteringDue()
+                        && index.unclusteredCount() > MAX_CUT_OVER_UNCLUSTERED_COUNT + index.entryCount() / 16);
     }
 
     /** Passes on the new {@code row} of a document, or null for its deletion. */
@@ -94,7 +97,8 @@ public final class ReplicaIndexes {
     public void checkWorkspaceSize(ByteString workspaceKey) {
         long chunkCount = isLoadable(workspaceKey) ? estimateChunkCount(workspaceKey) : 0;
         if (chunkCount >= CachedWorkspace.ESSENTIAL_CHUNK_COUNT) {
-            startLoad(workspaceKey, chunkCount, false);
+            // A target gets the searches of its source all at once, so it loads the full codes in the same pass.
+            startLoad(workspaceKey, chunkCount, replica.isTransitionTarget() && hasMemoryForFullCodes(chunkCount));
         }
     }
 
@@ -105,8 +109,19 @@ public final class ReplicaIndexes {
         }
     }
 
+    /** Releases all indexes, and loads no more. */
     public void close() {
+        closed = true;
         workspaces.values().forEach(CachedWorkspace::dropIndex);
+    }
+
+    /** Thread-safe. */
+    public ReadCost estimateSearchCost(ByteString workspaceKey, boolean exact) {
+        CachedWorkspace cached = workspaces.get(workspaceKey);
+        if (cached == null || !cached.isEssential()) {
+            return refusedWorkspaceKeys.contains(workspaceKey) ? ReadCost.FULL_SCAN : ReadCost.SHORT_SCAN;
+        }
+        return exact || !cached.getIndex().isLoaded() ? ReadCost.FULL_SCAN : ReadCost.LONG_SCAN;
     }
 
     /** Thread-safe. */
@@ -129,14 +144,17 @@ public final class ReplicaIndexes {
         replica.getLoop().execute(() -> {
             if (loadCount.get() < MAX_LOAD_COUNT && isLoadable(key)) {
                 long chunkCount = small ? vectorCount : Math.max(vectorCount, estimateChunkCount(key));
-                long totalBytes = CachedWorkspace.estimateTotalBytes(context.codec(), chunkCount);
-                startLoad(key, chunkCount, small || context.cache().hasFreeMemory(totalBytes));
+                startLoad(key, chunkCount, small || hasMemoryForFullCodes(chunkCount));
             }
         });
     }
 
+    private boolean hasMemoryForFullCodes(long chunkCount) {
+        return context.cache().hasFreeMemory(CachedWorkspace.estimateTotalBytes(context.codec(), chunkCount));
+    }
+
     private boolean isLoadable(ByteString workspaceKey) {
-        return !workspaces.containsKey(workspaceKey) && !refusedWorkspaceKeys.contains(workspaceKey);
+        return !closed && !workspaces.containsKey(workspaceKey) && !refusedWorkspaceKeys.contains(workspaceKey);
     }
 
     private void startLoad(ByteString workspaceKey, long chunkCount, boolean withFullCodes) {

@@ -3,6 +3,7 @@ package com.worthwise.vector.search;
 import com.worthwise.index.VectorCodec;
 import com.worthwise.runtime.Clock;
 import com.worthwise.vector.metrics.VectorMetrics;
+import java.util.concurrent.Executor;
 
 /**
  * What the replicas of one node share for searching.
@@ -15,5 +16,6 @@ public record SearchContext(
         IndexCache cache,
         int cacheThreshold,
         int clusteringThreshold,
+        Executor clusteringExecutor,
         Clock clock,
         VectorMetrics metrics) {}

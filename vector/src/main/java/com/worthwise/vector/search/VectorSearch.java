@@ -9,6 +9,7 @@ import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
+import com.worthwise.vector.rows.DocumentRow;
 import com.worthwise.vector.rows.VectorRows;
 import com.worthwise.vector.rows.VectorTables;
 import java.nio.ByteBuffer;
@@ -20,6 +21,10 @@ import org.jspecify.annotations.Nullable;
 /** One search of one workspace in one replica, on a worker thread. */
 public final class VectorSearch {
     private static final int RERANK_BATCH_SIZE = 16;
+
+    /** After this many consecutive documents that fail the filter, a scan looks for the next match among the documents. */
+    private static final int MAX_MISMATCH_COUNT = 8;
+
     private static final int DEADLINE_CHECK_INTERVAL = 8192;
 
     private final SearchContext context;
@@ -30,6 +35,8 @@ public final class VectorSearch {
     private final QueryVector query;
     private final AccessFilter filter;
     private final TopCandidates candidates;
+    private long visitedRowCount;
+    private long skippedVectorCount;
 
     /** {@code request} must ask for at least one candidate. The search fails once {@code deadlineMillis} has passed. */
     public VectorSearch(
@@ -59,7 +66,10 @@ public final class VectorSearch {
         candidates.addToResponse(response);
     }
 
-    /** Scores every vector, and reads keys and document rows only for those that would enter the result. */
+    /**
+     * Scores the vectors, and reads keys and document rows only for those that would enter the result. Under a selective
+     * filter that is nearly all, so it then reads the documents first and skips the vectors of those that fail.
+     */
     private boolean scanDatabase() {
         context.metrics().scanSearches.increment();
         ByteString workspaceKey = request.getWorkspaceKey();
@@ -69,33 +79,50 @@ public final class VectorSearch {
                 DatabaseReader.Cursor vectors =
                         VectorTables.openPrefixCursor(snapshot, VectorTables.VECTORS, workspaceKey);
                 DocumentCursor documents = new DocumentCursor(snapshot, workspaceKey)) {
-            boolean documentMatches = false;
+            int mismatchCount = 0;
             while (vectors.advance()) {
                 if (++vectorCount == context.cacheThreshold() && !request.getExact()) {
                     indexes.recordScan(workspaceKey, vectorCount);
                 }
-                if (vectorCount % DEADLINE_CHECK_INTERVAL == 0) {
-                    checkDeadline();
-                }
+                countVisitedRow();
                 vectors.readValue(value);
                 float score = query.scoreCode(value, VectorRows.CODE_OFFSET);
                 if (score < candidates.getMinScore()) {
                     continue;
                 }
                 if (documents.moveToDocument(vectors.getKey())) {
-                    documentMatches = filter.matchesAccess(documents.getRow().getAccess());
+                    mismatchCount = filter.matchesAccess(documents.getRow().getAccess()) ? 0 : mismatchCount + 1;
                 }
-                if (documentMatches) {
+                if (mismatchCount == MAX_MISMATCH_COUNT) {
+                    if (!documents.moveToNextMatch(this::matchOrSkipDocument)) {
+                        break;
+                    }
+                    vectors.seek(documents.getKey().toByteArray());
+                    mismatchCount = 0;
+                } else if (mismatchCount == 0) {
                     long version = documents.getRow().getVersion();
                     candidates.offerCandidate(score, documents.getKey(), VectorRows.getHash(value), version);
                 }
             }
         }
         if (vectorCount < context.cacheThreshold() && !request.getExact()) {
-            indexes.recordScan(workspaceKey, vectorCount);
+            indexes.recordScan(workspaceKey, vectorCount + skippedVectorCount);
         }
         context.metrics().readVectors.increment((double) vectorCount);
         return !candidates.isFull() || vectorCount == request.getCandidateCount();
+    }
+
+    private boolean matchOrSkipDocument(DocumentRow row) {
+        countVisitedRow();
+        boolean matches = filter.matchesAccess(row.getAccess());
+        skippedVectorCount += matches ? 0 : row.getSlotCount();
+        return matches;
+    }
+
+    private void countVisitedRow() {
+        if (++visitedRowCount % DEADLINE_CHECK_INTERVAL == 0) {
+            checkDeadline();
+        }
     }
 
     private boolean searchIndex(CachedWorkspace cached, SearchVectorsResponse.Builder response) {

@@ -15,6 +15,7 @@ import com.worthwise.vector.rows.VectorTables;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.jspecify.annotations.Nullable;
@@ -40,12 +42,14 @@ final class WorkspaceIndex {
     /** A document, its key and its slot array, its share of the map, and its entries' references and signatures. */
     private static final int DOCUMENT_BYTES = 224;
 
-    /** The header of a row's array, and the reference to it. */
-    private static final int ARRAY_OVERHEAD_BYTES = 24;
+    /** A value's share of the unused part of the last page of {@link FullCodes}. */
+    private static final int PAGE_OVERHEAD_BYTES = 16;
+
+    private static final long WRITE_LOCK_TIMEOUT_STEP_MILLIS = 25;
 
     private static final int MAX_SHARED_ACCESS_COUNT = 256;
     private static final int PREFETCH_COUNT = 16;
-    private static final int FILL_BATCH_SIZE = 16_384;
+    private static final int FILL_BATCH_SIZE = 1024;
 
     private static final int MAX_INLINE_CHANGE_COUNT = 1024;
 
@@ -63,6 +67,9 @@ final class WorkspaceIndex {
     private final Map<ByteString, CachedAccess> sharedAccesses = new HashMap<>();
     private long accessBytes;
 
+    /** The first key that is not loaded yet, or null once all are. */
+    private byte @Nullable [] nextLoadKey;
+
     private volatile @Nullable FullCodes fullCodes;
     private volatile boolean loaded;
     private volatile boolean dropped;
@@ -71,6 +78,7 @@ final class WorkspaceIndex {
     WorkspaceIndex(ByteString workspaceKey, VectorCodec codec, int clusteringThreshold) {
         this.workspaceKey = workspaceKey;
         this.codec = codec;
+        nextLoadKey = workspaceKey.toByteArray();
         codes = new CodeIndex(codec, clusteringThreshold);
     }
 
@@ -79,7 +87,7 @@ final class WorkspaceIndex {
     }
 
     static long estimateFullCodeBytes(VectorCodec codec, long chunkCount) {
-        return chunkCount * (VectorRows.CODE_OFFSET + codec.getCodeBytes() + ARRAY_OVERHEAD_BYTES);
+        return chunkCount * (VectorRows.CODE_OFFSET + codec.getCodeBytes() + PAGE_OVERHEAD_BYTES);
     }
 
     Statistics getStatistics() {
@@ -109,10 +117,10 @@ final class WorkspaceIndex {
 
     /**
      * Keeps the full code of each vector that is added from now on. Call it on the replica's loop, and pass the result
-     * to {@link #fillFullCodes} unless {@link #loadSnapshot} is yet to run.
+     * to {@link #fillFullCodes} unless {@link #loadDocuments} is yet to run.
      */
     FullCodes startKeepingFullCodes() {
-        FullCodes started = new FullCodes();
+        FullCodes started = new FullCodes(VectorRows.CODE_OFFSET + codec.getCodeBytes());
         fullCodes = started;
         return started;
     }
@@ -121,30 +129,48 @@ final class WorkspaceIndex {
         fullCodes = null;
     }
 
-    /** Reads the workspace from {@code snapshot}, which must hold exactly the changes that preceded the queue. */
-    void loadSnapshot(DatabaseReader snapshot) {
-        FullCodes target = fullCodes;
-        try (DatabaseReader.Cursor cursor =
-                VectorTables.openPrefixCursor(snapshot, VectorTables.DOCUMENTS, workspaceKey)) {
-            while (!dropped && cursor.advance()) {
-                putDocument(cursor.getKey(), cursor.getValue(), new BitSet());
+    /** Call it on the replica's loop, in the task that takes the snapshot for {@link #loadDocuments}. */
+    void discardUnloadedChanges() {
+        queuedChanges.removeIf(change -> !isKeyLoaded(change.key));
+        queuedCount.set(queuedChanges.size());
+    }
+
+    /** Reads the next documents in key order, with about {@code maxChunkCount} chunks. Repeat until {@link #isLoaded}. */
+    void loadDocuments(DatabaseReader snapshot, int maxChunkCount) {
+        byte[] startKey = Objects.requireNonNull(nextLoadKey);
+        byte[] endKey = VectorTables.getPrefixEnd(workspaceKey);
+        nextLoadKey = null;
+        try (DatabaseReader.Cursor cursor = snapshot.openCursor(VectorTables.DOCUMENTS, startKey, endKey)) {
+            for (int chunkCount = 0; cursor.advance(); ) {
+                if (chunkCount >= maxChunkCount) {
+                    endKey = cursor.getKey();
+                    nextLoadKey = endKey;
+                    break;
+                }
+                byte[] row = cursor.getValue();
+                putDocument(cursor.getKey(), row, new BitSet());
+                chunkCount += Math.max(1, new DocumentRow(row).getSlotCount());
             }
         }
-        try (DatabaseReader.Cursor cursor =
-                VectorTables.openPrefixCursor(snapshot, VectorTables.VECTORS, workspaceKey)) {
-            while (!dropped && cursor.advance()) {
+        try (DatabaseReader.Cursor cursor = snapshot.openCursor(VectorTables.VECTORS, startKey, endKey)) {
+            while (cursor.advance()) {
                 putVector(cursor.getKey(), cursor.getValue());
             }
         }
-        if (target != null) {
-            target.complete = true;
+        runExclusively(() -> {});
+        if (nextLoadKey == null) {
+            FullCodes target = fullCodes;
+            if (target != null) {
+                target.complete = true;
+            }
+            loaded = !dropped;
         }
-        publishStatistics();
-        loaded = !dropped;
     }
 
     /** Completes {@code target} from {@code snapshot}, which must be as old as it. */
     void fillFullCodes(FullCodes target, DatabaseReader snapshot) {
+        // A queued change can be older than the snapshot.
+        applyQueue();
         try (DatabaseReader.Cursor cursor =
                 VectorTables.openPrefixCursor(snapshot, VectorTables.VECTORS, workspaceKey)) {
             List<Map.Entry<byte[], byte[]>> rows = new ArrayList<>();
@@ -156,7 +182,13 @@ final class WorkspaceIndex {
                 while (rows.size() < FILL_BATCH_SIZE && cursor.advance()) {
                     rows.add(Map.entry(cursor.getKey(), cursor.getValue()));
                 }
-                runExclusively(() -> rows.forEach(row -> fillFullCode(target, row.getKey(), row.getValue())));
+                // No search reads an incomplete target, so it is enough to exclude changes.
+                lock.readLock().lock();
+                try {
+                    rows.forEach(row -> fillFullCode(target, row.getKey(), row.getValue()));
+                } finally {
+                    lock.readLock().unlock();
+                }
             } while (rows.size() == FILL_BATCH_SIZE);
         }
         target.complete = true;
@@ -164,30 +196,31 @@ final class WorkspaceIndex {
 
     /** Applies a new {@code row}, or the document's deletion if it is null. It retains the arrays. */
     void applyDocument(byte[] key, byte @Nullable [] row, BitSet removedSlots, PendingAge age) {
-        applyChange(() -> putDocument(key, row, removedSlots), age);
+        applyChange(key, () -> putDocument(key, row, removedSlots), age);
     }
 
     void applyVector(byte[] key, byte[] value, PendingAge age) {
-        applyChange(() -> putVector(key, value), age);
+        applyChange(key, () -> putVector(key, value), age);
     }
 
-    /** Applies the queue and clusters some entries. Searches continue during most of it. Not reentrant. */
-    void runMaintenance() {
-        MaintenancePlan plan;
+    void applyQueue() {
+        if (queuedCount.get() > 0) {
+            runExclusively(() -> {});
+        }
+    }
+
+    /** The caller computes the plan without a lock, and applies it before it asks for another. */
+    MaintenancePlan planMaintenance() {
         lock.readLock().lock();
         try {
-            plan = codes.needsMaintenance() ? codes.planMaintenance() : null;
+            return codes.planMaintenance();
         } finally {
             lock.readLock().unlock();
         }
-        if (plan != null) {
-            plan.computeMoves();
-        }
-        runExclusively(() -> {
-            if (plan != null) {
-                codes.applyMaintenance(plan);
-            }
-        });
+    }
+
+    void applyMaintenance(MaintenancePlan plan) {
+        runExclusively(() -> codes.applyMaintenance(plan));
     }
 
     /**
@@ -200,7 +233,7 @@ final class WorkspaceIndex {
                 && minVersion > 0
                 && computeQueuedAge().version() <= minVersion) {
             // Not a downgrade to the read lock: under constant changes, that would run the searches one at a time.
-            runExclusively(() -> {});
+            applyQueue();
         }
         lock.readLock().lock();
         try {
@@ -236,18 +269,19 @@ final class WorkspaceIndex {
             if (rank % PREFETCH_COUNT == 0) {
                 cached.prefetchValues(entryIds, rank, Math.min(entryIds.length, rank + PREFETCH_COUNT));
             }
-            byte[] value = Objects.requireNonNull(cached.getValue(entryIds[rank]));
-            float score = query.scoreCode(value, VectorRows.CODE_OFFSET);
+            byte[] page = cached.getPage(entryIds[rank]);
+            int offset = cached.getOffset(entryIds[rank]);
+            float score = query.scoreCode(page, offset + VectorRows.CODE_OFFSET);
             if (score >= candidates.getMinScore()) {
                 CachedDocument document = getDocument(entryIds[rank]);
-                candidates.offerCandidate(score, document.key, VectorRows.getHash(value), document.version);
+                candidates.offerCandidate(score, document.key, VectorRows.getHash(page, offset), document.version);
             }
         }
         return rank;
     }
 
-    private void applyChange(Runnable action, PendingAge age) {
-        queuedChanges.add(new QueuedChange(action, age));
+    private void applyChange(byte[] key, Runnable action, PendingAge age) {
+        queuedChanges.add(new QueuedChange(key, action, age));
         queuedCount.incrementAndGet();
         if (loaded && queuedCount.get() <= MAX_INLINE_CHANGE_COUNT) {
             tryApplyQueue();
@@ -277,11 +311,14 @@ final class WorkspaceIndex {
 
     /** Runs the queued changes and then {@code action} under the write lock. */
     private void runExclusively(Runnable action) {
-        lock.writeLock().lock();
+        acquireWriteLock();
         try {
             int count = queuedCount.get();
             for (int index = 0; index < count; index++) {
-                queuedChanges.remove().action.run();
+                QueuedChange change = queuedChanges.remove();
+                if (isKeyLoaded(change.key)) {
+                    change.action.run();
+                }
             }
             queuedCount.addAndGet(-count);
             action.run();
@@ -289,6 +326,27 @@ final class WorkspaceIndex {
         } finally {
             lock.writeLock().unlock();
         }
+    }
+
+    /**
+     * A waiting writer blocks new searches until the slowest running one has finished. So it gives way to them after a
+     * timeout, which grows so that it cannot starve.
+     */
+    private void acquireWriteLock() {
+        try {
+            long timeoutMillis = WRITE_LOCK_TIMEOUT_STEP_MILLIS;
+            while (!lock.writeLock().tryLock(timeoutMillis, TimeUnit.MILLISECONDS)) {
+                timeoutMillis += WRITE_LOCK_TIMEOUT_STEP_MILLIS;
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            lock.writeLock().lock();
+        }
+    }
+
+    /** A change of any other key is in the snapshot of a later step of the load. */
+    private boolean isKeyLoaded(byte[] key) {
+        return nextLoadKey == null || Arrays.compareUnsigned(key, nextLoadKey) < 0;
     }
 
     private void publishStatistics() {
@@ -361,7 +419,7 @@ final class WorkspaceIndex {
         documentsByEntryId.set(entryId, document);
         signaturesByEntryId.set(entryId, document == null ? 0 : document.access.signature());
         FullCodes cached = fullCodes;
-        if (cached != null) {
+        if (cached != null && value != null) {
             cached.setValue(entryId, value);
         }
     }
@@ -371,7 +429,7 @@ final class WorkspaceIndex {
         CachedDocument document = documentsByKey.get(VectorRows.getDocumentKey(key));
         int slot = VectorRows.getSlot(key);
         int entryId = document == null || slot >= document.entryIdsBySlot.length ? -1 : document.entryIdsBySlot[slot];
-        if (entryId >= 0 && target.getValue(entryId) == null) {
+        if (entryId >= 0 && !target.hasValue(entryId)) {
             target.setValue(entryId, value);
         }
     }
@@ -384,5 +442,5 @@ final class WorkspaceIndex {
     /** {@code unscored} is empty, or has one element for each entry of {@code shortlist}. The search missed changes of {@code queuedAge}. */
     record Matches(Shortlist shortlist, int scoredCount, List<Match> unscored, PendingAge queuedAge) {}
 
-    private record QueuedChange(Runnable action, PendingAge age) {}
+    private record QueuedChange(byte[] key, Runnable action, PendingAge age) {}
 }

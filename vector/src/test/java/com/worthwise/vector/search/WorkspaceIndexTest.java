@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.embedder.fake.FakeEmbedding;
+import com.worthwise.index.MaintenancePlan;
 import com.worthwise.index.VectorCodec;
 import com.worthwise.protocol.ChunkHash;
 import com.worthwise.protocol.Keys;
@@ -20,11 +21,14 @@ import com.worthwise.vector.rows.VectorRows;
 import com.worthwise.vector.rows.VectorTables;
 import java.util.BitSet;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Uses real threads, which the simulated tests do not. */
@@ -42,7 +46,7 @@ class WorkspaceIndexTest {
     @Test
     void searchSeesOrReportsEveryEarlierChangeBesideOtherSearchesAndMaintenance() throws Exception {
         index.startKeepingFullCodes();
-        index.loadSnapshot(database);
+        index.loadDocuments(database, Integer.MAX_VALUE);
         putDocument("page0", 1);
         AtomicInteger latestSeed = new AtomicInteger(1);
         AtomicBoolean writing = new AtomicBoolean(true);
@@ -58,7 +62,7 @@ class WorkspaceIndexTest {
         };
         Runnable maintainer = () -> {
             while (writing.get()) {
-                index.runMaintenance();
+                runMaintenance();
             }
         };
         try (ExecutorService threads = Executors.newFixedThreadPool(3)) {
@@ -80,7 +84,7 @@ class WorkspaceIndexTest {
                 task.get();
             }
         }
-        index.runMaintenance();
+        runMaintenance();
         assertThat(index.getStatistics().entryCount()).isEqualTo(DOCUMENT_COUNT + 50);
     }
 
@@ -89,7 +93,7 @@ class WorkspaceIndexTest {
         putDocument("kept", 1);
         putDocument("edited", 2);
         WorkspaceIndex late = new WorkspaceIndex(WORKSPACE_KEY, codec, 1000);
-        late.loadSnapshot(database);
+        late.loadDocuments(database, Integer.MAX_VALUE);
         FullCodes target = late.startKeepingFullCodes();
         try (Database.Snapshot snapshot = database.createSnapshot()) {
             putDocument(late, "edited", 3);
@@ -98,6 +102,39 @@ class WorkspaceIndexTest {
         assertThat(findBestSeed(late, 1)).isEqualTo(1);
         assertThat(findBestSeed(late, 3)).isEqualTo(3);
         assertThat(findBestSeed(late, 2)).isNotEqualTo(2);
+    }
+
+    @Test
+    void loadInStepsKeepsEveryConcurrentChangeOnce() {
+        int[] seeds = new int[200];
+        SplittableRandom random = new SplittableRandom(1);
+        IntConsumer editDocument = document -> {
+            seeds[document] = random.nextInt(1, Integer.MAX_VALUE);
+            putDocument("page" + document, seeds[document]);
+        };
+        IntStream.range(0, seeds.length).forEach(editDocument);
+        index.startKeepingFullCodes();
+        int stepCount = 0;
+        for (; !index.isLoaded(); stepCount++) {
+            random.ints(30, 0, seeds.length).forEach(editDocument);
+            try (Database.Snapshot snapshot = database.createSnapshot()) {
+                index.discardUnloadedChanges();
+                random.ints(30, 0, seeds.length).forEach(editDocument);
+                index.loadDocuments(snapshot, 20);
+            }
+            assertThat(index.getQueuedCount()).isZero();
+        }
+        assertThat(stepCount).isEqualTo(10);
+        assertThat(index.getStatistics().entryCount()).isEqualTo(seeds.length);
+        for (int seed : seeds) {
+            assertThat(findBestSeed(seed)).isEqualTo(seed);
+        }
+    }
+
+    private void runMaintenance() {
+        MaintenancePlan plan = index.planMaintenance();
+        plan.computeMoves();
+        index.applyMaintenance(plan);
     }
 
     private void putDocument(String documentId, int seed) {

@@ -1,0 +1,79 @@
+package com.worthwise.vector.search;
+
+import com.worthwise.index.MaintenancePlan;
+import com.worthwise.store.ReplicaHandle;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * Applies the queued changes of a loaded {@link WorkspaceIndex} and clusters its entries. The two are independent, so
+ * freshness does not wait for the clustering pool. Thread-safe.
+ */
+final class IndexMaintenance {
+    /** Each write lock stalls searches, so work collects for this long unless many entries are unclustered. */
+    private static final Duration INTERVAL = Duration.ofMillis(150);
+
+    private final ReplicaHandle replica;
+    private final Executor clusteringExecutor;
+    private final WorkspaceIndex index;
+    private final Runnable onResize;
+    private final AtomicBoolean queueScheduled = new AtomicBoolean();
+    private final AtomicBoolean clusteringScheduled = new AtomicBoolean();
+
+    IndexMaintenance(ReplicaHandle replica, Executor clusteringExecutor, WorkspaceIndex index, Runnable onResize) {
+        this.replica = replica;
+        this.clusteringExecutor = clusteringExecutor;
+        this.index = index;
+        this.onResize = onResize;
+    }
+
+    void scheduleDueWork() {
+        if (index.isDropped()) {
+            return;
+        }
+        if (index.getQueuedCount() > 0 && claimFlag(queueScheduled)) {
+            scheduleTask(INTERVAL, this::applyQueue);
+        }
+        WorkspaceIndex.Statistics statistics = index.getStatistics();
+        if (statistics.clusteringDue() && claimFlag(clusteringScheduled)) {
+            if (statistics.unclusteredCount() > statistics.entryCount() / 32) {
+                replica.runInBackground(this::startClustering);
+            } else {
+                scheduleTask(INTERVAL, this::startClustering);
+            }
+        }
+    }
+
+    private static boolean claimFlag(AtomicBoolean flag) {
+        return !flag.get() && flag.compareAndSet(false, true);
+    }
+
+    private void scheduleTask(Duration delay, Runnable task) {
+        replica.getLoop().schedule(delay, () -> replica.runInBackground(task));
+    }
+
+    private void applyQueue() {
+        index.applyQueue();
+        finishTask(queueScheduled);
+    }
+
+    private void startClustering() {
+        MaintenancePlan plan = index.planMaintenance();
+        clusteringExecutor.execute(() -> {
+            plan.computeMoves();
+            replica.runInBackground(() -> applyPlan(plan));
+        });
+    }
+
+    private void applyPlan(MaintenancePlan plan) {
+        index.applyMaintenance(plan);
+        finishTask(clusteringScheduled);
+    }
+
+    private void finishTask(AtomicBoolean scheduled) {
+        onResize.run();
+        scheduled.set(false);
+        scheduleDueWork();
+    }
+}
