@@ -23,15 +23,12 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The environment of a real node: system clocks, threads, TCP and the local file system. */
 public final class ProcessEnvironment implements NodeEnvironment {
     /** The exit status after {@link #halt}. */
     public static final int HALT_STATUS = 70;
 
-    private static final Logger LOGGER = LoggerFactory.getLogger(ProcessEnvironment.class);
     private static final int MAX_DEFAULT_NETWORK_THREAD_COUNT = 6;
     private static final int MAX_HTTP_CONNECTION_COUNT = 512;
 
@@ -153,11 +150,7 @@ public final class ProcessEnvironment implements NodeEnvironment {
 
     @Override
     public void halt(String reason, @Nullable Throwable cause) {
-        try {
-            LOGGER.error("halting: {}", reason, cause);
-        } finally {
-            Runtime.getRuntime().halt(HALT_STATUS);
-        }
+        ProcessHalt.haltProcess(reason, cause);
     }
 
     private void runTask(Runnable task) {

@@ -1,70 +1,105 @@
 package com.worthwise.runtime.disk;
 
-import java.util.concurrent.locks.ReentrantLock;
-import org.rocksdb.ColumnFamilyHandle;
-import org.rocksdb.CompactRangeOptions;
-import org.rocksdb.MutableColumnFamilyOptions;
-import org.rocksdb.RocksDB;
-import org.rocksdb.RocksDBException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 
 /**
- * Controls the garbage collection of one table's blob files. Thread-safe. RocksDB moves the live blobs of the oldest
- * files in every compaction, however little garbage they hold, so this class enables that only while there is enough.
+ * Releases the space of replaced and deleted values by mark and sweep. It keeps no state between collections and never
+ * changes a row. For use by one thread at a time.
  */
 final class BlobCollector {
-    /** The share of blob files, oldest first, whose live blobs an automatic compaction moves. */
-    private static final double AGE_CUTOFF = 0.25;
+    private static final byte[] NO_KEY = {};
+    /** Adjacent files below this share of the target size are merged, even without garbage. */
+    private static final double SMALL_FILE_RATIO = 0.125;
 
-    private static final double MAX_GARBAGE_RATIO = 0.15;
-    private static final double MAX_GARBAGE_RATIO_AFTER_MANUAL_COMPACTION = 0.1;
+    private final BlobLog log;
+    final List<Table> tables;
+    private final BlobPacker packer;
 
-    private final ColumnFamilyHandle family;
-    private final ReentrantLock lock = new ReentrantLock();
-    private double ageCutoff;
-
-    /** The table was opened with an age cutoff of 0. */
-    BlobCollector(ColumnFamilyHandle family) {
-        this.family = family;
+    BlobCollector(BlobLog log, List<Table> tables) {
+        this.log = log;
+        this.tables = tables;
+        packer = new BlobPacker(log.directory);
     }
 
-    /** Enables or disables the collection in automatic compactions, unless a manual one is running. */
-    void adjustCollection(RocksDB database) throws RocksDBException {
-        if (lock.tryLock()) {
-            try {
-                setAgeCutoff(database, exceedsGarbageRatio(database, MAX_GARBAGE_RATIO) ? AGE_CUTOFF : 0);
-            } finally {
-                lock.unlock();
+    /**
+     * Returns the live values of {@code sealedFiles}, which are the first of the directory. {@code snapshot} must
+     * include every row that was written for them.
+     */
+    List<LiveBlobs> markValues(DatabaseReader snapshot, List<BlobFile> sealedFiles) {
+        List<LiveBlobs> files = sealedFiles.stream().map(LiveBlobs::new).toList();
+        byte[] row = new byte[BlobReference.BYTES];
+        for (Table table : tables) {
+            try (BlobDirectory.FileSet fileSet = log.directory.pinFiles();
+                    DatabaseReader.Cursor cursor = snapshot.openCursor(table, NO_KEY, NO_KEY)) {
+                while (cursor.advance()) {
+                    cursor.readValue(row);
+                    BlobReference reference = BlobReference.parseRow(row);
+                    int index = reference.length() == 0 ? files.size() : fileSet.findFileIndex(reference.address());
+                    if (index < files.size()) {
+                        files.get(index).addValue(reference);
+                    }
+                }
             }
         }
+        return files;
     }
 
-    /** Rewrites all blob files if they hold much garbage. A file mixes all key ranges, so a part would free nothing. */
-    void collectAllFiles(RocksDB database, CompactRangeOptions options) throws RocksDBException {
-        lock.lock();
-        try {
-            if (exceedsGarbageRatio(database, MAX_GARBAGE_RATIO_AFTER_MANUAL_COMPACTION)) {
-                setAgeCutoff(database, 1);
-                database.compactRange(family, null, null, options);
-                setAgeCutoff(database, 0);
+    /**
+     * Packs files until the garbage is at most {@code maxGarbageRatio} of the live bytes. The rows that {@code files}
+     * were marked from must be durable, or a crash would bring back references to discarded values.
+     */
+    void sweepFiles(List<LiveBlobs> files, double maxGarbageRatio) {
+        Set<LiveBlobs> selectedFiles = selectFiles(files, maxGarbageRatio);
+        long targetBytes = log.getTargetFileBytes();
+        List<LiveBlobs> group = new ArrayList<>();
+        for (LiveBlobs file : files) {
+            boolean included = selectedFiles.contains(file) || file.getLiveBytes() < SMALL_FILE_RATIO * targetBytes;
+            if (!included || !fitsGroup(group, file, targetBytes)) {
+                packGroup(group, selectedFiles);
             }
-        } finally {
-            lock.unlock();
+            if (included) {
+                group.add(file);
+            }
         }
+        packGroup(group, selectedFiles);
     }
 
-    private boolean exceedsGarbageRatio(RocksDB database, double ratio) throws RocksDBException {
-        return database.getLongProperty(family, "rocksdb.live-blob-file-garbage-size")
-                > ratio * database.getLongProperty(family, "rocksdb.live-blob-file-size");
+    /** Prefers old files at equal cost, because the values of a recent one are likely to be replaced soon. */
+    private Set<LiveBlobs> selectFiles(List<LiveBlobs> files, double maxGarbageRatio) {
+        long endAddress = log.directory.findUnusedAddress();
+        List<LiveBlobs> rankedFiles = new ArrayList<>(files);
+        rankedFiles.sort(Comparator.comparingDouble(file -> -Math.sqrt((double) (endAddress - file.file.startAddress))
+                * file.getGarbageBytes()
+                / (file.getLiveBytes() + 1)));
+        double excessBytes = files.stream()
+                .mapToDouble(file -> file.getGarbageBytes() - maxGarbageRatio * file.getLiveBytes())
+                .sum();
+        Set<LiveBlobs> selectedFiles = new HashSet<>();
+        for (LiveBlobs file : rankedFiles) {
+            if (excessBytes > 0 || file.getLiveBytes() == 0) {
+                selectedFiles.add(file);
+                excessBytes -= file.getGarbageBytes();
+            }
+        }
+        return selectedFiles;
     }
 
-    private void setAgeCutoff(RocksDB database, double cutoff) throws RocksDBException {
-        if (cutoff != ageCutoff) {
-            database.setOptions(
-                    family,
-                    MutableColumnFamilyOptions.builder()
-                            .setBlobGarbageCollectionAgeCutoff(cutoff)
-                            .build());
-            ageCutoff = cutoff;
+    private static boolean fitsGroup(List<LiveBlobs> group, LiveBlobs file, long targetBytes) {
+        return group.isEmpty()
+                || (group.stream().mapToLong(LiveBlobs::getLiveBytes).sum() + file.getLiveBytes() <= targetBytes
+                        && file.file.getEndAddress() - group.getFirst().file.startAddress
+                                <= LiveBlobs.MAX_ADDRESS_SPAN);
+    }
+
+    /** Packs {@code group} if that gains anything, and clears it. */
+    private void packGroup(List<LiveBlobs> group, Set<LiveBlobs> selectedFiles) {
+        if (group.size() > 1 || group.stream().anyMatch(selectedFiles::contains)) {
+            packer.packFiles(group);
         }
+        group.clear();
     }
 }

@@ -44,7 +44,9 @@ final class CachingDatabase implements Database {
 
         TableState(Table table, RowMemory memory) {
             this.table = table;
-            cache = table.layout() == Table.Layout.SMALL_VALUES ? memory.getRowCache() : null;
+            cache = table.layout() == Table.Layout.SMALL_VALUES || BlobReader.hasBlobs(table)
+                    ? memory.getRowCache()
+                    : null;
             namespace = memory.createNamespace();
         }
 

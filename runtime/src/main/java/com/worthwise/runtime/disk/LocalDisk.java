@@ -1,9 +1,11 @@
 package com.worthwise.runtime.disk;
 
 import com.worthwise.runtime.FormatVersion;
+import com.worthwise.runtime.ProcessHalt;
 import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
@@ -16,6 +18,8 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -26,8 +30,16 @@ import org.jspecify.annotations.Nullable;
  * <pre>record = format version (4 bytes) | content | CRC-32C of both (4 bytes)</pre>
  */
 public final class LocalDisk implements Disk {
-    private static final String TEMPORARY_SUFFIX = ".tmp";
+    static final String TEMPORARY_SUFFIX = ".tmp";
+
     private static final long WRITE_BACK_BYTES = 4 << 20;
+    private static final long MIN_BLOB_FILE_BYTES = 4 << 20;
+    private static final long MIN_COLLECTION_INTERVAL_BYTES = 48 << 20;
+    private static final Executor BLOB_EXECUTOR = Executors.newCachedThreadPool(Thread.ofPlatform()
+            .name("blob-", 1)
+            .daemon()
+            .uncaughtExceptionHandler((_, failure) -> ProcessHalt.haltProcess("a task of a blob log failed", failure))
+            .factory());
 
     private final Path root;
     private final File rootFile;
@@ -53,10 +65,9 @@ public final class LocalDisk implements Disk {
         Path file = root.resolve(path);
         try {
             createDirectories(getParent(file));
-            FileChannel channel = FileChannel.open(
-                    file, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
+            LocalFile opened = LocalFile.openFile(file);
             syncDirectory(getParent(file));
-            return new LocalFile(file, channel);
+            return opened;
         } catch (IOException e) {
             throw createFailure("open", file, e);
         }
@@ -103,11 +114,22 @@ public final class LocalDisk implements Disk {
         } catch (IOException e) {
             throw createFailure("create", directory, e);
         }
-        return new CachingDatabase(
-                RocksDatabase.openDatabase(root, directory, tables, getRocksResources()),
-                tables,
-                rowMemory,
-                WRITE_BACK_BYTES);
+        if (tables.stream().noneMatch(BlobReader::hasBlobs)) {
+            return openRows(directory, tables, null);
+        }
+        BlobLog log = new BlobLog(new BlobDirectory(directory), BLOB_EXECUTOR, MIN_BLOB_FILE_BYTES);
+        try {
+            return new BlobDatabase(
+                    openRows(directory, tables, log::syncFiles),
+                    tables,
+                    root,
+                    log,
+                    BLOB_EXECUTOR,
+                    MIN_COLLECTION_INTERVAL_BYTES);
+        } catch (DiskException e) {
+            log.directory.close();
+            throw e;
+        }
     }
 
     @Override
@@ -197,7 +219,10 @@ public final class LocalDisk implements Disk {
     }
 
     static DiskException createFailure(String action, Path path, IOException cause) {
-        return new DiskException(DiskException.Kind.IO_ERROR, "cannot " + action + " " + path + ": " + cause, cause);
+        return new DiskException(
+                cause instanceof ClosedChannelException ? DiskException.Kind.CLOSED : DiskException.Kind.IO_ERROR,
+                "cannot " + action + " " + path + ": " + cause,
+                cause);
     }
 
     /** Creates {@code directory} and its missing parents durably. */
@@ -238,6 +263,14 @@ public final class LocalDisk implements Disk {
                 return FileVisitResult.CONTINUE;
             }
         });
+    }
+
+    private Database openRows(Path directory, List<Table> tables, @Nullable Runnable flushHook) {
+        return new CachingDatabase(
+                RocksDatabase.openDatabase(root, directory, tables, getRocksResources(), flushHook),
+                tables,
+                rowMemory,
+                WRITE_BACK_BYTES);
     }
 
     private synchronized RocksResources getRocksResources() {

@@ -4,15 +4,28 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 
 /** A file of a {@link LocalDisk}. */
 final class LocalFile implements DiskFile {
     private final Path path;
     private final FileChannel channel;
 
-    LocalFile(Path path, FileChannel channel) {
+    private LocalFile(Path path, FileChannel channel) {
         this.path = path;
         this.channel = channel;
+    }
+
+    /** Opens or creates a file, without making its directory entry durable. */
+    static LocalFile openFile(Path path) {
+        try {
+            return new LocalFile(
+                    path,
+                    FileChannel.open(
+                            path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE));
+        } catch (IOException e) {
+            throw LocalDisk.createFailure("open", path, e);
+        }
     }
 
     @Override

@@ -11,10 +11,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.AbstractEventListener;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.DBOptions;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
@@ -23,6 +25,8 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
+import org.rocksdb.TableFileCreationBriefInfo;
+import org.rocksdb.TableFileCreationReason;
 
 /** A RocksDB database with one column family for each table. The default column family holds the format version. */
 final class RocksDatabase implements Database {
@@ -41,7 +45,22 @@ final class RocksDatabase implements Database {
     private final RocksResources resources;
     private final RocksHandle handle;
     private final RocksReader reader;
-    private final Map<Table, BlobCollector> blobCollectors = new HashMap<>();
+
+    private static final class FlushListener extends AbstractEventListener {
+        private final Runnable flushHook;
+
+        FlushListener(Runnable flushHook) {
+            super(EnabledEventCallback.ON_TABLE_FILE_CREATION_STARTED);
+            this.flushHook = flushHook;
+        }
+
+        @Override
+        public void onTableFileCreationStarted(TableFileCreationBriefInfo file) {
+            if (file.getReason() != TableFileCreationReason.COMPACTION) {
+                flushHook.run();
+            }
+        }
+    }
 
     private RocksDatabase(Path root, List<Table> tables, RocksResources resources, RocksHandle handle) {
         this.root = root;
@@ -49,15 +68,14 @@ final class RocksDatabase implements Database {
         this.resources = resources;
         this.handle = handle;
         reader = new RocksReader(handle, resources.readOptions, null);
-        for (Table table : tables) {
-            if (table.layout() == Table.Layout.LARGE_VALUES) {
-                blobCollectors.put(table, new BlobCollector(handle.getFamily(table)));
-            }
-        }
     }
 
-    /** Opens the database in {@code directory}. Checkpoint paths are relative to {@code root}. */
-    static RocksDatabase openDatabase(Path root, Path directory, List<Table> tables, RocksResources resources) {
+    /**
+     * Opens the database in {@code directory}. Checkpoint paths are relative to {@code root}. Each flush, also an
+     * automatic one, runs {@code flushHook} after it has selected its rows and before they become durable.
+     */
+    static RocksDatabase openDatabase(
+            Path root, Path directory, List<Table> tables, RocksResources resources, @Nullable Runnable flushHook) {
         List<Table> allTables = new ArrayList<>(tables);
         allTables.addFirst(FORMAT_TABLE);
         List<ColumnFamilyDescriptor> descriptors = allTables.stream()
@@ -66,17 +84,19 @@ final class RocksDatabase implements Database {
                 .toList();
         List<ColumnFamilyHandle> handles = new ArrayList<>();
         RocksDB rocks;
-        try {
-            rocks = RocksDB.open(resources.databaseOptions, directory.toString(), descriptors, handles);
+        List<AbstractEventListener> listeners = flushHook == null ? List.of() : List.of(new FlushListener(flushHook));
+        try (DBOptions options = new DBOptions(resources.databaseOptions)) {
+            rocks = RocksDB.open(options.setListeners(listeners), directory.toString(), descriptors, handles);
         } catch (RocksDBException e) {
+            listeners.forEach(AbstractEventListener::close);
             throw RocksHandle.translateFailure(directory, e);
         }
         Map<String, ColumnFamilyHandle> families = new HashMap<>();
         for (int index = 0; index < allTables.size(); index++) {
             families.put(allTables.get(index).name(), handles.get(index));
         }
-        RocksDatabase database =
-                new RocksDatabase(root, List.copyOf(tables), resources, new RocksHandle(directory, rocks, families));
+        RocksDatabase database = new RocksDatabase(
+                root, List.copyOf(tables), resources, new RocksHandle(directory, rocks, families, listeners));
         try {
             database.checkOrStampFormat(directory);
         } catch (DiskException e) {
@@ -126,9 +146,6 @@ final class RocksDatabase implements Database {
             try (FlushOptions options = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
                 database.flush(options, handle.getFamilies());
             }
-            for (BlobCollector collector : blobCollectors.values()) {
-                collector.adjustCollection(database);
-            }
         });
     }
 
@@ -174,10 +191,6 @@ final class RocksDatabase implements Database {
                     .setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForceOptimized)) {
                 database.compactRange(
                         family, startKey.length == 0 ? null : startKey, endKey.length == 0 ? null : endKey, options);
-                BlobCollector collector = blobCollectors.get(table);
-                if (collector != null) {
-                    collector.collectAllFiles(database, options);
-                }
             }
         });
     }
@@ -207,11 +220,15 @@ final class RocksDatabase implements Database {
         // RocksDB.verifyChecksum skips blob files and cannot be interrupted by close, so read every row instead.
         try (ReadOptions options = new ReadOptions().setFillCache(false)) {
             for (Table table : tables) {
-                try (Cursor cursor = new RocksReader(handle, options, null).openCursor(table, NO_KEY, NO_KEY)) {
-                    while (cursor.advance()) {
-                        cursor.readValue(NO_KEY);
-                    }
-                }
+                readAllRows(new RocksReader(handle, options, null), table);
+            }
+        }
+    }
+
+    static void readAllRows(DatabaseReader reader, Table table) {
+        try (Cursor cursor = reader.openCursor(table, NO_KEY, NO_KEY)) {
+            while (cursor.advance()) {
+                cursor.readValue(NO_KEY);
             }
         }
     }

@@ -9,6 +9,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.AbstractEventListener;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -19,6 +20,7 @@ final class RocksHandle {
     private final Path directory;
     private final RocksDB database;
     private final Map<String, ColumnFamilyHandle> families;
+    private final List<AbstractEventListener> listeners;
     private final StampedLock lock = new StampedLock();
     private final Lock sharedLock = lock.asReadLock();
     private final AtomicBoolean closed = new AtomicBoolean();
@@ -37,7 +39,12 @@ final class RocksHandle {
         void run(RocksDB database) throws RocksDBException;
     }
 
-    RocksHandle(Path directory, RocksDB database, Map<String, ColumnFamilyHandle> families) {
+    RocksHandle(
+            Path directory,
+            RocksDB database,
+            Map<String, ColumnFamilyHandle> families,
+            List<AbstractEventListener> listeners) {
+        this.listeners = listeners;
         this.directory = directory;
         this.database = database;
         this.families = families;
@@ -118,6 +125,7 @@ final class RocksHandle {
             dependents.forEach(dependent -> dependent.freeNativeObjects(database));
             dependents.clear();
             database.close();
+            listeners.forEach(AbstractEventListener::close);
         } finally {
             lock.unlockWrite(stamp);
         }

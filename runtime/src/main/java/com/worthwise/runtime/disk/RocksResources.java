@@ -32,9 +32,7 @@ final class RocksResources {
     private static final long MAX_BACKGROUND_BYTES_PER_SECOND = 2560 * MIB;
     private static final long RATE_LIMITER_REFILL_MICROS = 4000;
     /** The Bloom filter of a memtable, as a share of its size. Each memtable allocates it, so it is kept small. */
-    private static final double SMALL_ROW_FILTER_RATIO = 0.002;
-
-    private static final double LARGE_ROW_FILTER_RATIO = 0.0005;
+    private static final double FILTER_RATIO = 0.002;
 
     static {
         loadNativeLibrary();
@@ -108,30 +106,18 @@ final class RocksResources {
                 .setLevel0StopWritesTrigger(50)
                 .setMaxBytesForLevelBase(128 * MIB);
         switch (layout) {
-            case SMALL_VALUES -> tuneForPointReads(options, format, SMALL_ROW_FILTER_RATIO);
+            case SMALL_VALUES, LARGE_VALUES -> tuneForPointReads(options, format);
             case QUEUE -> format.setBlockSize(4096);
             case SCANNED_VALUES -> format.setBlockSize(16_384);
-            case LARGE_VALUES ->
-                tuneForPointReads(options, format, LARGE_ROW_FILTER_RATIO)
-                        .setEnableBlobFiles(true)
-                        // A replaced blob counts as garbage only after a compaction, and one of keys alone is cheap.
-                        .setLevel0FileNumCompactionTrigger(2)
-                        .setMinBlobSize(256)
-                        .setBlobCompactionReadaheadSize(MIB / 4)
-                        .setBlobFileSize(64 * MIB)
-                        .setEnableBlobGarbageCollection(true)
-                        .setBlobGarbageCollectionAgeCutoff(0)
-                        .setBlobGarbageCollectionForceThreshold(0.3);
         }
         return options.setTableFormatConfig(format);
     }
 
-    private static ColumnFamilyOptions tuneForPointReads(
-            ColumnFamilyOptions options, BlockBasedTableConfig format, double filterRatio) {
+    private static void tuneForPointReads(ColumnFamilyOptions options, BlockBasedTableConfig format) {
         format.setBlockSize(4096)
                 .setBlockRestartInterval(4)
                 .setDataBlockIndexType(DataBlockIndexType.kDataBlockBinaryAndHash);
-        return options.setMemtableWholeKeyFiltering(true).setMemtablePrefixBloomSizeRatio(filterRatio);
+        options.setMemtableWholeKeyFiltering(true).setMemtablePrefixBloomSizeRatio(FILTER_RATIO);
     }
 
     /** Deletes the extracted library once it is mapped, so that a killed process leaves no copy behind. */

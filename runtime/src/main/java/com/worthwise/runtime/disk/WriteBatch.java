@@ -30,8 +30,12 @@ public final class WriteBatch {
      * reads until it is flushed, so delete a few rows by key instead.
      */
     public void deleteRange(Table table, byte[] startKey, byte[] endKey) {
-        mutations.add(new DeleteRange(table, startKey, endKey));
-        hasRangeDeletion = true;
+        addMutation(new DeleteRange(table, startKey, endKey));
+    }
+
+    void addMutation(Mutation mutation) {
+        mutations.add(mutation);
+        hasRangeDeletion |= mutation instanceof DeleteRange;
     }
 
     boolean hasRangeDeletion() {

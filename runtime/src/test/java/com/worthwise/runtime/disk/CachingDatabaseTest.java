@@ -28,7 +28,7 @@ class CachingDatabaseTest {
     private static final List<Table> TABLES = List.of(
             new Table("rows", Table.Layout.SMALL_VALUES),
             new Table("other_rows", Table.Layout.SMALL_VALUES),
-            new Table("pages", Table.Layout.LARGE_VALUES));
+            new Table("uncached_rows", Table.Layout.SCANNED_VALUES));
     private static final RocksResources RESOURCES = new RocksResources(32 << 20);
     private static final int KEY_COUNT = 100;
     private static final byte[] NO_KEY = {};
@@ -136,7 +136,10 @@ class CachingDatabaseTest {
 
     private Database openDatabase(RowMemory memory, long maxBufferedBytes) {
         return new CachingDatabase(
-                RocksDatabase.openDatabase(directory, directory, TABLES, RESOURCES), TABLES, memory, maxBufferedBytes);
+                RocksDatabase.openDatabase(directory, directory, TABLES, RESOURCES, null),
+                TABLES,
+                memory,
+                maxBufferedBytes);
     }
 
     private static WriteBatch createRandomBatch(SplittableRandom random, List<NavigableMap<Integer, byte[]>> model) {

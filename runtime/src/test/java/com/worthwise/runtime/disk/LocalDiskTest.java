@@ -102,7 +102,7 @@ class LocalDiskTest {
             putRows(database, "a");
             database.flush();
         }
-        try (Stream<Path> files = Files.list(directory.resolve("db"))) {
+        try (Stream<Path> files = Files.walk(directory.resolve("db"))) {
             for (Path file :
                     files.filter(path -> path.toString().endsWith(suffix)).toList()) {
                 flipBit(file, suffix.equals(".sst") ? 5 : 500);
