@@ -73,7 +73,14 @@ public final class Keys {
     }
 
     public static int compareKeys(ByteString left, ByteString right) {
-        return ByteString.unsignedLexicographicalComparator().compare(left, right);
+        // Keys start with a hash, so the first byte usually decides, and the comparator's iterators are not needed.
+        if (left.isEmpty() || right.isEmpty()) {
+            return left.size() - right.size();
+        }
+        int difference = Byte.compareUnsigned(left.byteAt(0), right.byteAt(0));
+        return difference != 0
+                ? difference
+                : ByteString.unsignedLexicographicalComparator().compare(left, right);
     }
 
     private static int getSegmentEnd(ByteString key, int start) {

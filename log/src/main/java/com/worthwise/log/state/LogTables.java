@@ -149,7 +149,7 @@ public final class LogTables {
                 .putLong(logTimeMillis)
                 .put(key)
                 .array();
-        batch.put(CHANGES, encodeLong(newVersion), value);
+        batch.insert(CHANGES, encodeLong(newVersion), value);
     }
 
     private static byte[] encodeDocument(DocumentRow row) {

@@ -1,11 +1,12 @@
 package com.worthwise.runtime.disk;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
 
@@ -14,57 +15,49 @@ import org.jspecify.annotations.Nullable;
  * a fraction of many small batches in random order. A cursor, snapshot or flush drains it first, so none of them sees a
  * difference, and a crash still leaves whole batches.
  *
- * <p>The monitor serializes writes and drains. {@code stateLock} makes a batch visible to reads by key atomically; a
- * drain and a read of the delegate run without it.
+ * <p>The monitor serializes writes, and {@code drainLock} serializes drains. Writes fill a second buffer during a drain.
+ * {@code stateLock} makes a batch visible to reads by key atomically; the delegate is read and drained into without it.
  */
 final class CachingDatabase implements Database {
-    /** The heap that a buffered row takes beyond its key and value. */
-    private static final int ROW_OVERHEAD_BYTES = 96;
-
-    private static final int PREFIX_HASH_BITS = 15;
-
     private final Database delegate;
+    private final List<Table> tables;
+    private final Executor executor;
     private final RowMemory memory;
     private final long maxBufferedBytes;
     private final Map<String, TableState> tablesByName = new HashMap<>();
     private final StampedLock stateLock = new StampedLock();
-    /** Has the bit {@link #hashPrefix} of every buffered key. */
-    private final BitSet bufferedPrefixes = new BitSet();
+    private final ReentrantLock drainLock = new ReentrantLock();
+    private final AtomicBoolean drainScheduled = new AtomicBoolean();
+
+    private WriteBuffer activeBuffer = new WriteBuffer();
+    /** Older than {@code activeBuffer}. It is empty unless a drain is running or has failed. */
+    private WriteBuffer drainingBuffer = new WriteBuffer();
 
     private long writeCount;
-    private long bufferedBytes;
     private volatile boolean closed;
 
     private static final class TableState {
-        final Table table;
+        final int index;
         final @Nullable RowCache cache;
         long namespace;
-        /** The value of a deleted row is {@link RowCache#ABSENT}. */
-        Map<RowKey, byte[]> bufferedRows = new HashMap<>();
 
-        TableState(Table table, RowMemory memory) {
-            this.table = table;
+        TableState(Table table, int index, RowMemory memory) {
+            this.index = index;
             cache = table.layout() == Table.Layout.SMALL_VALUES || BlobReader.hasBlobs(table)
                     ? memory.getRowCache()
                     : null;
             namespace = memory.createNamespace();
         }
-
-        byte @Nullable [] findValue(RowKey key) {
-            byte[] value = cache == null ? null : cache.findValue(namespace, key);
-            if (value != null) {
-                return value;
-            }
-            value = bufferedRows.get(key);
-            return value == null || RowCache.isAbsent(value) ? value : value.clone();
-        }
     }
 
-    CachingDatabase(Database delegate, List<Table> tables, RowMemory memory, long maxBufferedBytes) {
+    /** {@code executor} drains a buffer above {@code maxBufferedBytes}. At twice that size, the writer drains it. */
+    CachingDatabase(Database delegate, List<Table> tables, RowMemory memory, long maxBufferedBytes, Executor executor) {
+        this.tables = List.copyOf(tables);
+        this.executor = executor;
         this.delegate = delegate;
         this.memory = memory;
         this.maxBufferedBytes = maxBufferedBytes;
-        tables.forEach(table -> tablesByName.put(table.name(), new TableState(table, memory)));
+        tables.forEach(table -> tablesByName.put(table.name(), new TableState(table, tables.indexOf(table), memory)));
     }
 
     @Override
@@ -74,7 +67,6 @@ final class CachingDatabase implements Database {
 
     @Override
     public List<byte @Nullable []> getValues(Table table, List<byte[]> keys) {
-        checkOpen();
         TableState state = getTableState(table);
         RowKey[] rowKeys = RowKey.wrapKeys(keys);
         List<byte @Nullable []> values = new ArrayList<>(rowKeys.length);
@@ -82,12 +74,13 @@ final class CachingDatabase implements Database {
         long observedWriteCount;
         long stamp = stateLock.readLock();
         try {
+            checkOpen();
             observedWriteCount = writeCount;
             if (state.cache != null) {
                 state.cache.prefetchRows(state.namespace, rowKeys);
             }
             for (RowKey key : rowKeys) {
-                byte[] value = state.findValue(key);
+                byte[] value = findValue(state, key);
                 values.add(value);
                 if (value == null) {
                     missingKeys.add(key.bytes);
@@ -114,29 +107,24 @@ final class CachingDatabase implements Database {
         if (!buffered) {
             drainBuffer();
         }
-        long addedBytes = 0;
+        long bufferedBytes;
         long stamp = stateLock.writeLock();
         try {
             writeCount++;
             if (!buffered) {
                 delegate.write(batch);
             }
-            for (WriteBatch.Mutation mutation : batch.getMutations()) {
-                switch (mutation) {
-                    case WriteBatch.Put(Table table, byte[] key, byte[] value) ->
-                        addedBytes += putRow(table, key, value, buffered);
-                    case WriteBatch.Delete(Table table, byte[] key) ->
-                        addedBytes += putRow(table, key, RowCache.ABSENT, buffered);
-                    case WriteBatch.DeleteRange range ->
-                        getTableState(range.table()).namespace = memory.createNamespace();
-                }
-            }
+            long previousBytes = activeBuffer.getSizeBytes();
+            applyMutations(batch, buffered);
+            bufferedBytes = activeBuffer.getSizeBytes();
+            memory.addBufferedBytes(bufferedBytes - previousBytes);
         } finally {
             stateLock.unlockWrite(stamp);
         }
-        setBufferedBytes(bufferedBytes + addedBytes);
-        if (bufferedBytes > maxBufferedBytes || memory.isBufferBudgetExceeded()) {
+        if (bufferedBytes > 2 * maxBufferedBytes || memory.isBufferBudgetExceeded()) {
             drainBuffer();
+        } else if (bufferedBytes > maxBufferedBytes && !drainScheduled.getAndSet(true)) {
+            executor.execute(this::drainInBackground);
         }
     }
 
@@ -165,7 +153,7 @@ final class CachingDatabase implements Database {
         boolean buffered;
         long stamp = stateLock.readLock();
         try {
-            buffered = keyPrefix.length < Long.BYTES || bufferedPrefixes.get(hashPrefix(keyPrefix));
+            buffered = activeBuffer.mayContainPrefix(keyPrefix) || drainingBuffer.mayContainPrefix(keyPrefix);
         } finally {
             stateLock.unlockRead(stamp);
         }
@@ -200,10 +188,16 @@ final class CachingDatabase implements Database {
     @Override
     public void close() {
         closed = true;
-        // First, because it ends a write stall of a drain that holds the monitor.
+        // First, because it ends a write stall of a drain.
         delegate.close();
         synchronized (this) {
-            setBufferedBytes(0);
+            drainLock.lock();
+            try {
+                rotateBuffers(true);
+                rotateBuffers(false);
+            } finally {
+                drainLock.unlock();
+            }
         }
     }
 
@@ -231,21 +225,36 @@ final class CachingDatabase implements Database {
         }
     }
 
-    /** Updates the cache and, if {@code buffered}, the buffer. Returns the growth of the buffer in bytes. */
-    private long putRow(Table table, byte[] key, byte[] value, boolean buffered) {
+    private byte @Nullable [] findValue(TableState state, RowKey key) {
+        byte[] value = state.cache == null ? null : state.cache.findValue(state.namespace, key);
+        if (value == null) {
+            value = activeBuffer.findValue(state.index, key);
+        }
+        return value == null ? drainingBuffer.findValue(state.index, key) : value;
+    }
+
+    /** Updates the cache and, if {@code buffered}, the buffer. */
+    private void applyMutations(WriteBatch batch, boolean buffered) {
+        List<WriteBatch.Mutation> mutations = batch.getMutations();
+        for (int index = 0; index < mutations.size(); index++) {
+            switch (mutations.get(index)) {
+                case WriteBatch.Put(Table table, byte[] key, byte[] value) ->
+                    putRow(table, key, value, buffered, batch.isInsertion(index));
+                case WriteBatch.Delete(Table table, byte[] key) -> putRow(table, key, RowCache.ABSENT, buffered, false);
+                case WriteBatch.DeleteRange range -> getTableState(range.table()).namespace = memory.createNamespace();
+            }
+        }
+    }
+
+    private void putRow(Table table, byte[] key, byte[] value, boolean buffered, boolean inserted) {
         TableState state = getTableState(table);
         RowKey rowKey = new RowKey(key);
         if (state.cache != null) {
             state.cache.putValue(state.namespace, rowKey, value);
         }
-        if (!buffered) {
-            return 0;
+        if (buffered) {
+            activeBuffer.putRow(state.index, rowKey, value, inserted);
         }
-        if (key.length >= Long.BYTES) {
-            bufferedPrefixes.set(hashPrefix(key));
-        }
-        byte[] replaced = state.bufferedRows.put(rowKey, value);
-        return replaced == null ? ROW_OVERHEAD_BYTES + key.length + value.length : value.length - replaced.length;
     }
 
     private Database getDrainedDelegate() {
@@ -253,41 +262,48 @@ final class CachingDatabase implements Database {
         return delegate;
     }
 
-    private synchronized void drainBuffer() {
-        if (bufferedBytes == 0) {
-            return;
+    private void drainInBackground() {
+        try {
+            drainBuffer();
+        } catch (DiskException _) {
+            // The rows stay buffered, so the next drain of a writer, snapshot or flush reports the failure.
+        } finally {
+            drainScheduled.set(false);
         }
-        WriteBatch batch = new WriteBatch();
-        for (TableState state : tablesByName.values()) {
-            List<Map.Entry<RowKey, byte[]>> rows = new ArrayList<>(state.bufferedRows.entrySet());
-            rows.sort(Map.Entry.comparingByKey());
-            for (Map.Entry<RowKey, byte[]> row : rows) {
-                if (RowCache.isAbsent(row.getValue())) {
-                    batch.delete(state.table, row.getKey().bytes);
-                } else {
-                    batch.put(state.table, row.getKey().bytes, row.getValue());
-                }
-            }
+    }
+
+    private void drainBuffer() {
+        drainLock.lock();
+        try {
+            writeDrainingBuffer();
+            rotateBuffers(true);
+            writeDrainingBuffer();
+        } finally {
+            drainLock.unlock();
         }
-        delegate.write(batch);
+    }
+
+    private void writeDrainingBuffer() {
+        if (drainingBuffer.getSizeBytes() > 0) {
+            delegate.write(drainingBuffer.createSortedBatch(tables));
+            rotateBuffers(false);
+        }
+    }
+
+    /** Discards the draining buffer. If {@code startsDrain}, the active one takes its place. */
+    private void rotateBuffers(boolean startsDrain) {
         long stamp = stateLock.writeLock();
         try {
-            bufferedPrefixes.clear();
-            tablesByName.values().forEach(state -> state.bufferedRows = HashMap.newHashMap(state.bufferedRows.size()));
+            memory.addBufferedBytes(-drainingBuffer.getSizeBytes());
+            if (startsDrain) {
+                drainingBuffer = activeBuffer;
+                activeBuffer = new WriteBuffer();
+            } else {
+                drainingBuffer = new WriteBuffer();
+            }
         } finally {
             stateLock.unlockWrite(stamp);
         }
-        setBufferedBytes(0);
-    }
-
-    /** Hashes the first 8 bytes of {@code key}. */
-    private static int hashPrefix(byte[] key) {
-        return Long.hashCode(ByteBuffer.wrap(key).getLong()) & ((1 << PREFIX_HASH_BITS) - 1);
-    }
-
-    private void setBufferedBytes(long byteCount) {
-        memory.addBufferedBytes(byteCount - bufferedBytes);
-        bufferedBytes = byteCount;
     }
 
     private TableState getTableState(Table table) {

@@ -34,11 +34,12 @@ public final class LocalDisk implements Disk {
 
     private static final long WRITE_BACK_BYTES = 4 << 20;
     private static final long MIN_BLOB_FILE_BYTES = 4 << 20;
-    private static final long MIN_COLLECTION_INTERVAL_BYTES = 48 << 20;
-    private static final Executor BLOB_EXECUTOR = Executors.newCachedThreadPool(Thread.ofPlatform()
-            .name("blob-", 1)
+    private static final long MIN_COLLECTION_INTERVAL_BYTES = 24 << 20;
+    private static final Executor EXECUTOR = Executors.newCachedThreadPool(Thread.ofPlatform()
+            .name("disk-", 1)
             .daemon()
-            .uncaughtExceptionHandler((_, failure) -> ProcessHalt.haltProcess("a task of a blob log failed", failure))
+            .uncaughtExceptionHandler(
+                    (_, failure) -> ProcessHalt.haltProcess("a background task of a database failed", failure))
             .factory());
 
     private final Path root;
@@ -117,14 +118,14 @@ public final class LocalDisk implements Disk {
         if (tables.stream().noneMatch(BlobReader::hasBlobs)) {
             return openRows(directory, tables, null);
         }
-        BlobLog log = new BlobLog(new BlobDirectory(directory), BLOB_EXECUTOR, MIN_BLOB_FILE_BYTES);
+        BlobLog log = new BlobLog(new BlobDirectory(directory), EXECUTOR, MIN_BLOB_FILE_BYTES);
         try {
             return new BlobDatabase(
                     openRows(directory, tables, log::syncFiles),
                     tables,
                     root,
                     log,
-                    BLOB_EXECUTOR,
+                    EXECUTOR,
                     MIN_COLLECTION_INTERVAL_BYTES);
         } catch (DiskException e) {
             log.directory.close();
@@ -270,7 +271,8 @@ public final class LocalDisk implements Disk {
                 RocksDatabase.openDatabase(root, directory, tables, getRocksResources(), flushHook),
                 tables,
                 rowMemory,
-                WRITE_BACK_BYTES);
+                WRITE_BACK_BYTES,
+                EXECUTOR);
     }
 
     private synchronized RocksResources getRocksResources() {

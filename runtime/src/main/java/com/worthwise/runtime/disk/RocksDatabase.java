@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractEventListener;
 import org.rocksdb.Checkpoint;
@@ -45,6 +46,7 @@ final class RocksDatabase implements Database {
     private final RocksResources resources;
     private final RocksHandle handle;
     private final RocksReader reader;
+    private final Map<String, Integer> familyIds = new HashMap<>();
 
     private static final class FlushListener extends AbstractEventListener {
         private final Runnable flushHook;
@@ -68,6 +70,10 @@ final class RocksDatabase implements Database {
         this.resources = resources;
         this.handle = handle;
         reader = new RocksReader(handle, resources.readOptions, null);
+        for (Table table : tables) {
+            familyIds.put(table.name(), handle.getFamily(table).getID());
+        }
+        familyIds.put(FORMAT_TABLE.name(), handle.getFamily(FORMAT_TABLE).getID());
     }
 
     /**
@@ -124,17 +130,8 @@ final class RocksDatabase implements Database {
     @Override
     public void write(WriteBatch batch) {
         handle.runGuarded(database -> {
-            try (org.rocksdb.WriteBatch nativeBatch = new org.rocksdb.WriteBatch()) {
-                for (WriteBatch.Mutation mutation : batch.getMutations()) {
-                    switch (mutation) {
-                        case WriteBatch.Put(Table table, byte[] key, byte[] value) ->
-                            nativeBatch.put(handle.getFamily(table), key, value);
-                        case WriteBatch.Delete(Table table, byte[] key) ->
-                            nativeBatch.delete(handle.getFamily(table), key);
-                        case WriteBatch.DeleteRange(Table table, byte[] startKey, byte[] endKey) ->
-                            nativeBatch.deleteRange(handle.getFamily(table), startKey, getUpperBound(endKey));
-                    }
-                }
+            try (org.rocksdb.WriteBatch nativeBatch = new org.rocksdb.WriteBatch(RocksBatchEncoder.encodeBatch(
+                    batch, table -> Objects.requireNonNull(familyIds.get(table.name()))))) {
                 database.write(resources.writeOptions, nativeBatch);
             }
         });
@@ -253,7 +250,7 @@ final class RocksDatabase implements Database {
         write(batch);
     }
 
-    private static byte[] getUpperBound(byte[] endKey) {
+    static byte[] getUpperBound(byte[] endKey) {
         return endKey.length == 0 ? MAX_KEY : endKey;
     }
 }

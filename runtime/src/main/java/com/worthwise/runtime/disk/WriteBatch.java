@@ -1,6 +1,7 @@
 package com.worthwise.runtime.disk;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /** Mutations that a {@link Database} applies in order, atomically. It retains the arrays that it is given. */
@@ -15,10 +16,17 @@ public final class WriteBatch {
     public record DeleteRange(Table table, byte[] startKey, byte[] endKey) implements Mutation {}
 
     private final List<Mutation> mutations = new ArrayList<>();
+    private final BitSet insertionIndexes = new BitSet();
     private boolean hasRangeDeletion;
 
     public void put(Table table, byte[] key, byte[] value) {
         mutations.add(new Put(table, key, value));
+    }
+
+    /** Puts a row that must be absent until now. Deleting it soon afterwards is then cheaper. */
+    public void insert(Table table, byte[] key, byte[] value) {
+        insertionIndexes.set(mutations.size());
+        put(table, key, value);
     }
 
     public void delete(Table table, byte[] key) {
@@ -36,6 +44,10 @@ public final class WriteBatch {
     void addMutation(Mutation mutation) {
         mutations.add(mutation);
         hasRangeDeletion |= mutation instanceof DeleteRange;
+    }
+
+    boolean isInsertion(int mutationIndex) {
+        return insertionIndexes.get(mutationIndex);
     }
 
     boolean hasRangeDeletion() {

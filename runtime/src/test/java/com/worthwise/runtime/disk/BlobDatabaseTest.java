@@ -190,7 +190,7 @@ class BlobDatabaseTest {
             log.syncFiles();
             syncCount.incrementAndGet();
         });
-        Database cachedRows = new CachingDatabase(rows, TABLES, new RowMemory(1 << 16, 1 << 20), 4096);
+        Database cachedRows = new CachingDatabase(rows, TABLES, new RowMemory(1 << 16, 1 << 20), 4096, executor);
         return new BlobDatabase(cachedRows, TABLES, root, log, executor, COLLECTION_INTERVAL_BYTES);
     }
 

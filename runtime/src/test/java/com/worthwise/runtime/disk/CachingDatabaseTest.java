@@ -139,7 +139,8 @@ class CachingDatabaseTest {
                 RocksDatabase.openDatabase(directory, directory, TABLES, RESOURCES, null),
                 TABLES,
                 memory,
-                maxBufferedBytes);
+                maxBufferedBytes,
+                task -> Thread.ofPlatform().start(task));
     }
 
     private static WriteBatch createRandomBatch(SplittableRandom random, List<NavigableMap<Integer, byte[]>> model) {
@@ -157,7 +158,11 @@ class CachingDatabaseTest {
             } else {
                 byte[] value = new byte[random.nextInt(choice < 150 ? 600 : 30)];
                 random.nextBytes(value);
-                batch.put(TABLES.get(tableIndex), encodeInt(key), value);
+                if (choice % 2 == 0 && !model.get(tableIndex).containsKey(key)) {
+                    batch.insert(TABLES.get(tableIndex), encodeInt(key), value);
+                } else {
+                    batch.put(TABLES.get(tableIndex), encodeInt(key), value);
+                }
                 model.get(tableIndex).put(key, value);
             }
         }
