@@ -1,8 +1,10 @@
 package com.worthwise.vector.embedding;
 
 import com.google.protobuf.ByteString;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
@@ -75,6 +77,23 @@ final class FairQueue<T> {
         }
         size--;
         return element;
+    }
+
+    /** Moves up to {@code maxCount} elements of the workspace whose turn it is to {@code target}. */
+    void takeTurn(int maxCount, List<T> target) {
+        SequencedSet<T> queue = queues.values().iterator().next();
+        for (int count = Math.min(maxCount, queue.size()); count > 1; count--) {
+            target.add(queue.removeFirst());
+            size--;
+        }
+        target.add(takeNext());
+    }
+
+    /** Removes and returns the elements of one workspace, in order. */
+    Collection<T> removeWorkspace(ByteString workspaceKey) {
+        Collection<T> elements = Objects.requireNonNullElse(queues.remove(workspaceKey), List.of());
+        size -= elements.size();
+        return elements;
     }
 
     private SequencedSet<T> getOrCreateQueue(T element) {

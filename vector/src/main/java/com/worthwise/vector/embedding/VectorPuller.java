@@ -1,5 +1,6 @@
 package com.worthwise.vector.embedding;
 
+import com.google.protobuf.ByteString;
 import com.worthwise.store.ReplicaHandle;
 import com.worthwise.vector.message.PullVectorsRequest;
 import com.worthwise.vector.message.PullVectorsResponse;
@@ -11,21 +12,30 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
  * Asks the peers for the vectors of resident chunks, in batches that are fair across workspaces. The owner holds a
  * request until it has embedded the chunks, so a batch usually takes one round trip. It runs on the replica's loop.
+ *
+ * <p>A workspace for which a pull finds nothing is blocked. Its chunks are polled from a separate queue, so that they
+ * take no pull from the workspaces whose vectors the owner has.
  */
 final class VectorPuller {
-    private static final int MAX_PULL_COUNT = 16;
+    private static final int MAX_PULL_COUNT = 32;
 
-    /** The limit while the owner delivers nothing, which keeps polling cheap during an embedder stall. */
+    /** The limit for blocked workspaces while nothing is found, which keeps polling cheap during an embedder stall. */
     private static final int MAX_UNPRODUCTIVE_PULL_COUNT = 2;
 
     private static final int MAX_BATCH_SIZE = 512;
+
+    /** Consecutive chunks of a workspace have adjacent keys, which are cheaper to read and to insert. */
+    private static final int READY_TURN_SIZE = 32;
+
     private static final long PULL_INTERVAL_MILLIS = 40;
     private static final int MAX_WAIT_MILLIS = 200;
     private static final Duration RETRY_DELAY = Duration.ofMillis(100);
@@ -37,10 +47,9 @@ final class VectorPuller {
     private final PendingSet pendingSet;
     private final VectorSink sink;
     private final Consumer<List<PendingChunk>> router;
-    private final FairQueue<PendingChunk> queue = new FairQueue<>(PendingChunk::getWorkspaceKey);
+    private final PullQueue readyQueue = new PullQueue(false);
+    private final PullQueue blockedQueue = new PullQueue(true);
     private final CoalescedTask partialPullTask;
-    private int pullCount;
-    private int pullLimit = MAX_PULL_COUNT;
 
     /** {@code router} gets back the chunks that this replica has to embed, and those whose retry is due. */
     VectorPuller(
@@ -57,40 +66,61 @@ final class VectorPuller {
         this.sink = sink;
         this.router = router;
         partialPullTask = new CoalescedTask(
-                replica.getLoop(), context.node().environment().getClock(), PULL_INTERVAL_MILLIS, () -> startPulls(1));
+                replica.getLoop(), context.node().environment().getClock(), PULL_INTERVAL_MILLIS, () -> {
+                    readyQueue.startPulls(1);
+                    blockedQueue.startPulls(1);
+                });
     }
 
     void addChunk(PendingChunk chunk) {
-        queue.addLast(chunk);
+        selectQueue(chunk).addLast(chunk);
     }
 
     void removeChunk(PendingChunk chunk) {
-        queue.removeElement(chunk);
+        readyQueue.chunks.removeElement(chunk);
+        blockedQueue.chunks.removeElement(chunk);
     }
 
     /** Starts the pulls that are full at once, and a partial one when the interval allows. */
     void startPulls() {
-        startPulls(MAX_BATCH_SIZE);
-        if (canStartPull(1)) {
+        readyQueue.startPulls(MAX_BATCH_SIZE);
+        blockedQueue.startPulls(MAX_BATCH_SIZE);
+        if (readyQueue.canStartPull(1) || blockedQueue.canStartPull(1)) {
             partialPullTask.requestRun();
         }
     }
 
-    private boolean canStartPull(int minBatchSize) {
-        return pullCount < pullLimit
-                && queue.getSize() >= minBatchSize
-                && peers.getMode() != PeerGroup.Mode.RETIRED
-                && !peers.isTakingOver();
+    private FairQueue<PendingChunk> selectQueue(PendingChunk chunk) {
+        return pendingSet.isWorkspaceBlocked(chunk.getWorkspaceKey()) ? blockedQueue.chunks : readyQueue.chunks;
     }
 
-    private void startPulls(int minBatchSize) {
-        while (canStartPull(minBatchSize)) {
-            List<PendingChunk> chunks = new ArrayList<>();
-            while (chunks.size() < MAX_BATCH_SIZE && !queue.isEmpty()) {
-                chunks.add(queue.takeNext());
+    /** Chunks that wait for a pull, with their own limit on the pulls in flight. */
+    private final class PullQueue {
+        final FairQueue<PendingChunk> chunks = new FairQueue<>(PendingChunk::getWorkspaceKey);
+        final boolean blocked;
+        int pullCount;
+        int pullLimit = MAX_PULL_COUNT;
+
+        PullQueue(boolean blocked) {
+            this.blocked = blocked;
+        }
+
+        boolean canStartPull(int minBatchSize) {
+            return pullCount < pullLimit
+                    && chunks.getSize() >= minBatchSize
+                    && peers.getMode() != PeerGroup.Mode.RETIRED
+                    && !peers.isTakingOver();
+        }
+
+        void startPulls(int minBatchSize) {
+            while (canStartPull(minBatchSize)) {
+                List<PendingChunk> batch = new ArrayList<>();
+                while (batch.size() < MAX_BATCH_SIZE && !chunks.isEmpty()) {
+                    chunks.takeTurn(blocked ? 1 : Math.min(READY_TURN_SIZE, MAX_BATCH_SIZE - batch.size()), batch);
+                }
+                pullCount++;
+                new Pull(this, batch).askNextSource();
             }
-            pullCount++;
-            new Pull(chunks).askNextSource();
         }
     }
 
@@ -101,12 +131,16 @@ final class VectorPuller {
         private final Iterator<PeerGroup.Peer> sources = peers.selectSources().iterator();
         private final List<PeerGroup.Peer> answeredPeers = new ArrayList<>();
         private final Map<PendingChunk, PulledVector.Status> statuses = new HashMap<>();
+        private final Set<ByteString> foundWorkspaceKeys = new LinkedHashSet<>();
+        private final PullQueue origin;
         private final List<PendingChunk> chunks;
+        private final int requestedCount;
         private boolean ownerActive;
-        private boolean productive;
 
-        Pull(List<PendingChunk> chunks) {
+        Pull(PullQueue origin, List<PendingChunk> chunks) {
+            this.origin = origin;
             this.chunks = chunks;
+            requestedCount = chunks.size();
         }
 
         void askNextSource() {
@@ -148,12 +182,15 @@ final class VectorPuller {
                 PulledVector vector = response.getVectors(index);
                 if (vector.getStatus() == PulledVector.Status.FOUND) {
                     found.add(new VectorSink.ChunkVector(chunks.get(index), vector.getCode()));
+                    foundWorkspaceKeys.add(chunks.get(index).getWorkspaceKey());
                 } else if (statuses.get(chunks.get(index)) != PulledVector.Status.EMBEDDING) {
                     statuses.put(chunks.get(index), vector.getStatus());
                 }
             }
             if (!found.isEmpty()) {
-                productive = true;
+                for (ByteString workspaceKey : foundWorkspaceKeys) {
+                    blockedQueue.chunks.removeWorkspace(workspaceKey).forEach(readyQueue.chunks::addLast);
+                }
                 context.metrics().pulledChunks.increment(sink.storeVectors(found));
             }
         }
@@ -189,7 +226,12 @@ final class VectorPuller {
                 pendingSet.finishCommit();
                 replica.getLoop().schedule(QUARANTINE_RETRY_DELAY, () -> router.accept(quarantinedChunks));
             }
-            pullLimit = productive || retriedChunks.isEmpty() ? MAX_PULL_COUNT : MAX_UNPRODUCTIVE_PULL_COUNT;
+            if (origin.blocked) {
+                int resolvedCount = requestedCount - retriedChunks.size();
+                origin.pullLimit =
+                        Math.max(MAX_UNPRODUCTIVE_PULL_COUNT, MAX_PULL_COUNT * resolvedCount / requestedCount);
+            }
+            blockWorkspaces(retriedChunks);
             if (retriedChunks.isEmpty() || getNowMillis() - startMillis >= RETRY_DELAY.toMillis()) {
                 releasePull(retriedChunks);
             } else {
@@ -198,12 +240,24 @@ final class VectorPuller {
             router.accept(embeddableChunks);
         }
 
+        private void blockWorkspaces(List<PendingChunk> missedChunks) {
+            Set<ByteString> workspaceKeys = new LinkedHashSet<>();
+            missedChunks.forEach(chunk -> workspaceKeys.add(chunk.getWorkspaceKey()));
+            workspaceKeys.removeAll(foundWorkspaceKeys);
+            workspaceKeys.forEach(pendingSet::blockWorkspace);
+            // A first miss is common just ahead of the owner's progress, so only a repeated one evicts.
+            if (origin.blocked && ownerActive) {
+                pendingSet.evictWorkspaces(workspaceKeys);
+            }
+        }
+
         private void releasePull(List<PendingChunk> retriedChunks) {
-            pullCount--;
-            for (PendingChunk chunk : retriedChunks.reversed()) {
-                if (chunk.isPending()) {
-                    queue.addFirst(chunk);
-                }
+            origin.pullCount--;
+            retriedChunks.removeIf(chunk -> !chunk.isPending());
+            if (origin.blocked) {
+                retriedChunks.reversed().forEach(chunk -> selectQueue(chunk).addFirst(chunk));
+            } else {
+                retriedChunks.forEach(VectorPuller.this::addChunk);
             }
             startPulls();
         }

@@ -158,6 +158,11 @@ public final class VectorSupplier {
         }
 
         @Override
+        public boolean isSubmitted(PendingChunk chunk) {
+            return VectorSupplier.this.isSubmitted(chunk);
+        }
+
+        @Override
         public void cancelChunk(PendingChunk chunk) {
             puller.removeChunk(chunk);
             textFetcher.removeChunk(chunk);

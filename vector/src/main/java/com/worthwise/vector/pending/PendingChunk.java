@@ -48,7 +48,7 @@ public final class PendingChunk {
         return age;
     }
 
-    /** Returns false once the chunk has a vector or has left its document. */
+    /** Returns false once the chunk has a vector, has left its document, or was evicted from memory. */
     public boolean isPending() {
         return pending;
     }

@@ -14,6 +14,7 @@ import com.worthwise.vector.rows.SlotChanges;
 import com.worthwise.vector.rows.VectorTables;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -44,12 +45,13 @@ public final class PendingSet {
     public interface Listener {
         void addChunks(List<PendingChunk> chunks);
 
-        /** Called when a change or a deletion removes {@code chunk}. */
+        /** Called when a change, a deletion or an eviction removes {@code chunk}. */
         void cancelChunk(PendingChunk chunk);
+
+        /** Returns true if {@code chunk} is with the embedder, so that evicting it would discard a vector. */
+        boolean isSubmitted(PendingChunk chunk);
     }
 
-    private static final int MAX_WORKSPACE_SHARE = 8192;
-    private static final int MIN_WORKSPACE_SHARE = 32;
     private static final int MAX_UNTRACKED_SCAN_COUNT = 4096;
     private static final int MAX_SWEEP_COUNT = 256;
     private static final int MAX_REPORTED_COUNT = 1024;
@@ -57,16 +59,17 @@ public final class PendingSet {
 
     private final Database database;
     private final IntSupplier capacity;
+    private final ResidentBudget budget;
     private final Listener listener;
     private final VectorMetrics metrics;
     private final Map<ByteString, WorkspaceBacklog> backlogs = new ConcurrentHashMap<>();
     private final Set<WorkspaceBacklog> changedBacklogs = new LinkedHashSet<>();
     private final LinkedHashSet<WorkspaceBacklog> refillQueue = new LinkedHashSet<>();
+    private final LinkedHashSet<WorkspaceBacklog> blockedRefillQueue = new LinkedHashSet<>();
     private final Map<ByteString, Integer> untrackedAdditions = new LinkedHashMap<>();
     private List<PendingChunk> admittedChunks = new ArrayList<>();
     private long pendingCount;
     private long untrackedCount;
-    private int activeCount;
     private int quarantinedCount;
     private boolean overflowedInBatch;
     private byte[] sweepKey = {};
@@ -78,6 +81,7 @@ public final class PendingSet {
         this.capacity = capacity;
         this.listener = listener;
         this.metrics = metrics;
+        budget = new ResidentBudget(capacity);
     }
 
     /** Rebuilds the spilled table and the memory state from the pending table. */
@@ -113,10 +117,7 @@ public final class PendingSet {
         }
         backlog = backlog == null ? trackBacklog(workspaceKey) : backlog;
         for (PendingDocument document : backlog.residentDocuments.values()) {
-            for (PendingChunk chunk : document.chunks) {
-                releaseChunk(backlog, chunk);
-                listener.cancelChunk(chunk);
-            }
+            cancelChunks(backlog, document);
         }
         if (backlog.spilledCount > 0) {
             mutations.deleteRange(
@@ -178,7 +179,7 @@ public final class PendingSet {
         if (previousSpilledRow != null) {
             removeSpilledRow(backlog, previousSpilledRow, mutations);
         }
-        if (backlog != null && (resident || (backlog.spilledCount == 0 && hasCapacity(backlog)))) {
+        if (backlog != null && (resident || (backlog.spilledCount == 0 && budget.hasCapacity(backlog)))) {
             admitChunks(backlog, document, resident ? addedCount : document.chunks.size());
             if (addedCount > 0 && change.change().hasPageText()) {
                 document.extractTexts(change.change());
@@ -197,6 +198,7 @@ public final class PendingSet {
         for (PendingChunk chunk : chunks) {
             WorkspaceBacklog backlog = getBacklog(chunk.getWorkspaceKey());
             releaseChunk(backlog, chunk);
+            budget.recordCompletion(backlog);
             countChunks(backlog, -1);
             documents.add(chunk.getDocument());
         }
@@ -217,16 +219,51 @@ public final class PendingSet {
         chunk.quarantined = true;
         quarantinedCount++;
         metrics.quarantinedChunks.incrementAndGet();
-        backlog.activeCount--;
-        activeCount--;
+        budget.countActiveChunks(backlog, -1);
         changedBacklogs.add(backlog);
+    }
+
+    /** Records that a pull found no vector of the workspace, which has a resident chunk. */
+    public void blockWorkspace(ByteString workspaceKey) {
+        WorkspaceBacklog backlog = getBacklog(workspaceKey);
+        budget.setBlocked(backlog, true);
+        queueRefill(backlog);
+    }
+
+    public boolean isWorkspaceBlocked(ByteString workspaceKey) {
+        return getBacklog(workspaceKey).blocked;
+    }
+
+    /**
+     * Spills the resident documents of the blocked {@code workspaceKeys} if blocked workspaces fill their share.
+     * Otherwise the chunks that the owner lacks would accumulate in memory, and keep out those that it has.
+     */
+    public void evictWorkspaces(Collection<ByteString> workspaceKeys) {
+        if (!budget.isBlockedShareFull()) {
+            return;
+        }
+        WriteBatch mutations = new WriteBatch();
+        for (ByteString workspaceKey : workspaceKeys) {
+            WorkspaceBacklog backlog = getBacklog(workspaceKey);
+            for (PendingDocument document : List.copyOf(backlog.residentDocuments.values())) {
+                if (document.chunks.stream().noneMatch(chunk -> chunk.quarantined || listener.isSubmitted(chunk))) {
+                    cancelChunks(backlog, document);
+                    backlog.residentDocuments.remove(document.getKey());
+                    spillDocument(backlog, document, mutations);
+                }
+            }
+            budget.recordEviction(backlog);
+            changedBacklogs.add(backlog);
+        }
+        database.write(mutations);
+        finishCommit();
     }
 
     /** Refills memory from the spilled table, publishes the new ages, and gives new resident chunks to the listener. */
     public void finishCommit() {
         // A workspace that grows quickly is tracked beyond the capacity, so that backpressure can single it out.
         untrackedAdditions.forEach((workspaceKey, addedCount) -> {
-            if (addedCount >= MIN_WORKSPACE_SHARE && backlogs.size() < 2 * capacity.getAsInt()) {
+            if (addedCount >= ResidentBudget.MIN_WORKSPACE_SHARE && backlogs.size() < 2 * capacity.getAsInt()) {
                 trackBacklog(workspaceKey);
             }
         });
@@ -371,14 +408,23 @@ public final class PendingSet {
     private void publishChanges() {
         for (WorkspaceBacklog backlog : changedBacklogs) {
             backlog.publishAge();
-            if (backlog.spilledCount > 0) {
-                refillQueue.add(backlog);
-            } else if (backlog.pendingCount == 0) {
+            queueRefill(backlog);
+            if (backlog.pendingCount == 0) {
                 backlogs.remove(backlog.key);
-                refillQueue.remove(backlog);
             }
         }
         changedBacklogs.clear();
+    }
+
+    /** Leaves {@code backlog} in the one refill queue that fits its state, or in none if nothing is spilled. */
+    private void queueRefill(WorkspaceBacklog backlog) {
+        if (backlog.spilledCount == 0) {
+            refillQueue.remove(backlog);
+            blockedRefillQueue.remove(backlog);
+        } else {
+            (backlog.blocked ? refillQueue : blockedRefillQueue).remove(backlog);
+            (backlog.blocked ? blockedRefillQueue : refillQueue).add(backlog);
+        }
     }
 
     /** Tracks the next untracked workspaces in key order, as far as there is capacity. */
@@ -406,40 +452,37 @@ public final class PendingSet {
     }
 
     private void refillWorkspaces() {
-        while (!refillQueue.isEmpty() && activeCount < capacity.getAsInt()) {
-            WorkspaceBacklog backlog = refillQueue.removeFirst();
-            // A workspace that is skipped here is queued again when one of its chunks completes.
-            if (backlog.spilledCount > 0 && backlog.activeCount <= getWorkspaceShare() * 3 / 4) {
-                refillWorkspace(backlog);
-            }
+        // One write for all workspaces, because a cursor that follows a write has to drain the write-back buffer.
+        WriteBatch mutations = new WriteBatch();
+        while (!blockedRefillQueue.isEmpty() && !budget.isFull() && !budget.isBlockedShareFull()) {
+            refillWorkspace(blockedRefillQueue.removeFirst(), mutations);
+        }
+        while (!refillQueue.isEmpty() && !budget.isFull()) {
+            refillWorkspace(refillQueue.removeFirst(), mutations);
+        }
+        if (!mutations.getMutations().isEmpty()) {
+            database.write(mutations);
         }
     }
 
-    private void refillWorkspace(WorkspaceBacklog backlog) {
-        WriteBatch mutations = new WriteBatch();
+    private void refillWorkspace(WorkspaceBacklog backlog, WriteBatch mutations) {
+        // A workspace that is skipped here is queued again when one of its chunks completes.
+        if (!budget.isRefillDue(backlog)) {
+            return;
+        }
         long firstVersion = backlog.getSpilledAge().version();
         try (DatabaseReader.Cursor cursor = SpilledRow.openCursor(database, backlog.key, firstVersion)) {
             while (backlog.spilledCount > 0 && cursor.advance()) {
                 SpilledRow row = SpilledRow.readRow(cursor);
                 backlog.advanceSpilledVersion(row.age().version());
-                if (!hasCapacity(backlog)) {
+                if (!budget.hasCapacity(backlog)) {
                     break;
                 }
                 removeSpilledRow(backlog, row, mutations);
                 admitChunks(backlog, Objects.requireNonNull(readDocument(row.documentKey())), row.chunkCount());
             }
         }
-        database.write(mutations);
         backlog.publishAge();
-    }
-
-    /** Half of the capacity is open to large shares, and the other half keeps small workspaces moving beside them. */
-    private int getWorkspaceShare() {
-        return activeCount < capacity.getAsInt() / 2 ? MAX_WORKSPACE_SHARE : MIN_WORKSPACE_SHARE;
-    }
-
-    private boolean hasCapacity(WorkspaceBacklog backlog) {
-        return activeCount < capacity.getAsInt() && backlog.activeCount < getWorkspaceShare();
     }
 
     private @Nullable PendingDocument readDocument(ByteString key) {
@@ -455,8 +498,14 @@ public final class PendingSet {
         }
         backlog.residentDocuments.put(document.getKey(), document);
         admittedChunks.addAll(document.chunks.subList(document.chunks.size() - newCount, document.chunks.size()));
-        backlog.activeCount += newCount;
-        activeCount += newCount;
+        budget.countActiveChunks(backlog, newCount);
+    }
+
+    private void cancelChunks(WorkspaceBacklog backlog, PendingDocument document) {
+        for (PendingChunk chunk : document.chunks) {
+            releaseChunk(backlog, chunk);
+            listener.cancelChunk(chunk);
+        }
     }
 
     private void releaseChunk(WorkspaceBacklog backlog, PendingChunk chunk) {
@@ -465,8 +514,7 @@ public final class PendingSet {
             quarantinedCount--;
             metrics.quarantinedChunks.decrementAndGet();
         } else {
-            backlog.activeCount--;
-            activeCount--;
+            budget.countActiveChunks(backlog, -1);
         }
     }
 

@@ -14,6 +14,11 @@ final class WorkspaceBacklog {
     /** The resident chunks that count against the workspace's share of memory: all but the quarantined ones. */
     int activeCount;
 
+    int maxShare = ResidentBudget.MAX_WORKSPACE_SHARE;
+
+    /** True from a pull that found none of the workspace's vectors until one is stored. */
+    boolean blocked;
+
     long pendingCount;
     long spilledCount;
 
