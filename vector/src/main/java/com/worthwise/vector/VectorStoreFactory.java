@@ -61,7 +61,7 @@ public final class VectorStoreFactory implements StoreFactory {
         int maxCallCount = settings.get(VectorSettings.MAX_CONCURRENT_EMBEDDER_CALLS);
         embedding = new EmbeddingContext(
                 context,
-                new EmbeddingScheduler(embedder, environment, maxCallCount, metrics),
+                new EmbeddingScheduler(embedder, codec, environment, maxCallCount, metrics),
                 codec,
                 ModelIdentity.describeModel(modelName, codec),
                 settings.get(VectorSettings.OWNER_TIMEOUT),

@@ -1,8 +1,10 @@
 package com.worthwise.vector.embedding;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.embedder.Embedder;
 import com.worthwise.embedder.EmbeddingException;
+import com.worthwise.index.VectorCodec;
 import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.Futures;
@@ -13,14 +15,16 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 
 /**
- * Batches the chunks of all replicas of a node into embedder calls, taking from each workspace in turn. Thread-safe; it
- * runs on its callers' threads. Its queue is bounded by the replicas' resident chunks.
+ * Batches the chunks of all replicas of a node into embedder calls, taking from each workspace in turn. Thread-safe. It
+ * decompresses texts, builds requests and quantizes vectors on the worker pool, because a replica's loop limits the
+ * edits of its shard. Its queue is bounded by the replicas' resident chunks.
  *
  * <p>A task is retried until it succeeds or is withdrawn. After a failure that an input may have caused, the batch is
  * divided by workspace and then halved, and a single input that fails waits longer each time. Other failures pause all
@@ -44,6 +48,8 @@ public final class EmbeddingScheduler {
     private final Embedder embedder;
     private final Clock clock;
     private final EventLoop timer;
+    private final Executor workers;
+    private final VectorCodec codec;
     private final VectorMetrics metrics;
     private final ConcurrencyLimit concurrencyLimit;
     private final FairQueue<EmbeddingTask> queue = new FairQueue<>(EmbeddingTask::getWorkspaceKey);
@@ -57,20 +63,38 @@ public final class EmbeddingScheduler {
     private long nextLogMillis = Long.MIN_VALUE;
     private long wakeUpMillis = Long.MAX_VALUE;
 
-    public EmbeddingScheduler(Embedder embedder, NodeEnvironment environment, int maxCallCount, VectorMetrics metrics) {
+    public EmbeddingScheduler(
+            Embedder embedder,
+            VectorCodec codec,
+            NodeEnvironment environment,
+            int maxCallCount,
+            VectorMetrics metrics) {
         this.embedder = embedder;
         this.clock = environment.getClock();
         this.timer = environment.getTimer();
+        this.workers = environment.getWorkerExecutor();
+        this.codec = codec;
         this.metrics = metrics;
         concurrencyLimit = new ConcurrencyLimit(maxCallCount);
     }
 
     void submitTasks(List<EmbeddingTask> tasks) {
+        workers.execute(() -> queueTasks(tasks));
+    }
+
+    private void queueTasks(List<EmbeddingTask> tasks) {
+        for (EmbeddingTask task : tasks) {
+            task.text = task.source.decompressText();
+        }
         synchronized (this) {
             if (queue.isEmpty()) {
                 lingerUntilMillis = clock.getMonotonicMillis() + LINGER_MILLIS;
             }
-            tasks.forEach(queue::addLast);
+            for (EmbeddingTask task : tasks) {
+                if (!task.withdrawn) {
+                    queue.addLast(task);
+                }
+            }
         }
         startCalls();
     }
@@ -89,12 +113,20 @@ public final class EmbeddingScheduler {
             for (EmbeddingTask task : call.tasks) {
                 texts.add(task.text);
             }
-            Futures.handleOnLoop(
-                    embedder.embedTexts(texts),
-                    timer,
-                    vectors -> finishCall(recordSuccess(call, vectors)),
-                    failure -> finishCall(recordFailure(call, failure)));
+            embedder.embedTexts(texts)
+                    .whenComplete((vectors, failure) -> workers.execute(() -> finishCall(
+                            failure == null
+                                    ? recordSuccess(call, encodeVectors(vectors))
+                                    : recordFailure(call, Futures.unwrapFailure(failure)))));
         }
+    }
+
+    private List<ByteString> encodeVectors(List<float[]> vectors) {
+        List<ByteString> codes = new ArrayList<>(vectors.size());
+        for (float[] vector : vectors) {
+            codes.add(UnsafeByteOperations.unsafeWrap(codec.encodeVector(vector)));
+        }
+        return codes;
     }
 
     private synchronized @Nullable Call prepareCall() {
@@ -160,14 +192,14 @@ public final class EmbeddingScheduler {
     }
 
     /** Returns the finished tasks. They stay in flight, so that their clients wait for the vectors. */
-    private synchronized List<EmbeddingTask> recordSuccess(Call call, List<float[]> vectors) {
+    private synchronized List<EmbeddingTask> recordSuccess(Call call, List<ByteString> codes) {
         callCount--;
         successCount++;
         consecutiveFailureCount = 0;
         concurrencyLimit.recordSuccess(call.startMillis, clock.getMonotonicMillis(), call.concurrentCount);
         metrics.concurrencyLimit.set(concurrencyLimit.getLimit());
         for (int index = 0; index < call.tasks.size(); index++) {
-            call.tasks.get(index).vector = vectors.get(index);
+            call.tasks.get(index).code = codes.get(index);
         }
         return call.tasks;
     }

@@ -1,6 +1,7 @@
 package com.worthwise.vector.embedding;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.vector.pending.ChunkText;
 import com.worthwise.vector.pending.PendingChunk;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 final class EmbeddingTask {
     /** The replica that submitted a task. It is called on any thread, and must not block. */
     interface Client {
-        /** Returns finished tasks: each has a {@link #vector}, or was withdrawn during a call that failed. */
+        /** Returns finished tasks: each has a {@link #code}, or was withdrawn during a call that failed. */
         void returnTasks(List<EmbeddingTask> tasks);
 
         /** Reports that the embedder keeps failing for {@code task} alone. The scheduler goes on retrying it. */
@@ -18,7 +19,10 @@ final class EmbeddingTask {
 
     final Client client;
     final PendingChunk chunk;
-    final ByteString text;
+    final ChunkText source;
+
+    /** The decompressed {@link #source}, which is set before the task is queued. */
+    ByteString text = ByteString.EMPTY;
 
     boolean inFlight;
     boolean withdrawn;
@@ -33,12 +37,14 @@ final class EmbeddingTask {
     int confirmedFailureCount;
 
     long successCountAtFailure;
-    float @Nullable [] vector;
 
-    EmbeddingTask(Client client, PendingChunk chunk, ByteString text) {
+    @Nullable
+    ByteString code;
+
+    EmbeddingTask(Client client, PendingChunk chunk, ChunkText source) {
         this.client = client;
         this.chunk = chunk;
-        this.text = text;
+        this.source = source;
     }
 
     ByteString getWorkspaceKey() {

@@ -1,9 +1,8 @@
 package com.worthwise.vector.embedding;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.store.ReplicaHandle;
+import com.worthwise.vector.pending.ChunkText;
 import com.worthwise.vector.pending.PendingChunk;
 import com.worthwise.vector.pending.PendingSet;
 import java.util.ArrayList;
@@ -87,12 +86,16 @@ public final class VectorSupplier {
             if (!chunk.isPending()) {
                 continue;
             }
+            ChunkText text = chunk.getText();
             if (!peers.mayEmbedChunk(chunk)) {
+                if (text != null) {
+                    // This releases the feed's buffer, which a chunk must not retain while it waits for the peers.
+                    text.decompressText();
+                }
                 puller.addChunk(chunk);
                 continue;
             }
             pendingSet.markLevelWithPeers(chunk);
-            ByteString text = chunk.getText();
             if (text == null) {
                 textFetcher.addChunk(chunk);
             } else {
@@ -126,11 +129,10 @@ public final class VectorSupplier {
         for (List<EmbeddingTask> tasks = returnedTasks.poll(); tasks != null; tasks = returnedTasks.poll()) {
             for (EmbeddingTask task : tasks) {
                 submittedTasks.remove(task.chunk);
-                if (task.vector == null) {
+                if (task.code == null) {
                     withdrawnChunks.add(task.chunk);
                 } else {
-                    byte[] code = context.codec().encodeVector(task.vector);
-                    vectors.add(new VectorSink.ChunkVector(task.chunk, UnsafeByteOperations.unsafeWrap(code)));
+                    vectors.add(new VectorSink.ChunkVector(task.chunk, task.code));
                 }
             }
         }

@@ -17,7 +17,7 @@ public final class PendingChunk {
     boolean pending = true;
     boolean quarantined;
 
-    private @Nullable ByteString text;
+    private @Nullable ChunkText text;
     private @Nullable ByteString storedCode;
     private long peerCheckGeneration;
 
@@ -57,11 +57,11 @@ public final class PendingChunk {
         return quarantined;
     }
 
-    public @Nullable ByteString getText() {
+    public @Nullable ChunkText getText() {
         return text;
     }
 
-    void setText(ByteString text) {
+    void setText(ChunkText text) {
         this.text = text;
     }
 

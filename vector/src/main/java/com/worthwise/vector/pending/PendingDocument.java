@@ -1,7 +1,6 @@
 package com.worthwise.vector.pending;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.protocol.ChunkHash;
 import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.Keys;
@@ -84,7 +83,7 @@ public final class PendingDocument {
         for (int index = 0; index < chunkList.getChunkCount() && !chunksWithoutText.isEmpty(); index++) {
             PendingChunk chunk = chunksWithoutText.remove(chunkList.getHash(index));
             if (chunk != null) {
-                chunk.setText(UnsafeByteOperations.unsafeWrap(page.readChunk(chunkList, index)));
+                chunk.setText(new ChunkText(page, chunkList, index));
             }
         }
     }
