@@ -1,6 +1,7 @@
 package com.worthwise.index;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -9,7 +10,7 @@ import java.util.function.IntPredicate;
 
 /**
  * The state of one search of a {@link CodeIndex}. It keeps every entry whose estimate is within a margin of the best
- * {@code resultCount}, as {@code distance << 32 | ordinal of the scanned list << 10 | position}.
+ * {@code resultCount}, as {@code distance << 32 | ordinal among the scanned entries}.
  *
  * <p>The scan only appends to a buffer. From time to time the buffer is sorted, the filter is evaluated for the best
  * entries alone, and the bound on the distance is tightened. So the filter, which costs cache misses, sees few entries
@@ -30,15 +31,18 @@ final class CandidateCollector {
 
     private static final int BASE_SHORTLIST_SIZE = 2000;
     private static final int SHORTLIST_SIZE_PER_RESULT = 10;
-    private static final int POSITION_BITS = 10;
 
     private final QueryVector query;
     private final int resultCount;
     private final int sampleCount;
     private final IntPredicate filter;
     private final int marginDistance;
-    private final long[] distances = new long[1 << POSITION_BITS];
     private final List<CodeList> scannedLists = new ArrayList<>();
+
+    /** For each scanned list, the ordinal of its first entry. */
+    private final IntArrayList firstOrdinals = new IntArrayList();
+
+    private long[] distances = {};
 
     /** The best entries that pass the filter, at most {@link #sampleCount}, in ascending order. */
     private LongArrayList best = new LongArrayList();
@@ -61,12 +65,18 @@ final class CandidateCollector {
         marginDistance = query.convertToDistance(COLLECTION_MARGIN * query.getStandardError());
     }
 
-    /** {@code list} has at most 1,024 entries. */
     void scanList(CodeList list) {
         int size = list.getSize();
+        if (size == 0) {
+            return;
+        }
+        if (distances.length < size) {
+            distances = new long[Kernels.roundUpToGroup(size)];
+        }
         KernelSelection.getQueryKernels()
                 .computeQueryDistances(list.getCodes(), size, query.getCoarseWords(), distances);
-        int firstReference = scannedLists.size() << POSITION_BITS;
+        int firstReference = scannedCount;
+        firstOrdinals.add(scannedCount);
         scannedLists.add(list);
         scannedCount += size;
         long maxDistance = Math.max(maxContenderDistance, maxReserveDistance);
@@ -88,7 +98,9 @@ final class CandidateCollector {
      */
     boolean hasConverged(int listCount, double remainingRatio) {
         mergeContenders();
-        int firstReference = (scannedLists.size() - listCount) << POSITION_BITS;
+        int firstReference = listCount == 0 || listCount > firstOrdinals.size()
+                ? 0
+                : firstOrdinals.getInt(firstOrdinals.size() - listCount);
         int foundCount = 0;
         for (int index = 0; index < best.size(); index++) {
             foundCount += (int) best.getLong(index) >= firstReference ? 1 : 0;
@@ -158,18 +170,17 @@ final class CandidateCollector {
     }
 
     private int getEntryId(long candidate) {
-        return getList(candidate).getEntryId(getPosition(candidate));
+        int listIndex = findListIndex(candidate);
+        return scannedLists.get(listIndex).getEntryId((int) candidate - firstOrdinals.getInt(listIndex));
     }
 
     private int hashSignCode(long candidate) {
-        return Arrays.hashCode(getList(candidate).readCode(getPosition(candidate)));
+        int listIndex = findListIndex(candidate);
+        return Arrays.hashCode(scannedLists.get(listIndex).readCode((int) candidate - firstOrdinals.getInt(listIndex)));
     }
 
-    private CodeList getList(long candidate) {
-        return scannedLists.get((int) candidate >>> POSITION_BITS);
-    }
-
-    private static int getPosition(long candidate) {
-        return (int) candidate & ((1 << POSITION_BITS) - 1);
+    private int findListIndex(long candidate) {
+        int index = Arrays.binarySearch(firstOrdinals.elements(), 0, firstOrdinals.size(), (int) candidate);
+        return index >= 0 ? index : -index - 2;
     }
 }

@@ -1,13 +1,11 @@
 package com.worthwise.index;
 
+import static com.worthwise.index.CentroidRouter.NO_CLUSTER;
+
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Iterator;
-import java.util.LinkedHashSet;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.IntPredicate;
 
 /**
@@ -19,22 +17,21 @@ import java.util.function.IntPredicate;
  * every stage of its construction, and follows the data without retraining.
  */
 public final class CodeIndex {
-    private static final int MAX_LIST_SIZE = 512;
-    private static final int MIN_CLUSTER_SIZE = 32;
+    private static final int UNCLUSTERED_LIST_SIZE = 512;
     private static final int MIN_PLAN_SIZE = 64;
-    private static final int MAX_PLAN_SIZE = 8192;
+    private static final int MAX_PLAN_SIZE = 16_384;
     private static final int NO_LIST = Integer.MAX_VALUE;
 
     private static final int BOOKKEEPING_BYTES_PER_ENTRY = 12;
 
     private final int wordCount;
     private final int clusteringThreshold;
-    private final Centroids centroids;
+    private final CentroidRouter router;
     private final List<CodeList> unclusteredLists = new ArrayList<>();
-    private final List<CodeList> clusters = new ArrayList<>();
+    private final Clusters clusters;
     private final IntArrayList freeEntryIds = new IntArrayList();
 
-    /** By entry ID: a cluster index, the bitwise complement of the index of an unclustered list, or NO_LIST. */
+    /** By entry ID: a cluster ID, the bitwise complement of the index of an unclustered list, or NO_LIST. */
     private final IntArrayList listIndexes = new IntArrayList();
 
     private int unclusteredCount;
@@ -42,16 +39,20 @@ public final class CodeIndex {
     /** How many entries are due to be reassigned: one for each that was clustered. */
     private long refinementCredit;
 
-    private int refinementIndex;
+    private int lastRefinedClusterId;
 
-    /** The clusters to refine first, because they were split or are depleted. */
-    private final Set<Integer> priorityClusters = new LinkedHashSet<>();
+    /** The clusters to refine first, because they are full or depleted. */
+    private final BitSet priorityClusterIds = new BitSet(0);
+
+    /** The entries that were removed since the last plan was created. Their IDs may have been reused. */
+    private final BitSet removedEntryIds = new BitSet(0);
 
     /** Creates an empty index that clusters its entries once it has {@code clusteringThreshold} of them. */
     public CodeIndex(VectorCodec codec, int clusteringThreshold) {
         this.wordCount = codec.getWordsPerPlane();
         this.clusteringThreshold = clusteringThreshold;
-        this.centroids = new Centroids(codec);
+        router = new CentroidRouter(codec);
+        clusters = new Clusters(codec);
     }
 
     /** Returns the approximate heap bytes of one entry, unused list capacity included. */
@@ -68,10 +69,6 @@ public final class CodeIndex {
         return unclusteredCount;
     }
 
-    public int getClusterCount() {
-        return clusters.size();
-    }
-
     /** Adds a result of {@link VectorCodec#readSignCode} and returns its ID. IDs are dense, and reused after removal. */
     public int addEntry(long[] signCode) {
         int entryId = freeEntryIds.isEmpty() ? listIndexes.size() : freeEntryIds.popInt();
@@ -86,60 +83,70 @@ public final class CodeIndex {
         int listIndex = listIndexes.getInt(entryId);
         detachEntry(entryId);
         freeEntryIds.add(entryId);
-        if (listIndex >= 0 && clusters.get(listIndex).getSize() < MIN_CLUSTER_SIZE) {
-            priorityClusters.add(listIndex);
+        removedEntryIds.set(entryId);
+        if (listIndex >= 0 && clusters.getMembers(listIndex).getSize() < Clusters.MIN_SIZE) {
+            priorityClusterIds.set(listIndex);
         }
     }
 
     /** Returns true if {@link #planMaintenance} has work to do. */
     public boolean needsMaintenance() {
-        boolean refinementDue = refinementCredit >= MAX_LIST_SIZE && !clusters.isEmpty();
-        return !priorityClusters.isEmpty()
-                || ((unclusteredCount >= MIN_PLAN_SIZE || refinementDue) && getEntryCount() >= clusteringThreshold);
+        return !priorityClusterIds.isEmpty()
+                || ((unclusteredCount >= MIN_PLAN_SIZE || isRefinementDue()) && getEntryCount() >= clusteringThreshold);
     }
 
     /**
-     * Selects some entries for {@link MaintenancePlan#computeMoves} and then {@link #applyMaintenance}. At most one plan
-     * may be in use at a time.
+     * Copies some entries into a plan. The caller runs its tasks and passes it to {@link #applyMaintenance} before it
+     * creates the next one, or else discards this index.
      */
     public MaintenancePlan planMaintenance() {
+        removedEntryIds.clear();
+        MaintenancePlan plan = new MaintenancePlan(router);
         // Small relative to the index, because the plan does not see the splits that it causes.
-        int planSize = Math.clamp(clusters.size() * 16L, MIN_PLAN_SIZE, MAX_PLAN_SIZE);
-        MaintenancePlan plan = new MaintenancePlan(centroids);
+        int planSize = Math.clamp(getClusteredCount() / 4, MIN_PLAN_SIZE, MAX_PLAN_SIZE);
         int plannedCount = 0;
-        for (Iterator<Integer> split = priorityClusters.iterator(); split.hasNext() && plannedCount < planSize; ) {
-            plannedCount += planRefinement(split.next(), plan);
+        for (int clusterId = priorityClusterIds.nextSetBit(0);
+                clusterId >= 0 && plannedCount < planSize;
+                clusterId = priorityClusterIds.nextSetBit(clusterId + 1)) {
+            plannedCount += planRefinement(clusterId, plan);
         }
-        int clusterableCount = getEntryCount() >= clusteringThreshold ? unclusteredCount : 0;
-        for (int index = clusterableCount - 1; index >= 0 && plannedCount < planSize; index--, plannedCount++) {
-            CodeList list = unclusteredLists.get(index / MAX_LIST_SIZE);
-            long[] signCode = list.readCode(index % MAX_LIST_SIZE);
-
-            plan.moves.add(new MaintenancePlan.Move(list.getEntryId(index % MAX_LIST_SIZE), signCode, -1));
+        int listCount = getEntryCount() >= clusteringThreshold ? unclusteredLists.size() : 0;
+        for (int index = listCount - 1; index >= 0 && plannedCount < planSize; index--) {
+            CodeList entries = unclusteredLists.get(index).copyList();
+            if (getClusteredCount() == 0) {
+                plan.refinements.add(new MaintenancePlan.Refinement(NO_CLUSTER, entries));
+            } else {
+                plan.assignments.add(new MaintenancePlan.Assignment(entries, NO_CLUSTER, null));
+            }
+            plannedCount += entries.getSize();
         }
-        for (int count = 0;
-                count < clusters.size() && plannedCount < planSize && refinementCredit >= MAX_LIST_SIZE;
-                count++) {
-            refinementIndex = (refinementIndex + 1) % clusters.size();
-            int refinedCount = planRefinement(refinementIndex, plan);
-            refinementCredit -= refinedCount;
-            plannedCount += refinedCount;
+        for (int count = 0; count < clusters.getIdCount() && plannedCount < planSize && isRefinementDue(); count++) {
+            lastRefinedClusterId = (lastRefinedClusterId + 1) % clusters.getIdCount();
+            if (router.hasCentroid(lastRefinedClusterId) && !priorityClusterIds.get(lastRefinedClusterId)) {
+                int refinedCount = planRefinement(lastRefinedClusterId, plan);
+                refinementCredit -= refinedCount;
+                plannedCount += refinedCount;
+            }
         }
         return plan;
     }
 
     /** Applies the parts of {@code plan} that changes since its creation have left valid. */
     public void applyMaintenance(MaintenancePlan plan) {
-
-        plan.refinedClusters.forEach(priorityClusters::remove);
-        for (MaintenancePlan.Move move : plan.moves) {
-            applyMove(move);
+        for (MaintenancePlan.Refinement refinement : plan.refinements) {
+            if (refinement.clusterId() != NO_CLUSTER) {
+                priorityClusterIds.clear(refinement.clusterId());
+            }
         }
-        for (int clusterIndex : new TreeSet<>(plan.refinedClusters).reversed()) {
-            if (clusters.get(clusterIndex).getSize() < MIN_CLUSTER_SIZE) {
-                dissolveCluster(clusterIndex);
-            } else {
-                centroids.setCentroid(clusterIndex, clusters.get(clusterIndex).readCodes());
+        for (MaintenancePlan.Assignment assignment : plan.assignments) {
+            if (assignment.centroid() != null) {
+                clusters.setCentroid(assignment.clusterId(), assignment.centroid());
+            }
+        }
+        for (MaintenancePlan.Assignment assignment : plan.assignments) {
+            // Backwards, because a list finds and removes its last entry fastest.
+            for (int position = assignment.entries().getSize() - 1; position >= 0; position--) {
+                applyMove(assignment, position);
             }
         }
     }
@@ -153,23 +160,23 @@ public final class CodeIndex {
      * lower recall.
      */
     public Shortlist findCandidates(QueryVector query, int resultCount, IntPredicate filter) {
-        CandidateCollector collector = new CandidateCollector(query, resultCount, filter, !clusters.isEmpty());
+        CandidateCollector collector = new CandidateCollector(query, resultCount, filter, getClusteredCount() > 0);
         unclusteredLists.forEach(collector::scanList);
-        ProbeOrder order = new ProbeOrder(query, centroids, clusters);
+        ProbeOrder order = new ProbeOrder(query, clusters);
         int probeCount = 0;
-        for (int limit = order.getMinProbeCount(); probeCount < clusters.size(); limit += limit / 4) {
-            for (; probeCount < Math.min(limit, clusters.size()); probeCount++) {
+        for (int limit = order.getMinProbeCount(); probeCount < clusters.getIdCount(); limit += limit / 4) {
+            for (; probeCount < Math.min(limit, clusters.getIdCount()); probeCount++) {
                 collector.scanList(order.getCluster(probeCount));
             }
             if (collector.hasConverged(probeCount / 2, order.computeRemainingRatio(probeCount, probeCount / 2))) {
                 break;
             }
         }
-        return collector.createShortlist(probeCount == clusters.size());
+        return collector.createShortlist(probeCount == clusters.getIdCount());
     }
 
     private void addUnclusteredEntry(int entryId, long[] signCode) {
-        if (unclusteredLists.isEmpty() || unclusteredLists.getLast().getSize() == MAX_LIST_SIZE) {
+        if (unclusteredLists.isEmpty() || unclusteredLists.getLast().getSize() == UNCLUSTERED_LIST_SIZE) {
             unclusteredLists.add(new CodeList(wordCount));
         }
         unclusteredLists.getLast().addEntry(entryId, signCode);
@@ -188,13 +195,8 @@ public final class CodeIndex {
         return signCode;
     }
 
-    private void addClusteredEntry(int clusterIndex, int entryId, long[] signCode) {
-        clusters.get(clusterIndex).addEntry(entryId, signCode);
-        listIndexes.set(entryId, clusterIndex);
-    }
-
     private CodeList getList(int listIndex) {
-        return listIndex >= 0 ? clusters.get(listIndex) : unclusteredLists.get(~listIndex);
+        return listIndex >= 0 ? clusters.getMembers(listIndex) : unclusteredLists.get(~listIndex);
     }
 
     private void detachEntry(int entryId) {
@@ -215,73 +217,48 @@ public final class CodeIndex {
         }
     }
 
+    private int getClusteredCount() {
+        return getEntryCount() - unclusteredCount;
+    }
+
+    private boolean isRefinementDue() {
+        return refinementCredit >= Clusters.SPLIT_SIZE && getClusteredCount() > 0;
+    }
+
     /** Plans one step of Lloyd's algorithm for one cluster, and returns its size. */
-    private int planRefinement(int clusterIndex, MaintenancePlan plan) {
-        CodeList cluster = clusters.get(clusterIndex);
-        for (int position = 0; position < cluster.getSize(); position++) {
-            plan.moves.add(
-                    new MaintenancePlan.Move(cluster.getEntryId(position), cluster.readCode(position), clusterIndex));
-        }
-        plan.refinedClusters.add(clusterIndex);
-        return cluster.getSize();
+    private int planRefinement(int clusterId, MaintenancePlan plan) {
+        CodeList members = clusters.getMembers(clusterId).copyList();
+        plan.refinements.add(new MaintenancePlan.Refinement(clusterId, members));
+        return members.getSize();
     }
 
-    private void applyMove(MaintenancePlan.Move move) {
-        int listIndex = listIndexes.getInt(move.entryId());
-        CodeList source = listIndex == NO_LIST ? null : getList(listIndex);
-        if (source == null || !Arrays.equals(source.readCode(source.findEntry(move.entryId())), move.signCode())) {
+    private void applyMove(MaintenancePlan.Assignment assignment, int position) {
+        int entryId = assignment.entries().getEntryId(position);
+        int sourceIndex = listIndexes.getInt(entryId);
+        int targetId = assignment.targetIds()[position];
+        if (removedEntryIds.get(entryId) || (sourceIndex >= 0 && sourceIndex == targetId)) {
             return;
         }
-        if (listIndex < 0) {
+        if (assignment.clusterId() != NO_CLUSTER
+                && clusters.getMembers(targetId).getSize() >= 2 * Clusters.SPLIT_SIZE) {
+            // Otherwise near-duplicates would gather in one cluster again after each split.
+            targetId = assignment.clusterId();
+        }
+        detachEntry(entryId);
+        long[] signCode = assignment.entries().readCode(position);
+        if (targetId == NO_CLUSTER) {
+            addUnclusteredEntry(entryId, signCode);
+            return;
+        }
+        CodeList target = clusters.getMembers(targetId);
+        target.addEntry(entryId, signCode);
+        listIndexes.set(entryId, targetId);
+        // Only a new entry causes further work, so maintenance terminates.
+        if (sourceIndex < 0) {
             refinementCredit = Math.min(refinementCredit + 1, getEntryCount());
-        } else if (clusters.get(move.clusterIndex()).getSize() >= MAX_LIST_SIZE - 1) {
-            // Only a new entry may cause a split, or near-duplicates could move and split forever.
-            return;
-        }
-        if (clusters.isEmpty()) {
-            clusters.add(new CodeList(wordCount));
-            centroids.setCentroid(0, List.of(move.signCode()));
-        }
-        detachEntry(move.entryId());
-        addClusteredEntry(move.clusterIndex(), move.entryId(), move.signCode());
-        if (clusters.get(move.clusterIndex()).getSize() >= MAX_LIST_SIZE) {
-            splitCluster(move.clusterIndex());
-        }
-    }
-
-    /** Replaces a cluster by two. The next plans move the members that are now nearer to a third. */
-    private void splitCluster(int firstIndex) {
-        CodeList parent = clusters.set(firstIndex, new CodeList(wordCount));
-        int secondIndex = clusters.size();
-        clusters.add(new CodeList(wordCount));
-        List<long[]> members = parent.readCodes();
-        boolean[] inSecond = centroids.divideMembers(members);
-        for (int position = 0; position < members.size(); position++) {
-            addClusteredEntry(
-                    inSecond[position] ? secondIndex : firstIndex, parent.getEntryId(position), members.get(position));
-        }
-        for (int clusterIndex : List.of(firstIndex, secondIndex)) {
-            centroids.setCentroid(clusterIndex, clusters.get(clusterIndex).readCodes());
-            priorityClusters.add(clusterIndex);
-        }
-    }
-
-    private void dissolveCluster(int clusterIndex) {
-        CodeList dissolved = clusters.get(clusterIndex);
-        CodeList moved = clusters.getLast();
-        clusters.set(clusterIndex, moved);
-        clusters.removeLast();
-        centroids.removeCentroid(clusterIndex);
-
-        priorityClusters.remove(clusterIndex);
-        if (priorityClusters.remove(clusters.size()) && clusterIndex < clusters.size()) {
-            priorityClusters.add(clusterIndex);
-        }
-        for (int position = 0; position < moved.getSize(); position++) {
-            listIndexes.set(moved.getEntryId(position), clusterIndex);
-        }
-        for (int position = 0; position < dissolved.getSize(); position++) {
-            addUnclusteredEntry(dissolved.getEntryId(position), dissolved.readCode(position));
+            if (target.getSize() >= Clusters.SPLIT_SIZE) {
+                priorityClusterIds.set(targetId);
+            }
         }
     }
 }

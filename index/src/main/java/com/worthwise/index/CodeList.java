@@ -1,11 +1,12 @@
 package com.worthwise.index;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
+import java.util.function.IntUnaryOperator;
 
 /** Sign codes with their entry IDs, in no particular order, interleaved as {@link Kernels} reads them. */
 final class CodeList {
+    private static final int MAX_BYTE_COUNT = 255;
+
     private final int wordCount;
     private long[] codes = {};
     private int[] entryIds = {};
@@ -51,12 +52,44 @@ final class CodeList {
         return signCode;
     }
 
-    List<long[]> readCodes() {
-        List<long[]> signCodes = new ArrayList<>(size);
-        for (int position = 0; position < size; position++) {
-            signCodes.add(readCode(position));
+    CodeList copyList() {
+        CodeList copy = new CodeList(wordCount);
+        copy.codes = codes.clone();
+        copy.entryIds = entryIds.clone();
+        copy.size = size;
+        return copy;
+    }
+
+    CodeList copyRange(int startPosition, int endPosition) {
+        return copyEntries(endPosition - startPosition, index -> startPosition + index);
+    }
+
+    /** Returns a list of {@code count} entries. {@code getPosition} maps each of its positions to one of this list. */
+    CodeList copyEntries(int count, IntUnaryOperator getPosition) {
+        CodeList copy = new CodeList(wordCount);
+        copy.size = count;
+        copy.resizeArrays();
+        for (int index = 0; index < count; index++) {
+            copy.copyEntry(this, getPosition.applyAsInt(index), index);
         }
-        return signCodes;
+        return copy;
+    }
+
+    /** Returns, for each coordinate, the sum of the entries' signs as +1 or -1. */
+    float[] sumSigns() {
+        float[] sums = new float[wordCount * Long.SIZE];
+        long[] words = new long[Math.min(size, MAX_BYTE_COUNT)];
+        for (int start = 0; start < size; start += words.length) {
+            int count = Math.min(size - start, words.length);
+            for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
+                for (int index = 0; index < count; index++) {
+                    words[index] =
+                            codes[Kernels.getWordOffset(start + index, wordCount) + wordIndex * Kernels.GROUP_SIZE];
+                }
+                addSigns(words, count, sums, wordIndex * Long.SIZE);
+            }
+        }
+        return sums;
     }
 
     /** Returns the position of {@code entryId}, which must be in this list. */
@@ -71,15 +104,37 @@ final class CodeList {
     /** Moves the last entry to {@code position}. */
     void removeEntry(int position) {
         size--;
-        entryIds[position] = entryIds[size];
-        writeCode(position, readCode(size));
-        if (entryIds.length > size + size / 4 + 4 * Kernels.GROUP_SIZE) {
+        copyEntry(this, size, position);
+        if (entryIds.length > size + size / 8 + 2 * Kernels.GROUP_SIZE) {
             resizeArrays();
         }
     }
 
+    private static void addSigns(long[] words, int count, float[] sums, int offset) {
+        for (int shift = 0; shift < Byte.SIZE; shift++) {
+            // Eight one-byte counters of set bits, in coordinate order.
+            long counters = 0;
+            for (int index = 0; index < count; index++) {
+                counters += (words[index] >>> shift) & BitPlanes.LOWEST_BIT_OF_EACH_BYTE;
+            }
+            for (int byteIndex = 0; byteIndex < Long.BYTES; byteIndex++) {
+                int setCount = (int) (counters >>> (byteIndex * Byte.SIZE)) & 0xFF;
+                sums[offset + shift * Long.BYTES + byteIndex] += (float) (2 * setCount - count);
+            }
+        }
+    }
+
+    private void copyEntry(CodeList source, int sourcePosition, int position) {
+        entryIds[position] = source.entryIds[sourcePosition];
+        int sourceOffset = Kernels.getWordOffset(sourcePosition, wordCount);
+        int offset = Kernels.getWordOffset(position, wordCount);
+        for (int index = 0; index < wordCount * Kernels.GROUP_SIZE; index += Kernels.GROUP_SIZE) {
+            codes[offset + index] = source.codes[sourceOffset + index];
+        }
+    }
+
     private void resizeArrays() {
-        int capacity = Kernels.roundUpToGroup(size + size / 8 + Kernels.GROUP_SIZE);
+        int capacity = Kernels.roundUpToGroup(size + size / 12 + 1);
         entryIds = Arrays.copyOf(entryIds, capacity);
         codes = Arrays.copyOf(codes, capacity * wordCount);
     }

@@ -1,7 +1,6 @@
 package com.worthwise.index;
 
 import java.util.Arrays;
-import java.util.List;
 
 /** The clusters in descending order of their centroids' scores for one query. */
 final class ProbeOrder {
@@ -11,7 +10,7 @@ final class ProbeOrder {
     /** The density of results is assumed to fall by a factor of e for each such decrease of the centroid's score. */
     private static final double SCORE_DECAY = 0.04;
 
-    private final List<CodeList> clusters;
+    private final Clusters clusters;
     private final long[] order;
 
     /** For each rank, the relative number of results expected in the clusters from that rank on. */
@@ -19,13 +18,13 @@ final class ProbeOrder {
 
     private final int tiedCount;
 
-    ProbeOrder(QueryVector query, Centroids centroids, List<CodeList> clusters) {
+    ProbeOrder(QueryVector query, Clusters clusters) {
         this.clusters = clusters;
-        float[] scores = new float[clusters.size()];
+        float[] scores = new float[clusters.getIdCount()];
         order = new long[scores.length];
         for (int clusterIndex = 0; clusterIndex < scores.length; clusterIndex++) {
-            scores[clusterIndex] = centroids.scoreCentroid(clusterIndex, query);
-            order[clusterIndex] = Centroids.packRanked(-scores[clusterIndex], clusterIndex);
+            scores[clusterIndex] = clusters.scoreCentroid(clusterIndex, query);
+            order[clusterIndex] = Ranking.packRanked(-scores[clusterIndex], clusterIndex);
         }
         Arrays.sort(order);
         remainingWeights = new double[order.length + 1];
@@ -40,7 +39,7 @@ final class ProbeOrder {
     }
 
     CodeList getCluster(int rank) {
-        return clusters.get((int) order[rank]);
+        return clusters.getMembers((int) order[rank]);
     }
 
     /**

@@ -13,14 +13,22 @@ public final class QueryVector {
         this.coarsePlanes = coarsePlanes;
         maxCoarseProduct = coarsePlanes.getMaxInnerProduct(1);
         int dimensions = coarsePlanes.getWordsPerPlane() * Long.SIZE;
-        // After the rotation, the inner product of a unit vector with its own signs is close to sqrt(2 * d / pi).
-        signScale = coarsePlanes.scale() / (float) Math.sqrt(2 * dimensions / Math.PI);
+        signScale = coarsePlanes.scale() / computeSignProduct(dimensions);
         standardError = (float) Math.sqrt((Math.PI / 2 - 1) / dimensions);
     }
 
     /** Returns the cosine similarity, from -1 to 1, to the vector whose code is at {@code offset}. */
     public float scoreCode(byte[] code, int offset) {
         return Math.clamp(scorer.scoreCode(code, offset), -1f, 1f);
+    }
+
+    /** Returns the typical inner product of a rotated unit vector with its own signs. */
+    static float computeSignProduct(int dimensions) {
+        return (float) Math.sqrt(2 * dimensions / Math.PI);
+    }
+
+    VectorCodec.CodeScorer getScorer() {
+        return scorer;
     }
 
     long[] getCoarseWords() {

@@ -168,7 +168,7 @@ class CodeIndexTest {
             Set<Integer> found = new HashSet<>(findNearest(query, resultCount, filter));
             foundCount += entries.entrySet().stream()
                     .filter(entry -> filter.test(entry.getKey()))
-                    .mapToLong(entry -> Centroids.packRanked(
+                    .mapToLong(entry -> Ranking.packRanked(
                             -TestVectors.computeInnerProduct(query, entry.getValue().vector), entry.getKey()))
                     .sorted()
                     .limit(resultCount)

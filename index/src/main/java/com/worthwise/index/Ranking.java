@@ -1,0 +1,12 @@
+package com.worthwise.index;
+
+/** Sorts values together with their indexes, as primitive longs. */
+final class Ranking {
+    private Ranking() {}
+
+    /** Returns a number that sorts by {@code value}, with {@code index} in its lower half. */
+    static long packRanked(float value, int index) {
+        int bits = Float.floatToRawIntBits(value);
+        return (long) (bits ^ ((bits >> 31) >>> 1)) << Integer.SIZE | index;
+    }
+}
