@@ -9,7 +9,6 @@ import com.worthwise.protocol.message.Assignment;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.ShardDescriptor;
 import com.worthwise.protocol.message.ShardTransition;
-import com.worthwise.protocol.message.StoreReplicaStatus;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcMethod;
@@ -20,6 +19,9 @@ import java.util.concurrent.CompletableFuture;
 /** The parts of a controller leader that follow the cluster, for operations and status reports to read. */
 record ClusterObserver(
         LeaderContext context, NodeRegistry registry, PartitionTracker partitions, TrackedGroup controllerGroup) {
+    /** The progress of a replica that has copied its rows, and is not yet ready for the cut-over. */
+    static final float CATCH_UP_PROGRESS = 0.75f;
+
     static ClusterObserver createObserver(LeaderContext context) {
         return new ClusterObserver(
                 context,
@@ -59,9 +61,11 @@ record ClusterObserver(
                 .map(registry::findStoreReplica)
                 .mapToDouble(report -> report == null
                         ? 0
-                        : report.status().getState() == StoreReplicaStatus.State.COPYING
-                                ? report.status().getCopyProgress()
-                                : 1)
+                        : switch (report.status().getState()) {
+                            case COPYING -> CATCH_UP_PROGRESS * report.status().getCopyProgress();
+                            case CATCHING_UP -> CATCH_UP_PROGRESS;
+                            default -> 1;
+                        })
                 .average()
                 .orElse(1);
     }

@@ -39,7 +39,9 @@ public final class ControlSettings {
             "30s",
             "Time without a joined or removed node after which shards are split to spread evenly over the nodes.");
     public static final Setting<Duration> LOAD_WINDOW = Setting.ofDuration(
-            "balance.load_window", "1m", "Time constant of the moving averages that automatic splits by load use.");
+            "balance.load_window",
+            "10s",
+            "Time constant of the moving averages of a store replica's load and growth. That of a log partition's writes is three times as long.");
     public static final Setting<Duration> STALL_TIMEOUT = Setting.ofDuration(
             "operation.stall_timeout",
             "5m",
@@ -55,13 +57,17 @@ public final class ControlSettings {
             "4GiB",
             "Free disk space, at most a tenth of the disk, that a new replica must leave. Replicas move off a node with less.");
     public static final Setting<Long> MAX_SHARD_CHUNKS = Setting.ofLong(
-            "shard.max_chunks", 4_000_000, 1, Long.MAX_VALUE, "Number of chunks above which a store shard is split.");
-    public static final Setting<Long> MAX_SHARD_REQUESTS_PER_SECOND = Setting.ofLong(
-            "shard.max_requests_per_second",
-            15_000,
+            "shard.max_chunks",
+            4_000_000,
             1,
             Long.MAX_VALUE,
-            "Average changes and reads per second of a store replica above which its shard is split.");
+            "Number of chunks above which a store shard is split. A shard that grows much faster than the others is split earlier.");
+    public static final Setting<Integer> MAX_SHARD_BUSY_PERCENT = Setting.ofInteger(
+            "shard.max_busy_percent",
+            70,
+            1,
+            1_000_000,
+            "Percentage of the time for which a store replica may apply changes before its shard is split. From half of this, reads included, a shard is also split if a replica has twice the load of the mean node.");
     public static final Setting<Long> MAX_PARTITION_BYTES = Setting.ofSize(
             "partition.max_bytes", "32GiB", "Size above which a log partition with several workspaces is split.");
     public static final Setting<Long> MAX_PARTITION_WRITES_PER_SECOND = Setting.ofLong(
@@ -90,23 +96,24 @@ public final class ControlSettings {
             MAX_COPIES_PER_NODE,
             MIN_FREE_DISK,
             MAX_SHARD_CHUNKS,
-            MAX_SHARD_REQUESTS_PER_SECOND,
+            MAX_SHARD_BUSY_PERCENT,
             MAX_PARTITION_BYTES,
             MAX_PARTITION_WRITES_PER_SECOND,
             HOT_WORKSPACE_WRITES_PER_SECOND);
 
     private ControlSettings() {}
 
-    static PlannerLimits readLimits(Settings settings) {
+    public static PlannerLimits readLimits(Settings settings) {
         return new PlannerLimits(
                 settings.get(MAX_SHARD_CHUNKS),
-                settings.get(MAX_SHARD_REQUESTS_PER_SECOND),
+                settings.get(MAX_SHARD_BUSY_PERCENT) * 10_000L,
                 settings.get(MAX_PARTITION_BYTES),
                 settings.get(MAX_PARTITION_WRITES_PER_SECOND),
                 settings.get(HOT_WORKSPACE_WRITES_PER_SECOND),
                 settings.get(MAX_COPIES_PER_NODE),
                 settings.get(MIN_FREE_DISK),
                 settings.get(FAILURE_TIMEOUT).toMillis(),
-                settings.get(STALL_TIMEOUT).toMillis());
+                settings.get(STALL_TIMEOUT).toMillis(),
+                settings.get(LOAD_WINDOW).toMillis());
     }
 }

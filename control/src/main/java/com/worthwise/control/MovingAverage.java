@@ -4,6 +4,7 @@ package com.worthwise.control;
 final class MovingAverage {
     private final double windowMillis;
     private double value;
+    private double sampledWeight;
     private long updateMillis;
 
     MovingAverage(long windowMillis, long nowMillis) {
@@ -12,11 +13,18 @@ final class MovingAverage {
     }
 
     void addSample(long rate, long nowMillis) {
-        value += ((double) rate - value) * Math.min(1, (double) (nowMillis - updateMillis) / windowMillis);
+        double weight = Math.min(1, (double) (nowMillis - updateMillis) / windowMillis);
+        value += ((double) rate - value) * weight;
+        sampledWeight += (1 - sampledWeight) * weight;
         updateMillis = nowMillis;
     }
 
     double getValue() {
         return value;
+    }
+
+    /** Returns the average of the samples alone, without the bias towards the initial 0. */
+    long getUnbiasedValue() {
+        return sampledWeight == 0 ? 0 : Math.round(value / sampledWeight);
     }
 }

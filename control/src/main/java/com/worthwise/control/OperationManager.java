@@ -81,7 +81,9 @@ final class OperationManager {
                 .setSplit(SplitProgress.newBuilder()
                         .setStore(step.store())
                         .setRange(range)
-                        .setWorkspaceKey(step.workspaceKey()));
+                        .setWorkspaceKey(step.workspaceKey())
+                        .setPartCount(step.partCount())
+                        .setWorkShare((float) step.workShare()));
         record.getStatusBuilder().setOperationId("split-" + context.createRandomId());
         return startOperation(record);
     }

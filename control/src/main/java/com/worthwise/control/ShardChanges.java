@@ -69,24 +69,18 @@ final class ShardChanges {
 
     CompletableFuture<PartitionDescriptor> prepareSplit(Step.SplitShard step) {
         ShardDescriptor source = step.shard();
-        KeyRange lower = KeyRanges.createRange(source.getRange().getStartKey(), step.splitKey());
-        KeyRange upper =
-                KeyRanges.createRange(step.splitKey(), source.getRange().getEndKey());
-        return context.allocateIds(2, partitions.getHighestKnownId())
-                .thenCompose(firstId -> prepareTransition(
-                        step,
-                        source,
-                        List.of(
-                                createShard(
-                                        source.getStore(),
-                                        firstId,
-                                        lower,
-                                        context.createReplicas(step.lowerAddresses())),
-                                createShard(
-                                        source.getStore(),
-                                        firstId + 1,
-                                        upper,
-                                        context.createReplicas(step.upperAddresses())))));
+        return context.allocateIds(step.parts().size(), partitions.getHighestKnownId())
+                .thenCompose(firstId -> {
+                    List<ShardDescriptor> targets = new ArrayList<>();
+                    for (Step.SplitPart part : step.parts()) {
+                        targets.add(createShard(
+                                source.getStore(),
+                                firstId + targets.size(),
+                                part.range(),
+                                context.createReplicas(part.addresses())));
+                    }
+                    return prepareTransition(step, source, targets);
+                });
     }
 
     /** Asks the replicas themselves first, because a heartbeat can predate a restart or the loss of a disk. */

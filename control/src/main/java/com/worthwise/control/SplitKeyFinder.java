@@ -21,15 +21,12 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
-/** Asks store replicas for the key that halves a workspace, a shard or a partition. Methods throw UNAVAILABLE. */
+/** Asks store replicas for the keys that divide a workspace, a shard or a partition. Methods throw UNAVAILABLE. */
 final class SplitKeyFinder {
     private static final Duration SEARCH_TIMEOUT = Duration.ofMinutes(1);
-    /** A shard is split before a workspace, not inside it, if the workspace holds at most this share of the shard. */
-    private static final double SMALL_WORKSPACE_SHARE = 0.125;
 
     private final ClusterObserver cluster;
     private final SplitProgress split;
@@ -57,47 +54,36 @@ final class SplitKeyFinder {
                 || (split.getStore() != Role.LOG && listShards().size() > 1);
     }
 
-    /** Returns the key, or empty if the range cannot be divided. */
-    CompletableFuture<Optional<ByteString>> findSplitKey() {
+    /** Returns the keys, or none if the range cannot be divided. */
+    CompletableFuture<List<ByteString>> findSplitKeys() {
         if (minVersion < 0) {
             return cluster.partitions().readPartition(getPartition()).thenCompose(response -> {
                 minVersion = response.getAppliedVersion();
-                return findSplitKey();
+                return findSplitKeys();
             });
         }
         if (split.getStore() == Role.LOG) {
             return halvePartition();
         }
-        return split.getWorkspaceKey().isEmpty() ? halveShard(listShards().getFirst()) : halveWorkspace();
+        return split.getWorkspaceKey().isEmpty()
+                ? askReplica(listShards().getFirst(), split.getRange(), false)
+                        .thenApply(FindSplitKeyResponse::getSplitKeysList)
+                : halveWorkspace();
     }
 
-    private CompletableFuture<Optional<ByteString>> halveWorkspace() {
+    private CompletableFuture<List<ByteString>> halveWorkspace() {
         return Futures.collectResults(listShards().stream()
                         .map(shard -> askReplica(shard, split.getRange(), false))
                         .toList())
                 .thenApply(responses -> responses.stream()
-                        .filter(FindSplitKeyResponse::hasSplitKey)
+                        .filter(response -> response.getSplitKeysCount() > 0)
                         .max(Comparator.comparingLong(FindSplitKeyResponse::getChunkCount))
-                        .map(FindSplitKeyResponse::getSplitKey));
-    }
-
-    private CompletableFuture<Optional<ByteString>> halveShard(ShardDescriptor shard) {
-        return askReplica(shard, shard.getRange(), false).thenCompose(middle -> {
-            ByteString key = middle.getSplitKey();
-            if (!middle.hasSplitKey() || Keys.isWorkspaceBoundary(key)) {
-                return CompletableFuture.completedFuture(Optional.of(key).filter(_ -> middle.hasSplitKey()));
-            }
-            ByteString workspaceKey = Keys.getWorkspaceKey(key);
-            return askReplica(shard, Keys.getPrefixRange(workspaceKey), false).thenApply(workspace -> {
-                boolean small =
-                        (double) workspace.getChunkCount() <= SMALL_WORKSPACE_SHARE * (double) middle.getChunkCount();
-                return Optional.of(small && isInside(workspaceKey, shard.getRange()) ? workspaceKey : key);
-            });
-        });
+                        .map(FindSplitKeyResponse::getSplitKeysList)
+                        .orElse(List.of()));
     }
 
     /** Prefers a boundary between two shards that is near the middle, since no shard of this store is then copied. */
-    private CompletableFuture<Optional<ByteString>> halvePartition() {
+    private CompletableFuture<List<ByteString>> halvePartition() {
         List<ShardDescriptor> shards = listShards();
         long totalCount = shards.stream().mapToLong(this::countChunks).sum();
         long precedingCount = 0;
@@ -108,15 +94,15 @@ final class SplitKeyFinder {
                     && 3 * precedingCount <= 2 * totalCount
                     && Keys.isWorkspaceBoundary(startKey)
                     && isInside(startKey, split.getRange())) {
-                return CompletableFuture.completedFuture(Optional.of(startKey));
+                return CompletableFuture.completedFuture(List.of(startKey));
             }
             middle = 2 * precedingCount <= totalCount ? shard : middle;
             precedingCount += countChunks(shard);
         }
         KeyRange middleRange = middle.getRange();
         return askReplica(middle, middleRange, true).thenApply(response -> {
-            if (response.hasSplitKey()) {
-                return Optional.of(response.getSplitKey());
+            if (response.getSplitKeysCount() > 0) {
+                return response.getSplitKeysList();
             }
             // One workspace fills the shard, so the nearest boundaries are the shard's own or those of that workspace.
             return Stream.of(middleRange.getStartKey(), middleRange.getEndKey())
@@ -127,7 +113,8 @@ final class SplitKeyFinder {
                                     Keys.getPrefixRange(Keys.getWorkspaceKey(key))
                                             .getEndKey()))
                     .filter(key -> isInside(key, split.getRange()))
-                    .findFirst();
+                    .limit(1)
+                    .toList();
         });
     }
 
@@ -164,6 +151,8 @@ final class SplitKeyFinder {
                         .setReplicaId(replica.getReplicaId())
                         .setRange(KeyRanges.intersectRanges(shard.getRange(), range))
                         .setBetweenWorkspaces(betweenWorkspaces)
+                        .setPartCount(split.getPartCount())
+                        .setWorkShare(split.getWorkShare())
                         .build();
                 return cluster.callWhileUp(replica.getAddress(), StoreMethods.FIND_SPLIT_KEY, request, SEARCH_TIMEOUT);
             }

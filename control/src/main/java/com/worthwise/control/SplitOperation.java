@@ -15,10 +15,9 @@ import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.ShardDescriptor;
 import com.worthwise.protocol.message.ShardTransition;
 import com.worthwise.runtime.rpc.RpcException;
-import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -72,13 +71,9 @@ final class SplitOperation extends Operation {
             chooseSplitKeys();
             return;
         }
-        for (ByteString key : splitKeys) {
-            if (!isBoundary(key)) {
-                reportProgress(key);
-                return;
-            }
-        }
-        if (splitKeys.stream().allMatch(this::isServingAround)) {
+        if (!splitKeys.stream().allMatch(this::isBoundary)) {
+            reportProgress(splitKeys);
+        } else if (splitKeys.stream().allMatch(this::isServingAround)) {
             finishOperation(
                     OperationStatus.State.SUCCEEDED,
                     "split the " + storeName + " store at "
@@ -113,13 +108,13 @@ final class SplitOperation extends Operation {
         } else if (split.getWorkspaceKey().isEmpty() && finder.isRangeDivided()) {
             finishOperation(OperationStatus.State.SUCCEEDED, "another operation split the " + storeName + " shard");
         } else if (!searching) {
-            CompletableFuture<Optional<ByteString>> search = finder.findSplitKey();
+            CompletableFuture<List<ByteString>> search = finder.findSplitKeys();
             searching = true;
             context.handleOutcome(
                     search,
-                    key -> {
+                    keys -> {
                         searching = false;
-                        adoptSplitKeys(key.stream().toList());
+                        adoptSplitKeys(keys);
                     },
                     failure -> {
                         searching = false;
@@ -191,33 +186,51 @@ final class SplitOperation extends Operation {
                         || !registry.getHealth(replica.getAddress()).isUp());
     }
 
-    private void reportProgress(ByteString key) {
-        PartitionDescriptor partition = cluster.partitions().getPartition(key).getDescriptor();
-        Map<Long, ShardTransition> transitions = Transitions.indexBySource(partition);
+    /** Reports the mean progress over {@code splitKeys} and the stores that need a boundary at each. */
+    private void reportProgress(List<ByteString> splitKeys) {
         List<Role> stores = store == Role.LOG ? ShardTables.STORE_ROLES : List.of(store);
-        List<String> activities = new ArrayList<>();
+        Set<String> activities = new LinkedHashSet<>();
         float progress = 0;
-        for (Role role : stores) {
-            ShardDescriptor shard = cluster.getShard(role, key);
-            ShardTransition transition = transitions.get(shard.getShardId());
-            String name = ShardTables.formatRole(role) + " shard " + shard.getShardId();
-            if (shard.getRange().getStartKey().equals(key)) {
-                progress++;
-            } else if (transition != null && transition.getTargetsCount() > 1) {
-                progress += cluster.getCopyProgress(shard, transition);
-                activities.add("copying " + name);
-            } else {
-                activities.add("waiting for "
-                        + (transition != null ? "a move of " : "nodes that are up and free to copy ") + name);
+        for (ByteString key : splitKeys) {
+            for (Role role : stores) {
+                progress += measureProgress(role, key, activities);
             }
         }
-        Subject subject = getSubject(key);
+        Subject subject = getSubject(
+                splitKeys.stream().filter(key -> !isBoundary(key)).findFirst().orElseThrow());
         record.getStatusBuilder()
                 .setShardId(store == Role.LOG ? subject.partitionId() : subject.shardId())
-                .setProgress(progress / stores.size());
-        setDetail(
-                activities.isEmpty()
-                        ? "splitting log partition " + partition.getPartitionId()
-                        : String.join("; ", activities));
+                .setProgress(progress / (stores.size() * splitKeys.size()));
+        if (!activities.isEmpty()) {
+            setDetail(String.join("; ", activities));
+        } else if (cluster.partitions()
+                        .getPartition(subject.partitionId())
+                        .getDescriptor()
+                        .getTransitionsCount()
+                > 0) {
+            setDetail("waiting for the splits and moves in log partition " + subject.partitionId());
+        } else {
+            setDetail("splitting log partition " + subject.partitionId());
+        }
+    }
+
+    /** Returns the progress of {@code role} towards a boundary at {@code key}, and adds to {@code activities}. */
+    private float measureProgress(Role role, ByteString key, Set<String> activities) {
+        ShardDescriptor shard = cluster.getShard(role, key);
+        if (shard.getRange().getStartKey().equals(key)) {
+            return 1;
+        }
+        ShardTransition transition = Transitions.indexBySource(
+                        cluster.partitions().getPartition(key).getDescriptor())
+                .get(shard.getShardId());
+        String name = ShardTables.formatRole(role) + " shard " + shard.getShardId();
+        if (transition == null || transition.getTargetsCount() == 1) {
+            activities.add("waiting for " + (transition != null ? "a move of " : "nodes that are up and free to copy ")
+                    + name);
+            return 0;
+        }
+        float copyProgress = cluster.getCopyProgress(shard, transition);
+        activities.add("copying " + name + (copyProgress >= ClusterObserver.CATCH_UP_PROGRESS ? " (catching up)" : ""));
+        return copyProgress;
     }
 }

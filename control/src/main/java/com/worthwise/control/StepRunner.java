@@ -164,7 +164,8 @@ final class StepRunner {
             case Step.SetOwner change -> "make " + change.owner().getAddress() + " the embedding owner";
             case Step.MoveShard move -> "prepare a copy to " + move.newAddresses() + " (" + move.reason() + ")";
             case Step.SplitShard split ->
-                "prepare a split onto " + split.lowerAddresses() + " and " + split.upperAddresses();
+                "prepare a split onto "
+                        + split.parts().stream().map(Step.SplitPart::addresses).toList();
             case Step.CommitTransition commit -> "cut over to " + Transitions.listAddresses(commit.newReplicas());
             case Step.AbortTransition abort -> "abort the transition (" + abort.reason() + ")";
             case Step.SplitPartition split -> "split at " + KeyRanges.formatKey(split.splitKey());

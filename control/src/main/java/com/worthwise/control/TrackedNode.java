@@ -25,7 +25,11 @@ final class TrackedNode {
 
     /** The latest status of a store replica, when it entered that state, and when it last made progress. */
     record StoreReplica(
-            StoreReplicaStatus status, long stateSinceMillis, long progressMillis, MovingAverage requestRate) {}
+            StoreReplicaStatus status,
+            long stateSinceMillis,
+            long progressMillis,
+            ReplicaAverages averages,
+            ReplicaAverages recentAverages) {}
 
     record GroupReplica(PartitionReplicaStatus status, long progressMillis) {}
 
@@ -48,13 +52,20 @@ final class TrackedNode {
         for (StoreReplicaStatus status : heartbeat.getStoreReplicasList()) {
             StoreReplica previous = storeReplicas.get(status.getReplicaId());
             StoreReplica current = previous == null || previous.status.getState() != status.getState()
-                    ? new StoreReplica(status, nowMillis, nowMillis, new MovingAverage(loadWindowMillis, nowMillis))
+                    ? new StoreReplica(
+                            status,
+                            nowMillis,
+                            nowMillis,
+                            new ReplicaAverages(status, loadWindowMillis, nowMillis),
+                            new ReplicaAverages(status, loadWindowMillis / 4, nowMillis))
                     : new StoreReplica(
                             status,
                             previous.stateSinceMillis,
                             hasProgressed(previous.status, status) ? nowMillis : previous.progressMillis,
-                            previous.requestRate);
-            current.requestRate.addSample((long) status.getChangesPerSecond() + status.getReadsPerSecond(), nowMillis);
+                            previous.averages,
+                            previous.recentAverages);
+            current.averages.addSample(status, nowMillis);
+            current.recentAverages.addSample(status, nowMillis);
             stores.put(status.getReplicaId(), current);
         }
         storeReplicas = stores;

@@ -40,21 +40,24 @@ final class TrackedPartition {
     int fetchCount;
 
     private final LeaderContext context;
-    private final long loadWindowMillis;
+    private final long writeWindowMillis;
     private final MovingAverage writeRate;
     private MovingAverage busiestWorkspaceWriteRate;
     private ByteString busiestWorkspaceKey = ByteString.EMPTY;
+    /** Bounds both averages, so that a load that has ended splits nothing. */
+    private long latestWritesPerSecond;
 
     TrackedPartition(PartitionLocation location, List<Replica> members, LeaderContext context, long loadWindowMillis) {
         this.location = location;
         this.members = members;
         this.context = context;
-        this.loadWindowMillis = loadWindowMillis;
+        // Longer than that of the store replicas, whose splits are more urgent.
+        writeWindowMillis = 3 * loadWindowMillis;
         partitionId = location.getPartitionId();
         group = new TrackedGroup(partitionId, members, context);
         createdMillis = context.getNowMillis();
-        writeRate = new MovingAverage(loadWindowMillis, createdMillis);
-        busiestWorkspaceWriteRate = new MovingAverage(loadWindowMillis, createdMillis);
+        writeRate = new MovingAverage(writeWindowMillis, createdMillis);
+        busiestWorkspaceWriteRate = new MovingAverage(writeWindowMillis, createdMillis);
     }
 
     /** Returns the descriptor, or throws UNAVAILABLE if none is known. */
@@ -76,11 +79,12 @@ final class TrackedPartition {
 
     void recordLoad(PartitionReplicaStatus leaderStatus) {
         long nowMillis = context.getNowMillis();
-        writeRate.addSample(leaderStatus.getWritesPerSecond(), nowMillis);
+        latestWritesPerSecond = leaderStatus.getWritesPerSecond();
+        writeRate.addSample(latestWritesPerSecond, nowMillis);
         if (!leaderStatus.getBusiestWorkspaceKey().equals(busiestWorkspaceKey)) {
             busiestWorkspaceKey =
                     ByteString.copyFrom(leaderStatus.getBusiestWorkspaceKey().toByteArray());
-            busiestWorkspaceWriteRate = new MovingAverage(loadWindowMillis, nowMillis);
+            busiestWorkspaceWriteRate = new MovingAverage(writeWindowMillis, nowMillis);
         }
         busiestWorkspaceWriteRate.addSample(leaderStatus.getBusiestWorkspaceWritesPerSecond(), nowMillis);
     }
@@ -112,7 +116,8 @@ final class TrackedPartition {
                                 report.status().getChunkCount(),
                                 report.status().getPendingCount(),
                                 report.status().getSizeBytes(),
-                                report.requestRate().getValue(),
+                                report.averages().getRates(),
+                                report.recentAverages().getRates(),
                                 nowMillis - report.stateSinceMillis(),
                                 nowMillis - report.progressMillis()));
             }
@@ -122,8 +127,8 @@ final class TrackedPartition {
                 group.createView(registry),
                 replicas,
                 nowMillis - descriptorMillis,
-                writeRate.getValue(),
+                Math.min(writeRate.getValue(), (double) latestWritesPerSecond),
                 busiestWorkspaceKey,
-                busiestWorkspaceWriteRate.getValue());
+                Math.min(busiestWorkspaceWriteRate.getValue(), (double) latestWritesPerSecond));
     }
 }

@@ -254,7 +254,7 @@ final class FakeCluster {
                 node,
                 StoreMethods.FIND_SPLIT_KEY,
                 request -> FindSplitKeyResponse.newBuilder()
-                        .setSplitKey(ClusterModel.findMiddleKey(request.getRange()))
+                        .addSplitKeys(ClusterModel.findMiddleKey(request.getRange()))
                         .build());
         registerHandler(node, StoreMethods.VERIFY_REPLICA, request -> verifier.apply(address, request));
         registerHandler(node, StoreMethods.COMPACT_REPLICA, _ -> Empty.getDefaultInstance());

@@ -1,11 +1,13 @@
 package com.worthwise.store;
 
 import com.worthwise.protocol.LogMethods;
+import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.FetchChangesRequest;
 import com.worthwise.protocol.message.FetchChangesResponse;
 import com.worthwise.protocol.message.ReplicaCheckpoint;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.routing.PartitionRoute;
+import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.rpc.RpcException;
@@ -86,7 +88,7 @@ final class FeedFollower {
 
     /** The replica's side of the feed. */
     interface Listener {
-        void handleBatchApplied();
+        void handleBatchApplied(List<Change> changes, long elapsedNanos);
 
         /** Returns true if a read waits for a version or epoch that the replica does not have. */
         boolean hasReadWaitingForFeed();
@@ -239,8 +241,10 @@ final class FeedFollower {
         if (behindSource && !idle) {
             fetchChanges(response.getThroughVersion());
         }
+        Clock clock = context.environment().getClock();
+        long startNanos = clock.getMonotonicNanos();
         applier.applyBatch(response);
-        listener.handleBatchApplied();
+        listener.handleBatchApplied(response.getChangesList(), clock.getMonotonicNanos() - startNanos);
         if (idle) {
             // A source with an outdated descriptor answers at once, every time.
             loop.schedule(

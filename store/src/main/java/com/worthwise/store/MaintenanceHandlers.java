@@ -17,7 +17,6 @@ import com.worthwise.protocol.message.VerifyReplicaResponse;
 import com.worthwise.routing.PartitionRoute;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.NodeEnvironment;
-import com.worthwise.runtime.disk.DatabaseReader.Cursor;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import com.worthwise.runtime.rpc.Transport;
@@ -113,12 +112,9 @@ final class MaintenanceHandlers {
             readInBackground(
                     replica,
                     view,
-                    () -> {
-                        try (Cursor cursor = ReplicaDatabase.openCursor(
-                                view.rows(), database.getDocumentTable(), request.getRange())) {
-                            return SplitKeyFinder.findSplitKey(cursor, request.getBetweenWorkspaces());
-                        }
-                    },
+                    () -> new SplitKeyFinder(request, replica.getWorkSampler().sumWorkByWorkspace())
+                            .findSplitKeys(() -> ReplicaDatabase.openCursor(
+                                    view.rows(), database.getDocumentTable(), request.getRange())),
                     result);
         });
     }

@@ -1,5 +1,6 @@
 package com.worthwise.store;
 
+import com.google.protobuf.ByteString;
 import com.worthwise.protocol.message.Freshness;
 import com.worthwise.protocol.message.KeyRange;
 
@@ -7,6 +8,11 @@ import com.worthwise.protocol.message.KeyRange;
 public interface ReadOperation<S extends Store, R> {
     /** Returns false if a replica with {@code range} must answer MOVED. Called on any thread. */
     boolean isWithinRange(KeyRange range);
+
+    /** Returns a workspace or document key to whose workspace the read's time is attributed, or an empty key. */
+    default ByteString getFirstKey() {
+        return ByteString.EMPTY;
+    }
 
     /**
      * Returns false if the read should go on waiting although the replica's freshness has reached {@code minVersion}.

@@ -3,6 +3,7 @@ package com.worthwise.store;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.message.ReadTarget;
 import com.worthwise.protocol.message.StoreReplicaStatus.State;
+import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.disk.DiskException;
@@ -241,7 +242,11 @@ final class ReadScheduler implements ReadAdmission {
 
         private R readRows() {
             requireNotFenced();
-            return operation.readRows(store, replica.getFreshness());
+            Clock clock = context.environment().getClock();
+            long startNanos = clock.getMonotonicNanos();
+            R response = operation.readRows(store, replica.getFreshness());
+            replica.recordReadTime(operation.getFirstKey(), clock.getMonotonicNanos() - startNanos);
+            return response;
         }
 
         private boolean claimDecision() {

@@ -1,5 +1,6 @@
 package com.worthwise.store;
 
+import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.disk.DiskException;
@@ -12,23 +13,26 @@ final class ReplicaLoop implements EventLoop {
     private final EventLoop delegate;
     private final Executor backgroundExecutor;
     private final Consumer<DiskException> onFailure;
+    private final Clock clock;
     private volatile boolean closed;
+    private long busyNanos;
 
     /** {@code onFailure} runs on the loop. */
     ReplicaLoop(NodeEnvironment environment, String name, Consumer<DiskException> onFailure) {
         delegate = environment.createEventLoop(name);
         backgroundExecutor = environment.getBackgroundExecutor();
+        clock = environment.getClock();
         this.onFailure = onFailure;
     }
 
     @Override
     public void execute(Runnable task) {
-        delegate.execute(() -> runTask(task));
+        delegate.execute(() -> runTimedTask(task));
     }
 
     @Override
     public ScheduledTask schedule(Duration delay, Runnable task) {
-        return delegate.schedule(delay, () -> runTask(task));
+        return delegate.schedule(delay, () -> runTimedTask(task));
     }
 
     @Override
@@ -44,6 +48,13 @@ final class ReplicaLoop implements EventLoop {
 
     boolean isClosed() {
         return closed;
+    }
+
+    /** Returns the time for which tasks have run on the loop since the last call. Call it on the loop. */
+    long takeBusyNanos() {
+        long nanos = busyNanos;
+        busyNanos = 0;
+        return nanos;
     }
 
     void runInBackground(Runnable task) {
@@ -68,6 +79,12 @@ final class ReplicaLoop implements EventLoop {
         } else {
             execute(() -> onFailure.accept(failure));
         }
+    }
+
+    private void runTimedTask(Runnable task) {
+        long startNanos = clock.getMonotonicNanos();
+        runTask(task);
+        busyNanos += clock.getMonotonicNanos() - startNanos;
     }
 
     private void runTask(Runnable task) {

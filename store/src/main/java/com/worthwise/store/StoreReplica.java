@@ -1,6 +1,8 @@
 package com.worthwise.store;
 
+import com.google.protobuf.ByteString;
 import com.worthwise.protocol.ShardTables;
+import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.Freshness;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.ReplicaCheckpoint;
@@ -16,6 +18,7 @@ import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import com.worthwise.runtime.settings.Settings;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -48,6 +51,8 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
     private final WaitingReads waitingReads = new WaitingReads();
     private final BacklogReporter backlogReporter;
     private final LongAdder readCount = new LongAdder();
+    private final LongAdder readNanos = new LongAdder();
+    private final WorkSampler workSampler;
     private final CompletableFuture<@Nullable Void> closing = new CompletableFuture<>();
 
     private volatile State state;
@@ -82,6 +87,7 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
         String name = ShardTables.formatRole(context.factory().getRole()) + "-" + Long.toUnsignedString(replicaId);
         loop = new ReplicaLoop(context.environment(), name, this::handleFailure);
         tracker = new PartitionTracker(context, files, manifest, loop, this::handlePartitionChange);
+        workSampler = new WorkSampler(context.environment().getClock());
         backlogReporter = new BacklogReporter(context.environment().getClock(), this);
         state = database.getCheckpoint().getCopyFinished() ? State.CATCHING_UP : State.COPYING;
         status = describeClosedReplica(manifest).toBuilder().setState(state).build();
@@ -145,6 +151,18 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
         readCount.increment();
     }
 
+    /** Records a read that ran for {@code elapsedNanos}. {@code key} is one of its keys, or empty. */
+    void recordReadTime(ByteString key, long elapsedNanos) {
+        readNanos.add(elapsedNanos);
+        if (!key.isEmpty()) {
+            workSampler.recordWork(key, elapsedNanos);
+        }
+    }
+
+    WorkSampler getWorkSampler() {
+        return workSampler;
+    }
+
     WaitingReads getWaitingReads() {
         return waitingReads;
     }
@@ -189,7 +207,9 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
         if (elapsedMillis >= SAMPLE_INTERVAL_MILLIS) {
             next.setSizeBytes(getDatabase().getSizeBytes())
                     .setChangesPerSecond((int) ((changeCount - sampledChangeCount) * 1000 / elapsedMillis))
-                    .setReadsPerSecond((int) (readCount.sumThenReset() * 1000 / elapsedMillis));
+                    .setReadsPerSecond((int) (readCount.sumThenReset() * 1000 / elapsedMillis))
+                    .setLoopMicrosPerSecond((int) (loop.takeBusyNanos() / elapsedMillis))
+                    .setReadMicrosPerSecond(Math.clamp(readNanos.sumThenReset() / elapsedMillis, 0, Integer.MAX_VALUE));
             sampleMillis += elapsedMillis;
             sampledChangeCount = changeCount;
         }
@@ -281,7 +301,8 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
     }
 
     @Override
-    public void handleBatchApplied() {
+    public void handleBatchApplied(List<Change> changes, long elapsedNanos) {
+        changes.forEach(change -> workSampler.recordWork(change.getKey(), elapsedNanos / changes.size()));
         if (state != State.SERVING) {
             updateState(false);
         }

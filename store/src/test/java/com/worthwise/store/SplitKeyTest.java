@@ -14,6 +14,7 @@ import com.worthwise.protocol.message.FindSplitKeyRequest;
 import com.worthwise.protocol.message.FindSplitKeyResponse;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.runtime.settings.Settings;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -31,8 +32,8 @@ class SplitKeyTest {
         FindSplitKeyResponse response = findSplitKey(false);
 
         assertThat(response.getChunkCount()).isEqualTo(9000);
-        assertThat(keys.indexOf(response.getSplitKey())).isBetween(1480, 1520);
-        assertThat(findSplitKey(true).hasSplitKey()).isFalse();
+        assertThat(keys.indexOf(response.getSplitKeys(0))).isBetween(1480, 1520);
+        assertThat(findSplitKey(true).getSplitKeysList()).isEmpty();
     }
 
     @Test
@@ -47,24 +48,44 @@ class SplitKeyTest {
                     .forEach(key -> cluster.log.putDocument(key, "a"));
         }
 
-        assertThat(findSplitKey(true).getSplitKey()).isEqualTo(workspaces.get(2));
+        assertThat(findSplitKey(true).getSplitKeysList()).containsExactly(workspaces.get(2));
     }
 
     @Test
     void findsNoKeyForFewerThanTwoDocuments() {
-        assertThat(findSplitKey(false).hasSplitKey()).isFalse();
+        assertThat(findSplitKey(false).getSplitKeysList()).isEmpty();
         cluster.log.putDocument(createKey("only"), "a", "b");
-        assertThat(findSplitKey(false).hasSplitKey()).isFalse();
+        assertThat(findSplitKey(false).getSplitKeysList()).isEmpty();
+    }
+
+    @Test
+    void dividesTheRecentWorkOfASmallWorkspaceOnlyOnRequest() {
+        ByteString hotWorkspaceKey = Keys.createWorkspaceKey("hot");
+        List<ByteString> hotKeys = createKeys(hotWorkspaceKey, 40);
+        hotKeys.forEach(key -> cluster.log.putDocument(key, "a"));
+        for (int index = 0; index < 50; index++) {
+            createKeys(Keys.createWorkspaceKey("idle-" + index), 40).forEach(key -> cluster.log.putDocument(key, "a"));
+        }
+        cluster.waitUntilInSync();
+        WorkSampler sampler = ((StoreReplica) cluster.getHandle(1)).getWorkSampler();
+        hotKeys.forEach(key -> sampler.recordWork(key, 1_000_000));
+        FindSplitKeyRequest.Builder request = FindSplitKeyRequest.newBuilder().setPartCount(4);
+
+        List<ByteString> keysBySize = findSplitKeys(request).getSplitKeysList();
+        assertThat(keysBySize).hasSize(3).allMatch(Keys::isWorkspaceBoundary).isSortedAccordingTo(Keys::compareKeys);
+        assertThat(findSplitKeys(request.setWorkShare(1)).getSplitKeysList())
+                .containsExactly(hotKeys.get(10), hotKeys.get(20), hotKeys.get(30));
+        cluster.simulation.runFor(Duration.ofSeconds(31));
+        assertThat(findSplitKeys(request).getSplitKeysList()).isEqualTo(keysBySize);
     }
 
     private FindSplitKeyResponse findSplitKey(boolean betweenWorkspaces) {
+        return findSplitKeys(FindSplitKeyRequest.newBuilder().setBetweenWorkspaces(betweenWorkspaces));
+    }
+
+    private FindSplitKeyResponse findSplitKeys(FindSplitKeyRequest.Builder request) {
         cluster.waitUntilInSync();
         return cluster.callReplica(
-                1,
-                StoreMethods.FIND_SPLIT_KEY,
-                FindSplitKeyRequest.newBuilder()
-                        .setReplicaId(1)
-                        .setBetweenWorkspaces(betweenWorkspaces)
-                        .build());
+                1, StoreMethods.FIND_SPLIT_KEY, request.setReplicaId(1).build());
     }
 }

@@ -1,5 +1,6 @@
 package com.worthwise.vector;
 
+import com.google.protobuf.ByteString;
 import com.worthwise.embedder.Embedder;
 import com.worthwise.embedder.EmbedderSettings;
 import com.worthwise.index.KernelSelection;
@@ -174,6 +175,11 @@ public final class VectorStoreFactory implements StoreFactory {
 
         SearchOperation(SearchVectorsRequest request) {
             this.request = request;
+        }
+
+        @Override
+        public ByteString getFirstKey() {
+            return request.getWorkspaceKey();
         }
 
         @Override

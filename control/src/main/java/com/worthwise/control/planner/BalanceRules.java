@@ -3,24 +3,21 @@ package com.worthwise.control.planner;
 import com.worthwise.control.planner.ClusterView.GroupView;
 import com.worthwise.control.planner.ClusterView.Health;
 import com.worthwise.protocol.message.ChangeMembershipRequest;
-import com.worthwise.protocol.message.Replica;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.ShardDescriptor;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
- * The optional moves of one role. They cannot oscillate: a move by count needs a difference of two replicas, a swap
- * keeps the counts and narrows a large difference in bytes, and neither may break the rules on domains and disk space.
+ * The optional moves of one role. They cannot oscillate: a move by count needs a difference of two, and no rule may
+ * undo an earlier one in the order of domains, disk space, siblings, replica counts and {@link ExchangeRules}.
  */
 final class BalanceRules {
     /** The replica sets of one node that a round considers, which bounds its work. */
-    private static final int MAX_CANDIDATES_PER_NODE = 16;
-    /** Smaller differences in bytes are not worth two copies, and compaction alone causes them. */
-    private static final long MIN_SWAP_GAIN_BYTES = 256L << 20;
+    static final int MAX_CANDIDATES_PER_NODE = 16;
 
     private final Round round;
     private final NodePool pool;
@@ -31,24 +28,18 @@ final class BalanceRules {
     }
 
     void planMoves() {
-        int initialStepCount = round.steps.size();
         pool.movableSets.forEach(this::separateDomains);
-        List<NodeLoad> heaviestFirst = pool.getLoads().stream()
-                .filter(load -> load.isRetained() && load.node.health().isUp())
-                .sorted(NodeLoad.LIGHTEST_FIRST.reversed())
+        List<NodeLoad> heaviestFirst = pool.listAvailableNodes().stream()
+                .sorted(NodeLoad.FEWEST_REPLICAS_FIRST.reversed())
                 .toList();
         for (NodeLoad source : heaviestFirst) {
             if (pool.isDiskLow(source)) {
                 relieveDisk(source);
-            } else {
+            } else if (!spreadSiblings(source)) {
                 balanceCount(source);
             }
         }
-        if (pool.role != Role.LOG
-                && round.steps.size() == initialStepCount
-                && heaviestFirst.stream().allMatch(load -> load.incomingCopyCount == 0)) {
-            balanceBytes(heaviestFirst);
-        }
+        new ExchangeRules(round, pool).planExchanges();
         if (pool.role == Role.LOG || pool.role == Role.VECTOR) {
             Set<String> relievedAddresses = new HashSet<>();
             pool.movableSets.forEach(set -> balanceLeadership(set, relievedAddresses));
@@ -60,85 +51,93 @@ final class BalanceRules {
                 .filter(address -> pool.isDomainOverused(address, set.addresses()))
                 .max(Comparator.comparingInt(pool::getReplicaCount))
                 .ifPresent(source ->
-                        moveToLightestNode(set, source, Integer.MAX_VALUE, "replicas share a failure domain"));
+                        moveToLightestNode(set, pool.getLoad(source), _ -> true, "replicas share a failure domain"));
     }
 
     private void relieveDisk(NodeLoad source) {
         if (source.outgoingCopyCount > 0) {
             return;
         }
-        for (ReplicaSet set : listCandidates(source, Comparator.comparingLong(candidate -> -candidate.sizeBytes()))) {
-            if (moveToLightestNode(set, source.getAddress(), Integer.MAX_VALUE, "a node is low on disk space")) {
+        for (ReplicaSet set : listCandidates(
+                source,
+                _ -> true,
+                Comparator.comparingLong(candidate -> -candidate.load().sizeBytes()))) {
+            if (moveToLightestNode(set, source, _ -> true, "a node is low on disk space")) {
                 return;
             }
         }
+    }
+
+    /** Moves a shard to a node with at least two fewer of its siblings, and returns whether it did. */
+    private boolean spreadSiblings(NodeLoad source) {
+        for (ReplicaSet set : listCandidates(
+                source,
+                candidate -> source.getSiblingCount(candidate.load()) >= 2,
+                Comparator.comparingLong(candidate -> candidate.load().chunkCount()))) {
+            int maxSiblingCount = source.getSiblingCount(set.load()) - 2;
+            if (moveToLightestNode(
+                    set,
+                    source,
+                    target -> target.getSiblingCount(set.load()) <= maxSiblingCount,
+                    "spreading the shards of a workspace")) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private void balanceCount(NodeLoad source) {
         NodeLoad lightest = pool.chooseDestination(List.of(), List.of(), 0, NodePool.Priority.OPTIONAL);
-        if (lightest == null || lightest.replicaCount > source.replicaCount - 2) {
+        int maxReplicaCount = source.replicaCount - 2;
+        if (lightest == null || lightest.replicaCount > maxReplicaCount) {
             return;
         }
-        long idealBytes = (source.sizeBytes - lightest.sizeBytes) / (source.replicaCount - lightest.replicaCount);
+        long idealChunkCount =
+                (source.chunkCount - lightest.chunkCount) / (source.replicaCount - lightest.replicaCount);
         Comparator<ReplicaSet> order = Comparator.<ReplicaSet, Boolean>comparing(
-                        set -> !pool.canMove(set, source, lightest))
-                .thenComparingLong(set -> Math.abs(set.sizeBytes() - idealBytes));
-        for (ReplicaSet set : listCandidates(source, order)) {
-            if (moveToLightestNode(set, source.getAddress(), source.replicaCount - 2, "balancing replica counts")) {
+                        set -> !pool.canMove(set, source, lightest) || !set.keepsSiblingsSpread(source, lightest))
+                .thenComparingLong(set -> Math.abs(set.load().chunkCount() - idealChunkCount));
+        for (ReplicaSet set : listCandidates(source, _ -> true, order)) {
+            NodeLoad target = pool.chooseDestination(
+                    set.listAddressesExcept(source.getAddress()),
+                    set.addresses(),
+                    set.load().sizeBytes(),
+                    NodePool.Priority.OPTIONAL);
+            if (target != null
+                    && target.replicaCount <= maxReplicaCount
+                    && set.keepsSiblingsSpread(source, target)
+                    && canSend(set, source)) {
+                round.addMove(set, source, target, "balancing replica counts");
                 return;
             }
         }
     }
 
-    /** Swaps a large shard of the node with the most bytes for a small one of the node with the fewest. */
-    private void balanceBytes(List<NodeLoad> loads) {
-        if (loads.size() < 2) {
-            return;
-        }
-        NodeLoad heavy = Collections.max(loads, Comparator.comparingLong(load -> load.sizeBytes));
-        NodeLoad light = Collections.min(loads, Comparator.comparingLong(load -> load.sizeBytes));
-        long meanBytes = loads.stream().mapToLong(load -> load.sizeBytes).sum() / loads.size();
-        if (heavy.sizeBytes - meanBytes <= meanBytes / 5 && meanBytes - light.sizeBytes <= meanBytes / 5) {
-            return;
-        }
-        long gapBytes = heavy.sizeBytes - light.sizeBytes;
-        long bestGapBytes = gapBytes - Math.max(MIN_SWAP_GAIN_BYTES, meanBytes / 10);
-        ReplicaSet bestLarge = null;
-        ReplicaSet bestSmall = null;
-        List<ReplicaSet> smallSets = listSwapCandidates(light, heavy, Comparator.comparingLong(ReplicaSet::sizeBytes));
-        for (ReplicaSet large : listSwapCandidates(heavy, light, Comparator.comparingLong(set -> -set.sizeBytes()))) {
-            for (ReplicaSet small : smallSets) {
-                long remainingGapBytes = Math.abs(gapBytes - 2 * (large.sizeBytes() - small.sizeBytes()));
-                if (remainingGapBytes < bestGapBytes) {
-                    bestGapBytes = remainingGapBytes;
-                    bestLarge = large;
-                    bestSmall = small;
-                }
-            }
-        }
-        if (bestLarge != null && bestSmall != null) {
-            moveReplica(bestLarge, heavy.getAddress(), light.getAddress(), "balancing bytes");
-            moveReplica(bestSmall, light.getAddress(), heavy.getAddress(), "balancing bytes");
-        }
-    }
-
-    /** Hands leadership or embedding ownership to a replica whose node has at least two fewer, once a node a round. */
+    /**
+     * Hands leadership or embedding ownership to a replica whose node has at least two fewer, among the siblings or else
+     * in total, once a node a round.
+     */
     private void balanceLeadership(ReplicaSet set, Set<String> relievedAddresses) {
         ShardDescriptor shard = set.shard();
         GroupView group = set.partition().group();
         String leaderAddress = shard == null ? group.leaderAddress() : Transitions.getOwnerAddress(shard);
-        int successorIndex = -1;
-        int maxLeaderCount = pool.getLeaderCount(leaderAddress) - 2;
-        for (int index = 0; index < set.addresses().size(); index++) {
-            String address = set.addresses().get(index);
-            if (pool.getHealth(address) == Health.STABLE && pool.getLeaderCount(address) <= maxLeaderCount) {
-                successorIndex = index;
-                maxLeaderCount = pool.getLeaderCount(address) - 1;
-            }
-        }
-        if (successorIndex < 0 || !round.isIdle(set) || !relievedAddresses.add(leaderAddress)) {
+        NodeLoad successor = set.addresses().stream()
+                .filter(address -> !address.equals(leaderAddress) && pool.getHealth(address) == Health.STABLE)
+                .map(pool::getLoad)
+                .min(NodeLoad.orderByLeaders(set.load()))
+                .orElse(null);
+        if (successor == null || !set.addresses().contains(leaderAddress)) {
             return;
         }
+        NodeLoad leader = pool.getLoad(leaderAddress);
+        int siblingDifference = leader.getSiblingOwnerCount(set.load()) - successor.getSiblingOwnerCount(set.load());
+        boolean improves = siblingDifference >= 2
+                || (leader.leaderCount - successor.leaderCount >= 2
+                        && (siblingDifference == 1 || !set.load().hasSiblings()));
+        if (!improves || !round.isIdle(set) || !relievedAddresses.add(leaderAddress)) {
+            return;
+        }
+        int successorIndex = set.addresses().indexOf(successor.getAddress());
         if (shard == null) {
             GroupRules.changeMembership(
                     round,
@@ -146,50 +145,39 @@ final class BalanceRules {
                     ChangeMembershipRequest.Action.TRANSFER_LEADERSHIP,
                     group.members().get(successorIndex));
         } else {
-            round.addShardStep(new Step.SetOwner(set.getSubject(), shard, shard.getReplicas(successorIndex)), 0);
+            round.addShardStep(
+                    new Step.SetOwner(set.getSubject(), shard, shard.getReplicas(successorIndex)), set.load());
         }
     }
 
-    private List<ReplicaSet> listCandidates(NodeLoad source, Comparator<ReplicaSet> order) {
+    private List<ReplicaSet> listCandidates(
+            NodeLoad source, Predicate<ReplicaSet> filter, Comparator<ReplicaSet> order) {
         return source.movableSets.stream()
-                .filter(round::isIdle)
+                .filter(filter.and(round::isIdle))
                 .sorted(order)
                 .limit(MAX_CANDIDATES_PER_NODE)
                 .toList();
     }
 
-    private List<ReplicaSet> listSwapCandidates(NodeLoad source, NodeLoad target, Comparator<ReplicaSet> order) {
-        return source.movableSets.stream()
-                .filter(set -> round.isIdle(set) && pool.canMove(set, source, target))
-                .sorted(order)
-                .limit(MAX_CANDIDATES_PER_NODE)
-                .toList();
+    private boolean canSend(ReplicaSet set, NodeLoad source) {
+        return round.isIdle(set) && pool.hasSourceCapacity(List.of(source.getAddress()), NodePool.Priority.OPTIONAL);
     }
 
-    /** Moves the replica at {@code source} to a node with at most {@code maxReplicaCount}, and returns whether it did. */
-    private boolean moveToLightestNode(ReplicaSet set, String source, int maxReplicaCount, String reason) {
-        if (!round.isIdle(set) || !pool.hasSourceCapacity(List.of(source), NodePool.Priority.OPTIONAL)) {
+    /** Moves the replica at {@code source} to the best node if that passes {@code filter}, and returns whether it did. */
+    private boolean moveToLightestNode(ReplicaSet set, NodeLoad source, Predicate<NodeLoad> filter, String reason) {
+        if (!canSend(set, source)) {
             return false;
         }
         NodeLoad target = pool.chooseDestination(
-                set.listAddressesExcept(source), set.addresses(), set.sizeBytes(), NodePool.Priority.OPTIONAL);
-        if (target == null || target.replicaCount > maxReplicaCount) {
+                set.listAddressesExcept(source.getAddress()),
+                set.addresses(),
+                set.load(),
+                List.of(),
+                NodePool.Priority.OPTIONAL);
+        if (target == null || !filter.test(target)) {
             return false;
         }
-        moveReplica(set, source, target.getAddress(), reason);
+        round.addMove(set, source, target, reason);
         return true;
-    }
-
-    private void moveReplica(ReplicaSet set, String source, String target, String reason) {
-        ShardDescriptor shard = set.shard();
-        if (shard == null) {
-            GroupRules.addLearner(round, set.partition().group(), target, reason);
-            pool.countReplica(source, -1, set.sizeBytes());
-            return;
-        }
-        List<Replica> kept = shard.getReplicasList().stream()
-                .filter(replica -> !replica.getAddress().equals(source))
-                .toList();
-        round.addShardStep(new Step.MoveShard(set.getSubject(), shard, kept, List.of(target), reason), set.sizeBytes());
     }
 }

@@ -71,10 +71,15 @@ public record ClusterView(
         }
     }
 
+    /** The moving averages of a store replica: the time of its loop and of its reads, and its net growth. */
+    public record ReplicaRates(long loopMicrosPerSecond, long readMicrosPerSecond, long addedChunksPerSecond) {
+        public static final ReplicaRates IDLE = new ReplicaRates(0, 0, 0);
+    }
+
     /**
      * A store replica on a node that is up.
      *
-     * @param requestsPerSecond the moving average of changes and reads
+     * @param recentRates averages over a shorter time than {@code rates}
      * @param stateMillis the time in {@code state}
      * @param stalledMillis the time since the replica last made progress
      */
@@ -83,9 +88,25 @@ public record ClusterView(
             long chunkCount,
             long pendingCount,
             long sizeBytes,
-            double requestsPerSecond,
+            ReplicaRates rates,
+            ReplicaRates recentRates,
             long stateMillis,
-            long stalledMillis) {}
+            long stalledMillis) {
+        /** Returns the sustained time of the loop, which neither a burst nor a load that has ended raises. */
+        public long getLoopMicrosPerSecond() {
+            return Math.min(rates.loopMicrosPerSecond(), recentRates.loopMicrosPerSecond());
+        }
+
+        /** Returns the sustained growth. */
+        public long getAddedChunksPerSecond() {
+            return Math.min(rates.addedChunksPerSecond(), getRecentAddedChunksPerSecond());
+        }
+
+        /** Returns 0 unless the replica serves, because a copy or a catch-up is no growth of the shard. */
+        public long getRecentAddedChunksPerSecond() {
+            return state == StoreReplicaStatus.State.SERVING ? recentRates.addedChunksPerSecond() : 0;
+        }
+    }
 
     /**
      * An initialized partition. The rates are moving averages.
@@ -118,6 +139,14 @@ public record ClusterView(
                 maximum = view == null ? maximum : Math.max(maximum, measure.applyAsLong(view));
             }
             return maximum;
+        }
+
+        /** Sums {@link #measureShard} over the metadata shards, which hold each document of the partition once. */
+        public long measurePartition(ToLongFunction<ReplicaView> measure) {
+            return descriptor.getShardsList().stream()
+                    .filter(shard -> shard.getStore() == Role.METADATA)
+                    .mapToLong(shard -> measureShard(shard, measure))
+                    .sum();
         }
     }
 

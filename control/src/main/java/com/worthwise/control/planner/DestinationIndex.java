@@ -1,6 +1,8 @@
 package com.worthwise.control.planner;
 
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -14,8 +16,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class DestinationIndex {
     private final Map<String, NavigableSet<NodeLoad>> nodesByDomain = new HashMap<>();
-    private final NavigableSet<NodeLoad> lightestOfDomains = new TreeSet<>(NodeLoad.LIGHTEST_FIRST);
+    private final NavigableSet<NodeLoad> lightestOfDomains;
+    private final Comparator<NodeLoad> order;
     private long visitCount;
+
+    DestinationIndex(Comparator<NodeLoad> order) {
+        this.order = order;
+        lightestOfDomains = new TreeSet<>(order);
+    }
 
     void addNode(NodeLoad load) {
         updateDomain(load, nodes -> nodes.add(load));
@@ -31,7 +39,7 @@ final class DestinationIndex {
         NodeLoad best = null;
         for (NodeLoad lightest : lightestOfDomains) {
             visitCount++;
-            if (best != null && NodeLoad.LIGHTEST_FIRST.compare(best, lightest) < 0) {
+            if (best != null && order.compare(best, lightest) < 0) {
                 break;
             }
             if (!domainFilter.test(lightest.getDomain())) {
@@ -40,12 +48,27 @@ final class DestinationIndex {
             for (NodeLoad candidate : getNodes(lightest.getDomain())) {
                 visitCount++;
                 if (nodeFilter.test(candidate)) {
-                    best = best == null || NodeLoad.LIGHTEST_FIRST.compare(candidate, best) < 0 ? candidate : best;
+                    best = best == null || order.compare(candidate, best) < 0 ? candidate : best;
                     break;
                 }
             }
         }
         return best;
+    }
+
+    /** Like {@link #findLightestNode}, among the nodes that {@code preference} orders first. Visits every node. */
+    @Nullable
+    NodeLoad findPreferredNode(
+            Predicate<String> domainFilter, Predicate<NodeLoad> nodeFilter, Comparator<NodeLoad> preference) {
+        List<NodeLoad> nodes = nodesByDomain.entrySet().stream()
+                .filter(domain -> domainFilter.test(domain.getKey()))
+                .flatMap(domain -> domain.getValue().stream())
+                .toList();
+        visitCount += nodes.size();
+        return nodes.stream()
+                .filter(nodeFilter)
+                .min(preference.thenComparing(order))
+                .orElse(null);
     }
 
     long getVisitCount() {
@@ -64,6 +87,6 @@ final class DestinationIndex {
     }
 
     private NavigableSet<NodeLoad> getNodes(String domain) {
-        return nodesByDomain.computeIfAbsent(domain, _ -> new TreeSet<>(NodeLoad.LIGHTEST_FIRST));
+        return nodesByDomain.computeIfAbsent(domain, _ -> new TreeSet<>(order));
     }
 }

@@ -31,7 +31,7 @@ final class GroupRules {
         round.addStep(new Step.AddLearner(Subject.ofGroup(group.groupId()), group, address, reason));
         if (group.groupId() != CONTROLLER_GROUP_ID) {
             NodePool pool = round.getPool(Role.LOG);
-            pool.countReplica(address, 1, group.sizeBytes());
+            pool.countReplica(address, 1, round.getGroupLoad(group));
             pool.countCopies(group.listAddresses(), List.of(address), group.sizeBytes());
         }
     }
@@ -39,8 +39,8 @@ final class GroupRules {
     static void changeMembership(Round round, GroupView group, Action action, MemberView member) {
         round.addStep(new Step.ChangeMembership(Subject.ofGroup(group.groupId()), group, action, member.replica()));
         if (action == Action.TRANSFER_LEADERSHIP && group.groupId() != CONTROLLER_GROUP_ID) {
-            round.getPool(Role.LOG).countLeader(group.leaderAddress(), -1);
-            round.getPool(Role.LOG).countLeader(member.getAddress(), 1);
+            round.getPool(Role.LOG).countLeader(group.leaderAddress(), -1, ReplicaLoad.EMPTY);
+            round.getPool(Role.LOG).countLeader(member.getAddress(), 1, ReplicaLoad.EMPTY);
         }
     }
 
@@ -50,7 +50,7 @@ final class GroupRules {
                 group.members().stream().filter(member -> !member.learner()).toList();
         MemberView leaving = chooseLeavingVoter(round, group, voters);
         if (leaving != null && group.groupId() != CONTROLLER_GROUP_ID) {
-            pool.countReplica(leaving.getAddress(), -1, group.sizeBytes());
+            pool.countReplica(leaving.getAddress(), -1, round.getGroupLoad(group));
         }
         if (group.leaderAddress().isEmpty() || round.hasStep(Subject.ofGroup(group.groupId()))) {
             return;
@@ -86,6 +86,8 @@ final class GroupRules {
                         .thenComparing(voter -> !pool.isRetained(voter.getAddress()))
                         .thenComparing(voter -> pool.isDomainOverused(voter.getAddress(), addresses))
                         .thenComparing(voter -> pool.isDiskLow(voter.getAddress()))
+                        // Voters are in the order of their promotion, and removing the last one would undo the move.
+                        .thenComparing(voter -> voters.indexOf(voter) < pool.replicationFactor)
                         .thenComparingInt(voter -> pool.getReplicaCount(voter.getAddress()))
                         .thenComparing(voter -> !voter.getAddress().equals(group.leaderAddress())))
                 .orElse(null);

@@ -20,7 +20,7 @@ public final class InitialPlacement {
     public record PartitionLayout(KeyRange range, List<String> addresses, List<ShardLayout> shards) {}
 
     /** Empty replicas need neither copies nor disk space. */
-    private static final PlannerLimits NO_LIMITS = new PlannerLimits(0, 0, 0, 0, 0, Integer.MAX_VALUE, 0, 0, 0);
+    private static final PlannerLimits NO_LIMITS = new PlannerLimits(0, 0, 0, 0, 0, Integer.MAX_VALUE, 0, 0, 0, 0);
 
     private InitialPlacement() {}
 
@@ -58,13 +58,14 @@ public final class InitialPlacement {
     }
 
     private static List<String> placeReplicas(NodePool pool) {
-        List<String> addresses = pool.chooseReplicaSet(0);
+        List<String> addresses = pool.chooseReplicaSet(ReplicaLoad.EMPTY, List.of());
         // Pseudorandom sizes break the ties between equal counts, so that a node shares its shards with many peers.
         addresses.forEach(address -> pool.countReplica(
                 address,
                 1,
-                new SplittableRandom(address.hashCode() * 31L + pool.getReplicaCount(address)).nextInt(1000)));
-        addresses.stream().findFirst().ifPresent(leader -> pool.countLeader(leader, 1));
+                ReplicaLoad.ofSize(
+                        new SplittableRandom(address.hashCode() * 31L + pool.getReplicaCount(address)).nextInt(1000))));
+        addresses.stream().findFirst().ifPresent(leader -> pool.countLeader(leader, 1, ReplicaLoad.EMPTY));
         return addresses;
     }
 

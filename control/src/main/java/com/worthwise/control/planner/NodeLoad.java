@@ -1,14 +1,18 @@
 package com.worthwise.control.planner;
 
+import com.google.protobuf.ByteString;
 import com.worthwise.control.planner.ClusterView.Health;
 import com.worthwise.control.planner.ClusterView.NodeView;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** What one role of a node holds once all running moves have finished. Change it through its {@link NodePool}. */
 final class NodeLoad {
-    static final Comparator<NodeLoad> LIGHTEST_FIRST = Comparator.<NodeLoad>comparingInt(load -> load.replicaCount)
+    static final Comparator<NodeLoad> FEWEST_REPLICAS_FIRST = Comparator.<NodeLoad>comparingInt(
+                    load -> load.replicaCount)
             .thenComparingLong(load -> load.sizeBytes)
             .thenComparing(NodeLoad::getAddress);
 
@@ -18,6 +22,8 @@ final class NodeLoad {
 
     int replicaCount;
     long sizeBytes;
+    long chunkCount;
+    long busyMicrosPerSecond;
     /** Raft leaders or embedding owners. */
     int leaderCount;
 
@@ -25,8 +31,48 @@ final class NodeLoad {
     long incomingBytes;
     int outgoingCopyCount;
 
+    private final Map<ByteString, Integer> replicaCountsByWorkspace = new HashMap<>();
+    private final Map<ByteString, Integer> ownerCountsByWorkspace = new HashMap<>();
+
     NodeLoad(NodeView node) {
         this.node = node;
+    }
+
+    /** Orders nodes by their suitability to lead the shard or partition of {@code replica}, best first. */
+    static Comparator<NodeLoad> orderByLeaders(ReplicaLoad replica) {
+        return Comparator.<NodeLoad>comparingInt(load -> load.getSiblingOwnerCount(replica))
+                .thenComparingInt(load -> load.leaderCount);
+    }
+
+    void countReplica(int delta, ReplicaLoad replica) {
+        replicaCount += delta;
+        sizeBytes += delta * replica.sizeBytes();
+        chunkCount += delta * replica.chunkCount();
+        busyMicrosPerSecond += delta * replica.busyMicrosPerSecond();
+        if (replica.hasSiblings()) {
+            replicaCountsByWorkspace.merge(replica.workspaceKey(), delta, Integer::sum);
+        }
+    }
+
+    void countLeader(int delta, ReplicaLoad replica) {
+        leaderCount += delta;
+        if (replica.hasSiblings()) {
+            ownerCountsByWorkspace.merge(replica.workspaceKey(), delta, Integer::sum);
+        }
+    }
+
+    /** Returns the number of replicas here of the shard of {@code replica} and its siblings, or 0 without siblings. */
+    int getSiblingCount(ReplicaLoad replica) {
+        return replicaCountsByWorkspace.getOrDefault(replica.workspaceKey(), 0);
+    }
+
+    /** Like {@link #getSiblingCount}, for embedding owners. */
+    int getSiblingOwnerCount(ReplicaLoad replica) {
+        return ownerCountsByWorkspace.getOrDefault(replica.workspaceKey(), 0);
+    }
+
+    boolean isCopying() {
+        return incomingCopyCount > 0 || outgoingCopyCount > 0;
     }
 
     String getAddress() {

@@ -5,11 +5,15 @@ import com.worthwise.control.planner.ClusterView.NodeView;
 import com.worthwise.protocol.message.Role;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes of one role during a planning round: their load, and the choice of a destination for a replica. */
@@ -21,18 +25,33 @@ final class NodePool {
     }
 
     private static final int BALANCE_TOLERANCE_PERCENT = 20;
+    /** Lower bounds on the units of a node's weight, so that negligible sizes and loads do not decide a placement. */
+    private static final long MIN_CHUNK_UNIT = 100_000;
+
+    private static final long MIN_BUSY_UNIT_MICROS_PER_SECOND = 1_000_000;
+
+    private static final long MIN_DOUBLING_SECONDS = 600;
+    private static final double MAX_PENDING_SHARE = 0.02;
 
     final Role role;
     final int replicationFactor;
     final List<ReplicaSet> movableSets = new ArrayList<>();
+    /** The growth of all replicas together. */
+    long addedChunksPerSecond;
+
+    long pendingCount;
 
     private final PlannerLimits limits;
     private final Map<String, NodeLoad> loads = new LinkedHashMap<>();
-    private final DestinationIndex requiredDestinations = new DestinationIndex();
-    private final DestinationIndex optionalDestinations = new DestinationIndex();
+    private final DestinationIndex requiredDestinations = new DestinationIndex(
+            Comparator.comparingDouble(this::computeWeight).thenComparing(NodeLoad.FEWEST_REPLICAS_FIRST));
+    private final DestinationIndex optionalDestinations = new DestinationIndex(NodeLoad.FEWEST_REPLICAS_FIRST);
     private final int retainedNodeCount;
     private final int maxReplicasPerDomain;
     private boolean indexed;
+    private double replicaUnit;
+    private double chunkUnit;
+    private double busyUnit;
 
     NodePool(Role role, List<NodeView> nodes, PlannerLimits limits) {
         this.role = role;
@@ -63,10 +82,31 @@ final class NodePool {
         return loads.values();
     }
 
-    /** Returns null if the node is unknown or no longer has this role. */
-    @Nullable
-    NodeLoad findLoad(String address) {
-        return loads.get(address);
+    int getRetainedNodeCount() {
+        return retainedNodeCount;
+    }
+
+    /** Returns what each retained node would have of {@code measure} in a perfect balance. */
+    double computeMean(ToLongFunction<NodeLoad> measure) {
+        return (double) loads.values().stream().mapToLong(measure).sum() / Math.max(1, retainedNodeCount);
+    }
+
+    /** Returns true while growth or embedding outdates the sizes faster than a copy could even them out. */
+    boolean isImporting() {
+        return Math.max((double) addedChunksPerSecond * MIN_DOUBLING_SECONDS, (double) pendingCount / MAX_PENDING_SHARE)
+                > computeMean(load -> load.chunkCount) * retainedNodeCount;
+    }
+
+    /** {@code address} must be that of a node with this role, as in a movable set. */
+    NodeLoad getLoad(String address) {
+        return Objects.requireNonNull(loads.get(address));
+    }
+
+    /** Returns the nodes that balancing considers. */
+    List<NodeLoad> listAvailableNodes() {
+        return loads.values().stream()
+                .filter(load -> load.isRetained() && load.node.health().isUp())
+                .toList();
     }
 
     Health getHealth(String address) {
@@ -105,19 +145,22 @@ final class NodePool {
         return load == null ? 0 : load.leaderCount;
     }
 
-    void countLeader(String address, int delta) {
+    void countLeader(String address, int delta, ReplicaLoad replica) {
         NodeLoad load = loads.get(address);
         if (load != null) {
-            load.leaderCount += delta;
+            load.countLeader(delta, replica);
         }
     }
 
-    /** Adds ({@code delta} 1) or removes (-1) a replica of {@code sizeBytes}. */
-    void countReplica(String address, int delta, long sizeBytes) {
-        updateLoad(address, load -> {
-            load.replicaCount += delta;
-            load.sizeBytes += delta * sizeBytes;
-        });
+    /** Adds ({@code delta} 1) or removes (-1) a replica. */
+    void countReplica(String address, int delta, ReplicaLoad replica) {
+        updateLoad(address, load -> load.countReplica(delta, replica));
+    }
+
+    /** Adds or removes a replica at each of {@code addresses}, of which the first is the leader. */
+    void countReplicaSet(List<String> addresses, int delta, ReplicaLoad replica) {
+        addresses.forEach(address -> countReplica(address, delta, replica));
+        countLeader(addresses.getFirst(), delta, replica);
     }
 
     /** Counts a copy to each of {@code destinations}. Any of {@code sources} can be the one that serves it. */
@@ -148,53 +191,67 @@ final class NodePool {
         return !anyUp;
     }
 
+    /** Returns the node for a replica of {@code sizeBytes} regardless of siblings, or null. */
+    @Nullable
+    NodeLoad chooseDestination(List<String> peers, List<String> excluded, long sizeBytes, Priority priority) {
+        return chooseDestination(peers, excluded, ReplicaLoad.ofSize(sizeBytes), List.of(), priority);
+    }
+
     /**
-     * Returns the least loaded node that can receive a replica now, or null.
+     * Returns a node that can receive {@code replica} now, or null. It has the fewest siblings and then, for a required
+     * copy, the lowest weight or, for an optional one, the fewest replicas.
      *
      * @param peers the replicas that stay, whose failure domains limit the choice
      * @param excluded the addresses that cannot be chosen, {@code peers} included
+     * @param avoided among nodes with equally few siblings, one that occurs here less often is preferred
      */
     @Nullable
-    NodeLoad chooseDestination(List<String> peers, List<String> excluded, long sizeBytes, Priority priority) {
+    NodeLoad chooseDestination(
+            List<String> peers, List<String> excluded, ReplicaLoad replica, List<String> avoided, Priority priority) {
         if (!indexed) {
             indexed = true;
+            replicaUnit = Math.max(1, computeMean(load -> load.replicaCount));
+            chunkUnit = Math.max(MIN_CHUNK_UNIT, computeMean(load -> load.chunkCount));
+            busyUnit = Math.max(MIN_BUSY_UNIT_MICROS_PER_SECOND, computeMean(load -> load.busyMicrosPerSecond));
             loads.values().forEach(this::indexNode);
         }
-        return (priority == Priority.REQUIRED ? requiredDestinations : optionalDestinations)
-                .findLightestNode(
-                        domain -> countInDomain(domain, peers) < maxReplicasPerDomain,
-                        load -> !excluded.contains(load.getAddress()) && hasDiskSpace(load, sizeBytes, priority));
+        DestinationIndex index = priority == Priority.REQUIRED ? requiredDestinations : optionalDestinations;
+        Predicate<String> domainFilter = domain -> countInDomain(domain, peers) < maxReplicasPerDomain;
+        Predicate<NodeLoad> nodeFilter =
+                load -> !excluded.contains(load.getAddress()) && hasDiskSpace(load, replica.sizeBytes(), priority);
+        if (!replica.hasSiblings() && avoided.isEmpty()) {
+            return index.findLightestNode(domainFilter, nodeFilter);
+        }
+        return index.findPreferredNode(
+                domainFilter,
+                nodeFilter,
+                Comparator.<NodeLoad>comparingInt(load -> load.getSiblingCount(replica))
+                        .thenComparingInt(load -> Collections.frequency(avoided, load.getAddress())));
     }
 
     /** Returns the nodes for all replicas of a new shard or partition, leader first, or none if too few are free. */
-    List<String> chooseReplicaSet(long sizeBytes) {
-        return chooseReplicaSet(sizeBytes, List.of());
-    }
-
-    /** Like {@link #chooseReplicaSet(long)}, but uses one of {@code avoidedAddresses} only if no other node fits. */
-    List<String> chooseReplicaSet(long sizeBytes, List<String> avoidedAddresses) {
+    List<String> chooseReplicaSet(ReplicaLoad replica, List<String> avoided) {
+        List<NodeLoad> chosen = new ArrayList<>();
         List<String> addresses = new ArrayList<>();
-        List<String> excluded = new ArrayList<>(avoidedAddresses);
         while (addresses.size() < getAchievableReplicaCount()) {
-            NodeLoad load = chooseDestination(addresses, excluded, sizeBytes, Priority.REQUIRED);
-            if (load == null && !avoidedAddresses.isEmpty()) {
-                load = chooseDestination(addresses, addresses, sizeBytes, Priority.REQUIRED);
-            }
+            NodeLoad load = chooseDestination(addresses, addresses, replica, avoided, Priority.REQUIRED);
             if (load == null) {
                 return List.of();
             }
+            chosen.add(load);
             addresses.add(load.getAddress());
-            excluded.add(load.getAddress());
         }
-        addresses.sort(Comparator.comparingInt(this::getLeaderCount));
-        return addresses;
+        return chosen.stream()
+                .sorted(NodeLoad.orderByLeaders(replica))
+                .map(NodeLoad::getAddress)
+                .toList();
     }
 
     /** Returns true if an optional move can take the replica of {@code set} from {@code source} to {@code target}. */
     boolean canMove(ReplicaSet set, NodeLoad source, NodeLoad target) {
         return isDestination(target, Priority.OPTIONAL)
                 && !set.addresses().contains(target.getAddress())
-                && hasDiskSpace(target, set.sizeBytes(), Priority.OPTIONAL)
+                && hasDiskSpace(target, set.load().sizeBytes(), Priority.OPTIONAL)
                 && countInDomain(target.getDomain(), set.listAddressesExcept(source.getAddress()))
                         < maxReplicasPerDomain;
     }
@@ -205,6 +262,13 @@ final class NodePool {
 
     boolean isDiskLow(NodeLoad load) {
         return load.node.freeDiskBytes() < getReservedBytes(load);
+    }
+
+    /** Sums the node's replicas, chunks and busy time, each relative to the mean at the start of the round. */
+    private double computeWeight(NodeLoad load) {
+        return load.replicaCount / replicaUnit
+                + (double) load.chunkCount / chunkUnit
+                + (double) load.busyMicrosPerSecond / busyUnit;
     }
 
     /** An optional move leaves twice the reserve, so that it does not undo a move off a full disk. */

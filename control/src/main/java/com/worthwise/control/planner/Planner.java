@@ -1,5 +1,7 @@
 package com.worthwise.control.planner;
 
+import com.worthwise.protocol.ShardTables;
+import com.worthwise.protocol.message.Role;
 import java.util.List;
 
 /** Decides the next steps. Rules that run earlier in a round get the nodes' copy capacity first. */
@@ -15,9 +17,14 @@ public final class Planner {
         GroupRules.planGroups(round);
         ShardRules.planShards(round);
         SplitRules.planPendingSplits(round);
-        SplitRules.planAutomaticSplits(round);
+        for (Role store : ShardTables.STORE_ROLES) {
+            NodePool pool = round.getPool(store);
+            SplitRules.startSplits(round, pool, new ShardSplitPolicy(pool, limits)::proposeSplit);
+        }
+        SplitRules.startSplits(round, round.getPool(Role.LOG), set -> PartitionSplitPolicy.proposeSplit(round, set));
         for (NodePool pool : round.getPools()) {
             new BalanceRules(round, pool).planMoves();
+            SpreadRules.planSplits(round, pool);
         }
         return new Plan(round.steps, round.getVisitCount());
     }

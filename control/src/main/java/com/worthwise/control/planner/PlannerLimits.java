@@ -5,14 +5,15 @@ import com.worthwise.protocol.message.Role;
 /** The thresholds of the planner. {@code ControlSettings} describes each. */
 public record PlannerLimits(
         long maxShardChunks,
-        long maxShardRequestsPerSecond,
+        long maxBusyMicrosPerSecond,
         long maxPartitionBytes,
         long maxPartitionWritesPerSecond,
         long hotWorkspaceWritesPerSecond,
         int maxCopiesPerNode,
         long minFreeDiskBytes,
         long failureTimeoutMillis,
-        long stallTimeoutMillis) {
+        long stallTimeoutMillis,
+        long loadWindowMillis) {
 
     /** Returns the number of replicas of a partition or shard, given enough nodes. */
     public static int getReplicationFactor(Role role) {

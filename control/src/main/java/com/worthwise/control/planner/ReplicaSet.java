@@ -1,7 +1,7 @@
 package com.worthwise.control.planner;
 
+import com.google.protobuf.ByteString;
 import com.worthwise.control.planner.ClusterView.PartitionView;
-import com.worthwise.control.planner.ClusterView.ReplicaView;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.ShardDescriptor;
@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param shard null for a partition
  */
-record ReplicaSet(PartitionView partition, @Nullable ShardDescriptor shard, List<String> addresses, long sizeBytes) {
+record ReplicaSet(PartitionView partition, @Nullable ShardDescriptor shard, List<String> addresses, ReplicaLoad load) {
     Subject getSubject() {
         return new Subject(partition.getPartitionId(), shard == null ? 0 : shard.getShardId());
     }
@@ -22,14 +22,25 @@ record ReplicaSet(PartitionView partition, @Nullable ShardDescriptor shard, List
         return shard == null ? partition.descriptor().getRange() : shard.getRange();
     }
 
-    long countChunks() {
-        if (shard != null) {
-            return partition.measureShard(shard, ReplicaView::chunkCount);
-        }
-        return partition.descriptor().getShardsList().stream()
-                .filter(candidate -> candidate.getStore() == Role.METADATA)
-                .mapToLong(candidate -> partition.measureShard(candidate, ReplicaView::chunkCount))
-                .sum();
+    /** Returns true if every store replica has served for {@code durationMillis}, which its averages then cover. */
+    boolean hasServedFor(long durationMillis) {
+        return shard == null || partition.measureShard(shard, replica -> durationMillis - replica.stateMillis()) == 0;
+    }
+
+    /** Returns true unless a move from {@code source} to {@code target} makes the shard's siblings less even. */
+    boolean keepsSiblingsSpread(NodeLoad source, NodeLoad target) {
+        return !load.hasSiblings() || target.getSiblingCount(load) < source.getSiblingCount(load);
+    }
+
+    Step.StartSplit createSplit(int partCount, double workShare, String reason) {
+        return new Step.StartSplit(
+                getSubject(),
+                shard == null ? Role.LOG : shard.getStore(),
+                getRange(),
+                ByteString.EMPTY,
+                partCount,
+                workShare,
+                reason);
     }
 
     List<String> listAddressesExcept(String address) {

@@ -5,6 +5,7 @@ import com.worthwise.control.planner.ClusterView.MemberView;
 import com.worthwise.control.planner.ClusterView.PartitionView;
 import com.worthwise.control.planner.ClusterView.ReplicaView;
 import com.worthwise.protocol.message.ChangeMembershipRequest;
+import com.worthwise.protocol.message.Replica;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.ShardDescriptor;
 import com.worthwise.protocol.message.ShardTransition;
@@ -18,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The working state of one planning round: the steps so far, and the load of each node once they have finished. */
@@ -31,6 +31,7 @@ final class Round {
     private final Map<Subject, Step> stepsBySubject = new HashMap<>();
     private final Set<Long> partitionsWithSteps = new HashSet<>();
     private final Set<Subject> splitSubjects = new HashSet<>();
+    private final Map<Long, ReplicaLoad> loadsByGroupId = new HashMap<>();
     private long visitCount;
 
     Round(ClusterView view, PlannerLimits limits) {
@@ -50,6 +51,17 @@ final class Round {
 
     Collection<NodePool> getPools() {
         return pools.values();
+    }
+
+    ReplicaLoad getGroupLoad(GroupView group) {
+        return loadsByGroupId.getOrDefault(group.groupId(), ReplicaLoad.EMPTY);
+    }
+
+    /** Returns true if a split is about to change the shards or partitions of {@code role}. */
+    boolean isSplitting(Role role) {
+        return view.pendingSplits().stream().anyMatch(split -> split.store() == role || split.store() == Role.LOG)
+                || stepsBySubject.values().stream()
+                        .anyMatch(step -> step instanceof Step.StartSplit split && split.store() == role);
     }
 
     boolean hasStep(Subject subject) {
@@ -79,10 +91,25 @@ final class Round {
         reserveSubject(step);
     }
 
-    /** Adds a step that changes where the replicas or the owner of a shard of {@code sizeBytes} are. */
-    void addShardStep(Step step, long sizeBytes) {
+    /** Adds a step that changes where the replicas or the owner of a shard with {@code load} are. */
+    void addShardStep(Step step, ReplicaLoad load) {
         addStep(step);
-        countShardStep(step, sizeBytes);
+        countShardStep(step, load);
+    }
+
+    /** Adds the step that starts to move the replica of {@code set} from {@code source} to {@code target}. */
+    void addMove(ReplicaSet set, NodeLoad source, NodeLoad target, String reason) {
+        ShardDescriptor shard = set.shard();
+        if (shard == null) {
+            GroupRules.addLearner(this, set.partition().group(), target.getAddress(), reason);
+            getPool(Role.LOG).countReplica(source.getAddress(), -1, set.load());
+            return;
+        }
+        List<Replica> kept = shard.getReplicasList().stream()
+                .filter(replica -> !replica.getAddress().equals(source.getAddress()))
+                .toList();
+        addShardStep(
+                new Step.MoveShard(set.getSubject(), shard, kept, List.of(target.getAddress()), reason), set.load());
     }
 
     long getVisitCount() {
@@ -101,25 +128,30 @@ final class Round {
         for (ShardDescriptor shard : partition.descriptor().getShardsList()) {
             visitCount++;
             NodePool pool = getPool(shard.getStore());
-            long sizeBytes = partition.measureShard(shard, ReplicaView::sizeBytes);
+            ReplicaLoad load = ReplicaLoad.ofShard(partition, shard);
             List<String> addresses = Transitions.listAddresses(shard.getReplicasList());
+            pool.addedChunksPerSecond +=
+                    addresses.size() * partition.measureShard(shard, ReplicaView::getAddedChunksPerSecond);
+            pool.pendingCount += addresses.size() * partition.measureShard(shard, ReplicaView::pendingCount);
             ShardTransition transition = transitions.get(shard.getShardId());
             if (transition != null) {
-                long targetBytes = sizeBytes / transition.getTargetsCount();
-                transition.getTargetsList().forEach(target -> countShard(target, 1, targetBytes));
+                int targetCount = transition.getTargetsCount();
+                transition
+                        .getTargetsList()
+                        .forEach(target -> countShard(target, 1, load.estimatePart(target.getRange(), targetCount)));
                 pool.countCopies(
                         addresses,
                         Transitions.listAddresses(Transitions.listNewReplicas(shard, transition)),
-                        targetBytes);
+                        load.sizeBytes() / targetCount);
                 continue;
             }
-            countShard(shard, 1, sizeBytes);
+            countShard(shard, 1, load);
             Step running = stepsBySubject.get(Subject.ofShard(partition.getPartitionId(), shard));
             if (running != null) {
-                countShardStep(running, sizeBytes);
+                countShardStep(running, load);
             } else if (shard.getReplicasList().stream()
                     .allMatch(replica -> partition.hasState(replica, StoreReplicaStatus.State.SERVING))) {
-                addMovableSet(pool, new ReplicaSet(partition, shard, addresses, sizeBytes));
+                addMovableSet(pool, new ReplicaSet(partition, shard, addresses, load));
             }
         }
     }
@@ -129,7 +161,11 @@ final class Round {
         GroupView group = partition.group();
         List<String> addresses = group.listAddresses();
         String leaderAddress = group.leaderAddress();
-        addresses.forEach(address -> pool.countReplica(address, 1, group.sizeBytes()));
+        ReplicaLoad load = ReplicaLoad.ofPartition(partition);
+        loadsByGroupId.put(group.groupId(), load);
+        pool.addedChunksPerSecond +=
+                addresses.size() * partition.measurePartition(ReplicaView::getAddedChunksPerSecond);
+        addresses.forEach(address -> pool.countReplica(address, 1, load));
         for (MemberView member : group.members()) {
             if (member.learner()) {
                 pool.countCopies(addresses, List.of(member.getAddress()), group.sizeBytes());
@@ -137,17 +173,17 @@ final class Round {
         }
         Step running = stepsBySubject.get(Subject.ofGroup(group.groupId()));
         if (running instanceof Step.AddLearner step && !addresses.contains(step.address())) {
-            pool.countReplica(step.address(), 1, group.sizeBytes());
+            pool.countReplica(step.address(), 1, load);
             pool.countCopies(addresses, List.of(step.address()), group.sizeBytes());
         } else if (running instanceof Step.ChangeMembership step
                 && step.action() == ChangeMembershipRequest.Action.TRANSFER_LEADERSHIP) {
             leaderAddress = step.replica().getAddress();
         }
-        pool.countLeader(leaderAddress, 1);
+        pool.countLeader(leaderAddress, 1, load);
         if (running == null
                 && addresses.size() <= pool.replicationFactor
                 && group.members().stream().allMatch(member -> member.caughtUp() && !member.learner())) {
-            addMovableSet(pool, new ReplicaSet(partition, null, addresses, group.sizeBytes()));
+            addMovableSet(pool, new ReplicaSet(partition, null, addresses, load));
         }
     }
 
@@ -159,41 +195,42 @@ final class Round {
             return;
         }
         pool.movableSets.add(set);
-        set.addresses()
-                .forEach(address -> Objects.requireNonNull(pool.findLoad(address))
-                        .movableSets
-                        .add(set));
+        set.addresses().forEach(address -> pool.getLoad(address).movableSets.add(set));
     }
 
-    void countShard(ShardDescriptor shard, int delta, long sizeBytes) {
+    void countShard(ShardDescriptor shard, int delta, ReplicaLoad load) {
         NodePool pool = getPool(shard.getStore());
-        shard.getReplicasList().forEach(replica -> pool.countReplica(replica.getAddress(), delta, sizeBytes));
-        pool.countLeader(Transitions.getOwnerAddress(shard), delta);
+        shard.getReplicasList().forEach(replica -> pool.countReplica(replica.getAddress(), delta, load));
+        pool.countLeader(Transitions.getOwnerAddress(shard), delta, load);
     }
 
-    private void countShardStep(Step step, long sizeBytes) {
+    private void countShardStep(Step step, ReplicaLoad load) {
         switch (step) {
             case Step.MoveShard move -> {
                 NodePool pool = getPool(move.shard().getStore());
                 List<String> sources = Transitions.listAddresses(move.shard().getReplicasList());
-                sources.forEach(address -> pool.countReplica(address, -1, sizeBytes));
-                move.keptReplicas().forEach(replica -> pool.countReplica(replica.getAddress(), 1, sizeBytes));
-                move.newAddresses().forEach(address -> pool.countReplica(address, 1, sizeBytes));
-                pool.countCopies(sources, move.newAddresses(), sizeBytes);
+                sources.forEach(address -> pool.countReplica(address, -1, load));
+                move.keptReplicas().forEach(replica -> pool.countReplica(replica.getAddress(), 1, load));
+                move.newAddresses().forEach(address -> pool.countReplica(address, 1, load));
+                pool.countCopies(sources, move.newAddresses(), load.sizeBytes());
             }
             case Step.SplitShard split -> {
                 NodePool pool = getPool(split.shard().getStore());
-                List<String> destinations = Stream.concat(
-                                split.lowerAddresses().stream(), split.upperAddresses().stream())
-                        .toList();
-                countShard(split.shard(), -1, sizeBytes);
-                destinations.forEach(address -> pool.countReplica(address, 1, sizeBytes / 2));
+                int partCount = split.parts().size();
+                countShard(split.shard(), -1, load);
+                split.parts()
+                        .forEach(part ->
+                                pool.countReplicaSet(part.addresses(), 1, load.estimatePart(part.range(), partCount)));
                 pool.countCopies(
-                        Transitions.listAddresses(split.shard().getReplicasList()), destinations, sizeBytes / 2);
+                        Transitions.listAddresses(split.shard().getReplicasList()),
+                        split.parts().stream()
+                                .flatMap(part -> part.addresses().stream())
+                                .toList(),
+                        load.sizeBytes() / partCount);
             }
             case Step.SetOwner change -> {
-                getPool(Role.VECTOR).countLeader(Transitions.getOwnerAddress(change.shard()), -1);
-                getPool(Role.VECTOR).countLeader(change.owner().getAddress(), 1);
+                getPool(Role.VECTOR).countLeader(Transitions.getOwnerAddress(change.shard()), -1, load);
+                getPool(Role.VECTOR).countLeader(change.owner().getAddress(), 1, load);
             }
             default -> {}
         }

@@ -57,7 +57,8 @@ final class ShardRules {
         shard.getReplicasList().stream()
                 .filter(replica -> partition.hasState(replica, State.SERVING))
                 .findFirst()
-                .ifPresent(successor -> round.addShardStep(new Step.SetOwner(subject, shard, successor), 0));
+                .ifPresent(successor -> round.addShardStep(
+                        new Step.SetOwner(subject, shard, successor), ReplicaLoad.ofShard(partition, shard)));
     }
 
     private static void planTransition(
@@ -119,11 +120,11 @@ final class ShardRules {
         if (!pool.hasSourceCapacity(excluded, NodePool.Priority.REQUIRED)) {
             return;
         }
-        long sizeBytes = partition.measureShard(shard, ReplicaView::sizeBytes);
+        ReplicaLoad load = ReplicaLoad.ofShard(partition, shard);
         List<String> peers = new ArrayList<>(Transitions.listAddresses(kept));
         List<String> newAddresses = new ArrayList<>();
         while (peers.size() < pool.replicationFactor) {
-            NodeLoad destination = pool.chooseDestination(peers, excluded, sizeBytes, NodePool.Priority.REQUIRED);
+            NodeLoad destination = pool.chooseDestination(peers, excluded, load, List.of(), NodePool.Priority.REQUIRED);
             if (destination == null) {
                 break;
             }
@@ -145,6 +146,6 @@ final class ShardRules {
                 : pool.getHealth(outgoing.getLast().getAddress()) == Health.LOST
                         ? "a replica is lost"
                         : "a replica is draining";
-        round.addShardStep(new Step.MoveShard(subject, shard, kept, newAddresses, reason), sizeBytes);
+        round.addShardStep(new Step.MoveShard(subject, shard, kept, newAddresses, reason), load);
     }
 }

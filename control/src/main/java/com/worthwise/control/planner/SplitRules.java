@@ -2,82 +2,107 @@ package com.worthwise.control.planner;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.control.planner.ClusterView.GroupView;
-import com.worthwise.control.planner.ClusterView.Health;
 import com.worthwise.control.planner.ClusterView.MemberView;
 import com.worthwise.control.planner.ClusterView.PartitionView;
 import com.worthwise.control.planner.ClusterView.PendingSplit;
-import com.worthwise.control.planner.ClusterView.ReplicaView;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
-import com.worthwise.protocol.ShardTables;
+import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.ShardDescriptor;
 import com.worthwise.protocol.message.StoreReplicaStatus;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 
-/** Advances the splits that operations wait for, and starts splits by size, by load and for added nodes. */
+/** Starts the splits that a policy proposes, and advances those that operations wait for. */
 final class SplitRules {
     /** Load and spreading never split a shard below this size: halving a few hot documents gains nothing. */
     static final long MIN_SPLIT_CHUNKS = 1000;
 
-    private static final long MIN_IMPORT_BACKLOG_CHUNKS = 100_000;
+    /** The share of a size limit that the parts of a split are to reach. */
+    static final double PART_FILL = 0.75;
+
+    private static final int MAX_PART_COUNT = 8;
 
     private SplitRules() {}
 
+    /** Returns the number of parts for a split that brings {@code total} down to {@code partLimit} for each. */
+    static int countParts(double total, double partLimit) {
+        return Math.clamp((long) Math.ceil(total / partLimit), 2, MAX_PART_COUNT);
+    }
+
     static void planPendingSplits(Round round) {
-        Map<Long, PartitionView> partitions = new HashMap<>();
-        round.view.partitions().forEach(partition -> partitions.put(partition.getPartitionId(), partition));
-        for (PendingSplit split : round.view.pendingSplits()) {
-            PartitionView partition = partitions.get(split.subject().partitionId());
-            if (partition == null
-                    || split.splitKey().isEmpty()
-                    || partition.group().leaderAddress().isEmpty()) {
+        Map<Long, List<PendingSplit>> splitsByPartitionId = round.view.pendingSplits().stream()
+                .filter(split -> !split.splitKey().isEmpty())
+                .collect(Collectors.groupingBy(split -> split.subject().partitionId()));
+        for (PartitionView partition : round.view.partitions()) {
+            List<PendingSplit> splits = splitsByPartitionId.get(partition.getPartitionId());
+            if (splits == null || partition.group().leaderAddress().isEmpty()) {
                 continue;
             }
-            if (split.store() == Role.LOG) {
-                planPartitionSplit(round, partition, split.splitKey());
-            } else {
-                planBoundary(round, partition, split.store(), split.splitKey());
+            for (ShardDescriptor shard : partition.descriptor().getShardsList()) {
+                List<KeyRange> ranges = divideRange(shard, splits);
+                if (ranges.size() > 1) {
+                    planShardSplit(round, partition, shard, ranges);
+                }
             }
+            splits.stream()
+                    .filter(split -> split.store() == Role.LOG)
+                    .forEach(split -> planPartitionSplit(round, partition, split.splitKey()));
         }
     }
 
-    static void planAutomaticSplits(Round round) {
-        for (NodePool pool : round.getPools()) {
-            long pendingCount = round.view.pendingSplits().stream()
-                    .filter(split -> split.store() == pool.role)
-                    .count();
-            long remainingCount = pool.getLoads().size() - pendingCount;
-            List<ReplicaSet> candidates = new ArrayList<>();
-            for (ReplicaSet set : pool.movableSets) {
-                if (!round.isIdle(set)
-                        || round.view.unsplittableSubjects().contains(set.getSubject())
-                        || isOneWorkspacePartition(set)) {
-                    continue;
-                }
-                candidates.add(set);
-                if (remainingCount > 0 && planSplitByLimits(round, pool.role, set)) {
-                    remainingCount--;
-                }
-            }
-            if (remainingCount == pool.getLoads().size() && round.view.nodeCountSettled()) {
-                planSpreadingSplits(round, pool, candidates);
-            }
+    /** Starts the splits that {@code policy} returns, up to one running split for each node of {@code pool}. */
+    static void startSplits(Round round, NodePool pool, Function<ReplicaSet, Optional<Step.StartSplit>> policy) {
+        long pendingCount = round.view.pendingSplits().stream()
+                .filter(split -> split.store() == pool.role)
+                .map(PendingSplit::subject)
+                .distinct()
+                .count();
+        pool.movableSets.stream()
+                .filter(set -> isSplittable(round, set))
+                .flatMap(set -> policy.apply(set).stream())
+                .limit(Math.max(0, pool.getLoads().size() - pendingCount))
+                .forEach(round::addStep);
+    }
+
+    static boolean isSplittable(Round round, ReplicaSet set) {
+        return round.isIdle(set)
+                && !round.view.unsplittableSubjects().contains(set.getSubject())
+                && !isOneWorkspacePartition(set);
+    }
+
+    /** Divides {@code shard} at every key that its store or the log waits for, so that one copy serves them all. */
+    private static List<KeyRange> divideRange(ShardDescriptor shard, List<PendingSplit> splits) {
+        List<ByteString> splitKeys = splits.stream()
+                .filter(split -> split.store() == Role.LOG || split.store() == shard.getStore())
+                .map(PendingSplit::splitKey)
+                .filter(key -> isDividedBy(shard, key))
+                .distinct()
+                .sorted(Keys::compareKeys)
+                .toList();
+        List<KeyRange> ranges = new ArrayList<>();
+        ByteString startKey = shard.getRange().getStartKey();
+        for (ByteString key : splitKeys) {
+            ranges.add(KeyRanges.createRange(startKey, key));
+            startKey = key;
         }
+        ranges.add(KeyRanges.createRange(startKey, shard.getRange().getEndKey()));
+        return ranges;
+    }
+
+    private static boolean isDividedBy(ShardDescriptor shard, ByteString key) {
+        return KeyRanges.containsKey(shard.getRange(), key)
+                && !shard.getRange().getStartKey().equals(key);
     }
 
     private static void planPartitionSplit(Round round, PartitionView partition, ByteString splitKey) {
-        boolean hasBoundaries = true;
-        for (Role store : ShardTables.STORE_ROLES) {
-            hasBoundaries &= planBoundary(round, partition, store, splitKey);
-        }
         GroupView group = partition.group();
-        if (hasBoundaries
+        if (partition.descriptor().getShardsList().stream().noneMatch(shard -> isDividedBy(shard, splitKey))
                 && partition.descriptor().getTransitionsCount() == 0
                 && !round.hasStepInPartition(group.groupId())
                 && group.members().size() <= PlannerLimits.getReplicationFactor(Role.LOG)
@@ -86,21 +111,8 @@ final class SplitRules {
         }
     }
 
-    /** Returns true if a shard of {@code store} starts at {@code splitKey}, and otherwise works towards that. */
-    private static boolean planBoundary(Round round, PartitionView partition, Role store, ByteString splitKey) {
-        for (ShardDescriptor shard : partition.descriptor().getShardsList()) {
-            if (shard.getStore() == store && KeyRanges.containsKey(shard.getRange(), splitKey)) {
-                if (shard.getRange().getStartKey().equals(splitKey)) {
-                    return true;
-                }
-                planShardSplit(round, partition, shard, splitKey);
-            }
-        }
-        return false;
-    }
-
     private static void planShardSplit(
-            Round round, PartitionView partition, ShardDescriptor shard, ByteString splitKey) {
+            Round round, PartitionView partition, ShardDescriptor shard, List<KeyRange> ranges) {
         NodePool pool = round.getPool(shard.getStore());
         Subject subject = Subject.ofShard(partition.getPartitionId(), shard);
         if (round.hasStep(subject)
@@ -112,108 +124,39 @@ final class SplitRules {
                         Transitions.listAddresses(shard.getReplicasList()), NodePool.Priority.REQUIRED)) {
             return;
         }
-        long sizeBytes = partition.measureShard(shard, ReplicaView::sizeBytes);
-        // The halves are placed by the load after the cut-over, when the source's replicas are gone.
-        round.countShard(shard, -1, sizeBytes);
-        List<String> lower = pool.chooseReplicaSet(sizeBytes / 2);
-        lower.forEach(address -> pool.countReplica(address, 1, sizeBytes / 2));
-        // Halves on the same nodes would divide neither the load nor the growth that caused the split.
-        List<String> upper = new ArrayList<>(pool.chooseReplicaSet(sizeBytes / 2, lower));
-        lower.forEach(address -> pool.countReplica(address, -1, sizeBytes / 2));
-        round.countShard(shard, 1, sizeBytes);
-        if (lower.isEmpty() || upper.isEmpty()) {
-            return;
+        ReplicaLoad load = ReplicaLoad.ofShard(partition, shard);
+        // The parts are placed by the load after the cut-over, when the source's replicas are gone.
+        round.countShard(shard, -1, load);
+        List<Step.SplitPart> parts = placeParts(pool, partition, load, ranges);
+        round.countShard(shard, 1, load);
+        if (parts.size() == ranges.size()) {
+            round.addShardStep(new Step.SplitShard(subject, shard, parts), load);
         }
-        if (upper.getFirst().equals(lower.getFirst())) {
-            Collections.rotate(upper, 1);
-        }
-        round.addShardStep(new Step.SplitShard(subject, shard, splitKey, lower, upper), sizeBytes);
     }
 
-    /** Starts a split of {@code set} if it exceeds a limit, and returns whether it did. */
-    private static boolean planSplitByLimits(Round round, Role role, ReplicaSet set) {
-        PlannerLimits limits = round.limits;
-        PartitionView partition = set.partition();
-        ShardDescriptor shard = set.shard();
-        ByteString workspaceKey = ByteString.EMPTY;
-        String reason;
-        if (shard != null) {
-            long chunkCount = set.countChunks();
-            long requestsPerSecond = partition.measureShard(shard, replica -> (long) replica.requestsPerSecond());
-            if (chunkCount > limits.maxShardChunks()) {
-                reason = chunkCount + " chunks exceed shard.max_chunks";
-            } else if (requestsPerSecond > limits.maxShardRequestsPerSecond() && chunkCount >= MIN_SPLIT_CHUNKS) {
-                reason = requestsPerSecond + " requests/s exceed shard.max_requests_per_second";
-            } else {
-                return false;
+    /** Returns fewer parts than {@code ranges} if too few nodes are free. Leaves {@code pool} unchanged. */
+    private static List<Step.SplitPart> placeParts(
+            NodePool pool, PartitionView partition, ReplicaLoad load, List<KeyRange> ranges) {
+        List<Step.SplitPart> parts = new ArrayList<>();
+        for (KeyRange range : ranges) {
+            ReplicaLoad partLoad = load.estimatePart(range, ranges.size());
+            // Parts on the same nodes would divide neither the load nor the growth that caused the split.
+            List<String> avoided = new ArrayList<>();
+            parts.forEach(part -> avoided.addAll(part.addresses()));
+            if (partLoad.hasSiblings()) {
+                // The log cannot divide the workspace, so these nodes already store and send all of it.
+                avoided.addAll(partition.group().listAddresses());
             }
-        } else if (partition.busiestWorkspaceWritesPerSecond() > limits.hotWorkspaceWritesPerSecond()
-                && KeyRanges.containsKey(set.getRange(), partition.busiestWorkspaceKey())
-                && !isImporting(partition, limits)) {
-            workspaceKey = partition.busiestWorkspaceKey();
-            reason = (long) partition.busiestWorkspaceWritesPerSecond()
-                    + " writes/s of one workspace exceed partition.hot_workspace_writes_per_second";
-        } else if (set.sizeBytes() > limits.maxPartitionBytes()) {
-            reason = set.sizeBytes() + " bytes exceed partition.max_bytes";
-        } else if (partition.writesPerSecond() > limits.maxPartitionWritesPerSecond()
-                && set.countChunks() >= MIN_SPLIT_CHUNKS) {
-            reason = (long) partition.writesPerSecond() + " writes/s exceed partition.max_writes_per_second";
-        } else {
-            return false;
+            List<String> addresses = pool.chooseReplicaSet(partLoad, avoided);
+            if (addresses.isEmpty()) {
+                break;
+            }
+            pool.countReplicaSet(addresses, 1, partLoad);
+            parts.add(new Step.SplitPart(range, addresses));
         }
-        round.addStep(new Step.StartSplit(set.getSubject(), role, set.getRange(), workspaceKey, reason));
-        return true;
-    }
-
-    /**
-     * Isolating a workspace copies its shards twice without dividing them, and delays the splits by size that give an
-     * import more embedding owners. See journal/cluster-bottlenecks.md.
-     */
-    private static boolean isImporting(PartitionView partition, PlannerLimits limits) {
-        return partition.replicas().values().stream()
-                .anyMatch(replica -> replica.pendingCount() > MIN_IMPORT_BACKLOG_CHUNKS
-                        || replica.chunkCount() > limits.maxShardChunks());
-    }
-
-    /** Splits the largest sets while there are too few for every node to be near the mean, once the pool is quiet. */
-    private static void planSpreadingSplits(Round round, NodePool pool, List<ReplicaSet> candidates) {
-        long replicaCount = 0;
-        int nodeCount = 0;
-        for (NodeLoad load : pool.getLoads()) {
-            if (!load.isRetained() && load.replicaCount == 0) {
-                continue;
-            }
-            if (load.node.health() != Health.STABLE || load.node.draining() || load.incomingCopyCount > 0) {
-                return;
-            }
-            replicaCount += load.replicaCount;
-            nodeCount++;
-        }
-        if (nodeCount == 0
-                || NodePool.canSpreadEvenly(replicaCount, nodeCount)
-                || round.view.pendingSplits().stream().anyMatch(split -> split.store() == Role.LOG)) {
-            return;
-        }
-        List<ReplicaSet> largestFirst = candidates.stream()
-                .filter(set -> set.countChunks() >= MIN_SPLIT_CHUNKS)
-                .sorted(Comparator.comparingLong(ReplicaSet::countChunks).reversed())
-                .limit(nodeCount)
-                .toList();
-        for (ReplicaSet set : largestFirst) {
-            if (NodePool.canSpreadEvenly(replicaCount, nodeCount)) {
-                return;
-            }
-            if (!round.isIdle(set)) {
-                continue;
-            }
-            round.addStep(new Step.StartSplit(
-                    set.getSubject(),
-                    pool.role,
-                    set.getRange(),
-                    ByteString.EMPTY,
-                    "too few shards for " + nodeCount + " nodes"));
-            replicaCount += pool.replicationFactor;
-        }
+        parts.forEach(
+                part -> pool.countReplicaSet(part.addresses(), -1, load.estimatePart(part.range(), ranges.size())));
+        return parts;
     }
 
     /** Returns true for a partition whose range is exactly one workspace, which cannot be divided. */

@@ -28,14 +28,11 @@ public sealed interface Step {
             String reason)
             implements Step {}
 
-    /** Prepares a split. The first address of each half is its embedding owner. */
-    record SplitShard(
-            Subject subject,
-            ShardDescriptor shard,
-            ByteString splitKey,
-            List<String> lowerAddresses,
-            List<String> upperAddresses)
-            implements Step {}
+    /** One target of a split. The first address is its embedding owner. */
+    record SplitPart(KeyRange range, List<String> addresses) {}
+
+    /** Prepares a split into {@code parts}, which are in key order. */
+    record SplitShard(Subject subject, ShardDescriptor shard, List<SplitPart> parts) implements Step {}
 
     /** Cuts over, if {@code newReplicas} confirm that they are ready and {@code servingReplicas} that they serve. */
     record CommitTransition(
@@ -52,7 +49,18 @@ public sealed interface Step {
     record ChangeMembership(Subject subject, GroupView group, ChangeMembershipRequest.Action action, Replica replica)
             implements Step {}
 
-    /** Starts an operation that halves {@code range} or, given a {@code workspaceKey}, isolates that workspace. */
-    record StartSplit(Subject subject, Role store, KeyRange range, ByteString workspaceKey, String reason)
+    /**
+     * Starts an operation that divides {@code range} or, given a {@code workspaceKey}, isolates that workspace.
+     *
+     * @param workShare 0 for parts of equal size, up to 1 for parts of equal recent work
+     */
+    record StartSplit(
+            Subject subject,
+            Role store,
+            KeyRange range,
+            ByteString workspaceKey,
+            int partCount,
+            double workShare,
+            String reason)
             implements Step {}
 }

@@ -93,6 +93,11 @@ public final class ClusterModel {
         remainingCopyTicks.values().removeIf(ticks -> ticks <= 0);
     }
 
+    /** Makes the copy of {@code replica} last for {@code tickCount} more ticks. */
+    public void setCopyTicks(Replica replica, int tickCount) {
+        remainingCopyTicks.put(replica.getReplicaId(), tickCount);
+    }
+
     public boolean isCopying(Replica replica) {
         return remainingCopyTicks.containsKey(replica.getReplicaId());
     }
@@ -242,7 +247,7 @@ public final class ClusterModel {
         return 1 + (double) ((end - readPrefix(range.getStartKey())) >>> 1);
     }
 
-    private static long readPrefix(ByteString key) {
+    static long readPrefix(ByteString key) {
         return ByteBuffer.wrap(Arrays.copyOf(key.toByteArray(), Long.BYTES)).getLong();
     }
 
@@ -272,7 +277,7 @@ public final class ClusterModel {
     }
 
     private void startCopy(Replica replica) {
-        remainingCopyTicks.put(replica.getReplicaId(), random.nextInt(2, 8));
+        setCopyTicks(replica, random.nextInt(2, 8));
     }
 
     private static int findShardIndex(PartitionDescriptor.Builder partition, long shardId) {

@@ -9,6 +9,7 @@ import com.worthwise.control.planner.ClusterView.MemberView;
 import com.worthwise.control.planner.ClusterView.NodeView;
 import com.worthwise.control.planner.ClusterView.PartitionView;
 import com.worthwise.control.planner.ClusterView.PendingSplit;
+import com.worthwise.control.planner.ClusterView.ReplicaRates;
 import com.worthwise.control.planner.ClusterView.ReplicaView;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.message.ChangeMembershipRequest.Action;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
@@ -36,7 +38,7 @@ final class PlannerHarness {
     static final long DISK_BYTES = 1L << 40;
     static final long MAX_SHARD_CHUNKS = 10_000_000;
     static final PlannerLimits LIMITS =
-            new PlannerLimits(MAX_SHARD_CHUNKS, 10_000, 1L << 35, 10_000, 2000, 4, 1L << 32, 3000, 300_000);
+            new PlannerLimits(MAX_SHARD_CHUNKS, 700_000, 1L << 35, 10_000, 2000, 4, 1L << 32, 3000, 300_000, 20_000);
 
     final ClusterModel model;
     final Map<String, NodeView> nodes = new TreeMap<>();
@@ -44,6 +46,10 @@ final class PlannerHarness {
     final ClusterModel.Partition controller = new ClusterModel.Partition();
     /** Lets a test change what the planner sees of a partition. */
     UnaryOperator<PartitionView> viewFilter = UnaryOperator.identity();
+
+    Function<Step.StartSplit, List<ByteString>> splitKeyFinder =
+            split -> List.of(ClusterModel.findMiddleKey(split.range()));
+    PlannerLimits limits = LIMITS;
 
     private final List<PendingSplit> splits = new ArrayList<>();
 
@@ -137,7 +143,8 @@ final class PlannerHarness {
                                     status.getChunkCount(),
                                     status.getPendingCount(),
                                     status.getSizeBytes(),
-                                    0,
+                                    ReplicaRates.IDLE,
+                                    ReplicaRates.IDLE,
                                     0,
                                     0));
                 }
@@ -163,7 +170,7 @@ final class PlannerHarness {
     }
 
     List<Step> planSteps() {
-        return Planner.planSteps(createView(List.of()), LIMITS).steps();
+        return Planner.planSteps(createView(List.of()), limits).steps();
     }
 
     List<Step> runRound() {
@@ -250,19 +257,13 @@ final class PlannerHarness {
                         replicas)));
             }
             case Step.SplitShard split -> {
-                Role store = split.shard().getStore();
-                KeyRange range = split.shard().getRange();
-                change.setPrepareTransition(transition
-                        .addTargets(createShard(
-                                store,
+                split.parts()
+                        .forEach(part -> transition.addTargets(createShard(
+                                split.shard().getStore(),
                                 model.createId(),
-                                KeyRanges.createRange(range.getStartKey(), split.splitKey()),
-                                createReplicas(split.lowerAddresses())))
-                        .addTargets(createShard(
-                                store,
-                                model.createId(),
-                                KeyRanges.createRange(split.splitKey(), range.getEndKey()),
-                                createReplicas(split.upperAddresses()))));
+                                part.range(),
+                                createReplicas(part.addresses()))));
+                change.setPrepareTransition(transition);
             }
             case Step.CommitTransition commit ->
                 change.setCommitTransitionId(commit.transition().getTransitionId());
@@ -282,7 +283,7 @@ final class PlannerHarness {
             case Step.ChangeMembership membership ->
                 model.changeMembership(
                         group, membership.group().membershipIndex(), membership.action(), membership.replica());
-            case Step.StartSplit split -> requestSplit(split.store(), ClusterModel.findMiddleKey(split.range()));
+            case Step.StartSplit split -> splitKeyFinder.apply(split).forEach(key -> requestSplit(split.store(), key));
         }
         if (change.getChangeCase() != ChangePartitionRequest.ChangeCase.CHANGE_NOT_SET) {
             changePartition(partitionId, change);

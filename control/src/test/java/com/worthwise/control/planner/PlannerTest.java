@@ -7,7 +7,9 @@ import com.worthwise.control.planner.ClusterView.GroupView;
 import com.worthwise.control.planner.ClusterView.Health;
 import com.worthwise.control.planner.ClusterView.MemberView;
 import com.worthwise.control.planner.ClusterView.PartitionView;
+import com.worthwise.control.planner.ClusterView.ReplicaRates;
 import com.worthwise.control.planner.ClusterView.ReplicaView;
+import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.ShardTables;
 import com.worthwise.protocol.message.ChangeMembershipRequest.Action;
@@ -15,8 +17,13 @@ import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.ShardDescriptor;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class PlannerTest {
@@ -83,7 +90,9 @@ class PlannerTest {
         harness.setHealth(
                 harness.listExecuted(Step.SplitShard.class)
                         .getFirst()
-                        .upperAddresses()
+                        .parts()
+                        .getLast()
+                        .addresses()
                         .getFirst(),
                 Health.LOST);
         harness.runUntilQuiet();
@@ -125,8 +134,8 @@ class PlannerTest {
         harness.runUntilQuiet();
         assertThat(harness.listExecuted(Step.SplitShard.class))
                 .isNotEmpty()
-                .allSatisfy(
-                        step -> assertThat(step.upperAddresses()).doesNotContainAnyElementsOf(step.lowerAddresses()));
+                .allSatisfy(step -> assertThat(step.parts().getLast().addresses())
+                        .doesNotContainAnyElementsOf(step.parts().getFirst().addresses()));
     }
 
     @Test
@@ -161,7 +170,9 @@ class PlannerTest {
         PlannerHarness harness = PlannerHarness.createCluster(3, 6);
         harness.runUntilQuiet();
         harness.viewFilter = view -> {
-            view.replicas().replaceAll((_, replica) -> new ReplicaView(replica.state(), 0, 500_000, 0, 0, 0, 0));
+            view.replicas()
+                    .replaceAll((_, replica) -> new ReplicaView(
+                            replica.state(), 0, 500_000, 0, ReplicaRates.IDLE, ReplicaRates.IDLE, 0, 0));
             return new PartitionView(view.descriptor(), view.group(), view.replicas(), 0, 3000, WORKSPACE_KEY, 3000);
         };
         assertThat(harness.planSteps()).isEmpty();
@@ -172,11 +183,14 @@ class PlannerTest {
         PlannerHarness harness = PlannerHarness.createCluster(3, 6);
         harness.runUntilQuiet();
         ShardDescriptor large = harness.model.listShards().getFirst();
-        harness.setChunkCounts(shard -> shard.equals(large) ? SplitRules.MIN_SPLIT_CHUNKS : 10);
+        ShardDescriptor tiny = harness.model.listShards().getLast();
+        harness.setChunkCounts(
+                shard -> shard.equals(large) ? SplitRules.MIN_SPLIT_CHUNKS : shard.equals(tiny) ? 10 : 0);
         harness.viewFilter = view -> {
-            view.replicas()
-                    .replaceAll(
-                            (_, replica) -> new ReplicaView(replica.state(), replica.chunkCount(), 0, 0, 20_000, 0, 0));
+            view.replicas().replaceAll((_, replica) -> {
+                ReplicaRates rates = new ReplicaRates(replica.chunkCount() > 0 ? 900_000 : 0, 0, 0);
+                return new ReplicaView(replica.state(), replica.chunkCount(), 0, 0, rates, rates, 60_000, 0);
+            });
             return view;
         };
         assertThat(harness.planSteps())
@@ -217,6 +231,68 @@ class PlannerTest {
                 .average()
                 .orElseThrow();
         assertThat(chunkCounts.values()).allMatch(count -> Math.abs((double) count - mean) <= 0.2 * mean);
+    }
+
+    @Test
+    void separatesBusyShardsOfEqualSizeAndIgnoresNoise() {
+        PlannerHarness harness = PlannerHarness.createCluster(10, 20);
+        harness.setChunkCounts(_ -> 1_000_000);
+        Set<Long> busyShardIds = harness.model.listShards().stream()
+                .filter(shard -> shard.getStore() == Role.VECTOR
+                        && Transitions.listAddresses(shard.getReplicasList()).contains("n0"))
+                .map(ShardDescriptor::getShardId)
+                .collect(Collectors.toSet());
+        SplittableRandom random = new SplittableRandom(1);
+        harness.viewFilter = view -> {
+            for (ShardDescriptor shard : view.descriptor().getShardsList()) {
+                long readMicros =
+                        (busyShardIds.contains(shard.getShardId()) ? 15_000 : 2000) * random.nextLong(70, 130);
+                ReplicaRates rates = new ReplicaRates(0, readMicros, 0);
+                shard.getReplicasList()
+                        .forEach(replica -> view.replicas()
+                                .compute(
+                                        replica.getReplicaId(),
+                                        (_, old) -> new ReplicaView(
+                                                old.state(),
+                                                old.chunkCount(),
+                                                0,
+                                                old.sizeBytes() * random.nextLong(60, 140) / 100,
+                                                rates,
+                                                rates,
+                                                100_000,
+                                                0)));
+            }
+            return view;
+        };
+        harness.runUntilQuiet();
+
+        assertThat(harness.model.listShards().stream()
+                        .filter(shard -> busyShardIds.contains(shard.getShardId()))
+                        .flatMap(shard -> Transitions.listAddresses(shard.getReplicasList()).stream()))
+                .hasSize(8)
+                .doesNotHaveDuplicates();
+        IntStream.range(0, 500).forEach(_ -> assertThat(harness.runRound()).isEmpty());
+    }
+
+    @Test
+    void spreadsTheShardsAndOwnersOfAnIdleWorkspaceOverAddedNodes() {
+        PlannerHarness harness = PlannerHarness.createCluster(3, 30);
+        IntStream.range(0, 5)
+                .forEach(index ->
+                        harness.requestSplit(Role.VECTOR, Keys.createDocumentKey(WORKSPACE_KEY, "page-" + index)));
+        harness.runUntilQuiet();
+        Supplier<Stream<ShardDescriptor>> shards = () -> harness.model.listShards().stream()
+                .filter(shard -> shard.getStore() == Role.VECTOR
+                        && KeyRanges.isOverlapping(shard.getRange(), Keys.getPrefixRange(WORKSPACE_KEY)));
+        assertThat(harness.listExecuted(Step.SplitShard.class)).hasSize(1);
+        assertThat(shards.get().map(Transitions::getOwnerAddress))
+                .containsExactlyInAnyOrder("n0", "n0", "n1", "n1", "n2", "n2");
+
+        harness.addNodes(9, _ -> "");
+        harness.runUntilQuiet();
+        assertThat(shards.get().flatMap(shard -> Transitions.listAddresses(shard.getReplicasList()).stream()))
+                .hasSize(12)
+                .doesNotHaveDuplicates();
     }
 
     @Test

@@ -44,6 +44,11 @@ public final class MetadataStoreFactory implements StoreFactory {
     private record MetadataRead(List<ByteString> documentKeys)
             implements ReadOperation<MetadataStore, GetMetadataResponse> {
         @Override
+        public ByteString getFirstKey() {
+            return documentKeys.isEmpty() ? ByteString.EMPTY : documentKeys.getFirst();
+        }
+
+        @Override
         public boolean isWithinRange(KeyRange range) {
             for (ByteString documentKey : documentKeys) {
                 if (!KeyRanges.containsKey(range, documentKey)) {

@@ -1,5 +1,6 @@
 package com.worthwise.store.text;
 
+import com.google.protobuf.ByteString;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.StoreMethods;
 import com.worthwise.protocol.message.ChunkReference;
@@ -55,6 +56,11 @@ public final class TextStoreFactory implements StoreFactory {
     }
 
     private record ChunkRead(List<ChunkReference> chunks) implements ReadOperation<TextStore, GetChunkTextsResponse> {
+        @Override
+        public ByteString getFirstKey() {
+            return chunks.isEmpty() ? ByteString.EMPTY : chunks.getFirst().getDocumentKey();
+        }
+
         @Override
         public boolean isWithinRange(KeyRange range) {
             for (ChunkReference chunk : chunks) {

@@ -17,6 +17,11 @@ public final class ReplicaBalance {
         return computeMaxDeviation(status, _ -> 1) <= MAX_DEVIATION;
     }
 
+    /** Like {@link #isBalanced}, for the bytes of the replicas' files. */
+    public static boolean hasBalancedBytes(ClusterStatus status) {
+        return computeMaxDeviation(status, ClusterStatus.Replica::sizeBytes) <= MAX_DEVIATION;
+    }
+
     /** Returns the largest distance of a node's total {@code weight} in a store from the mean, as a share of the mean. */
     public static double computeMaxDeviation(ClusterStatus status, ToLongFunction<ClusterStatus.Replica> weight) {
         double maxDeviation = 0;

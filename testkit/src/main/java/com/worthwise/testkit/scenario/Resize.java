@@ -9,14 +9,16 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Under the reference mix, doubles the nodes, waits until the replicas are balanced, and drains the added nodes. Scale 1
- * is 25,000 writes a second.
+ * Under the reference mix, doubles the nodes, waits until replicas and bytes are balanced, and drains the added nodes.
+ * Scale 1 is about 300,000 pages and 25,000 writes a second.
  */
 final class Resize implements Scenario {
     private static final double PEAK_WRITES_PER_SECOND = 25_000;
     private static final double LARGEST_PAGE_COUNT = 50_000;
     private static final int WORKSPACE_COUNT = 200;
     private static final Duration BALANCE_TIMEOUT = Duration.ofMinutes(15);
+    /** Below this scale, the shards are so small that the controller neither splits nor swaps them for their size. */
+    private static final double MIN_BYTE_CHECK_SCALE = 0.5;
 
     @Override
     public double getDefaultScale() {
@@ -69,14 +71,15 @@ final class Resize implements Scenario {
 
     private static void waitUntilBalanced(ScenarioRun run, String phase, int nodeCount, Duration start) {
         ClusterStatus status = run.operator.waitForValue(
-                "balanced replicas on " + nodeCount + " nodes",
+                "balanced replicas and bytes on " + nodeCount + " nodes",
                 BALANCE_TIMEOUT,
                 () -> run.operator
                         .findStatus("")
                         .filter(current -> current.nodes().size() == nodeCount
                                 && current.isHealthy()
                                 && current.operations().isEmpty()
-                                && ReplicaBalance.isBalanced(current)));
+                                && ReplicaBalance.isBalanced(current)
+                                && (run.scale < MIN_BYTE_CHECK_SCALE || ReplicaBalance.hasBalancedBytes(current))));
         run.recordFigure(phase + "_seconds", run.getElapsed().minus(start).toSeconds());
         run.recordFigure(
                 phase + "_replica_deviation_percent",

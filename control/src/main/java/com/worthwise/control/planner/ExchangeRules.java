@@ -1,0 +1,200 @@
+package com.worthwise.control.planner;
+
+import com.worthwise.protocol.message.Role;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Evens out the busy time and then the data of one role's nodes. An exchange swaps two replicas, or moves one to a node
+ * with fewer, so it makes neither the replica counts nor the siblings less even.
+ *
+ * <p>It needs a node outside a tolerance and a minimum gain. The gain in data is counted in chunks, because the size of
+ * the files varies with compaction. An exchange of data never creates an imbalance of time, so the two cannot alternate.
+ */
+final class ExchangeRules {
+    private static final double DATA_TOLERANCE = 0.18;
+    private static final double MIN_DATA_GAIN_SHARE = 0.05;
+    private static final long MIN_GAIN_CHUNKS = 10_000;
+    private static final double TIME_TOLERANCE = 0.2;
+    private static final long MIN_GAIN_MICROS_PER_SECOND = 500_000;
+    /** The nodes with which a round tries to pair one node, which bounds its work. */
+    private static final int MAX_PARTNER_COUNT = 16;
+
+    private final Round round;
+    private final NodePool pool;
+    private final double meanMicrosPerSecond;
+    private final double toleranceMicrosPerSecond;
+
+    private enum Measure {
+        TIME,
+        DATA;
+
+        long measureNode(NodeLoad node) {
+            return this == TIME ? node.busyMicrosPerSecond : node.chunkCount;
+        }
+
+        long measureSet(@Nullable ReplicaSet set) {
+            return set == null
+                    ? 0
+                    : this == TIME
+                            ? set.load().busyMicrosPerSecond()
+                            : set.load().chunkCount();
+        }
+    }
+
+    /** Moves {@code outgoing} from {@code heavy} to {@code light}, and {@code incoming}, if any, the other way. */
+    private record Exchange(
+            NodeLoad heavy,
+            NodeLoad light,
+            ReplicaSet outgoing,
+            @Nullable ReplicaSet incoming) {
+        /** Returns the higher value of the two nodes after the exchange. */
+        long computePeak(Measure measure) {
+            long transferred = measure.measureSet(outgoing) - measure.measureSet(incoming);
+            return Math.max(measure.measureNode(heavy) - transferred, measure.measureNode(light) + transferred);
+        }
+
+        long computeGain(Measure measure) {
+            return Math.max(measure.measureNode(heavy), measure.measureNode(light)) - computePeak(measure);
+        }
+
+        boolean keepsSiblingsSpread() {
+            if (incoming != null
+                    && incoming.load().workspaceKey().equals(outgoing.load().workspaceKey())) {
+                return true;
+            }
+            return outgoing.keepsSiblingsSpread(heavy, light)
+                    && (incoming == null || incoming.keepsSiblingsSpread(light, heavy));
+        }
+    }
+
+    ExchangeRules(Round round, NodePool pool) {
+        this.round = round;
+        this.pool = pool;
+        meanMicrosPerSecond = pool.computeMean(Measure.TIME::measureNode);
+        toleranceMicrosPerSecond = Math.max(MIN_GAIN_MICROS_PER_SECOND, TIME_TOLERANCE * meanMicrosPerSecond);
+    }
+
+    static boolean hasUnevenData(NodePool pool) {
+        return pool.listAvailableNodes().stream().anyMatch(createDataOutlierFilter(pool));
+    }
+
+    void planExchanges() {
+        if (pool.isImporting() || round.isSplitting(pool.role)) {
+            return;
+        }
+        relieveOutliers(
+                Measure.TIME,
+                node -> (double) node.busyMicrosPerSecond > meanMicrosPerSecond + toleranceMicrosPerSecond,
+                toleranceMicrosPerSecond);
+        relieveOutliers(
+                Measure.DATA,
+                createDataOutlierFilter(pool),
+                Math.max(MIN_GAIN_CHUNKS, MIN_DATA_GAIN_SHARE * pool.computeMean(Measure.DATA::measureNode)));
+    }
+
+    private static Predicate<NodeLoad> createDataOutlierFilter(NodePool pool) {
+        double meanChunkCount = pool.computeMean(node -> node.chunkCount);
+        double meanBytes = pool.computeMean(node -> node.sizeBytes);
+        return node -> Math.abs((double) node.chunkCount - meanChunkCount) > DATA_TOLERANCE * meanChunkCount
+                || Math.abs((double) node.sizeBytes - meanBytes) > DATA_TOLERANCE * meanBytes;
+    }
+
+    private void relieveOutliers(Measure measure, Predicate<NodeLoad> outlierFilter, double minGain) {
+        double mean = pool.computeMean(measure::measureNode);
+        List<NodeLoad> lightestFirst = pool.listAvailableNodes().stream()
+                .sorted(Comparator.comparingLong(measure::measureNode))
+                .toList();
+        // Concurrent moves of partitions would change the replica counts from which each derives its leaving voter.
+        if (pool.role == Role.LOG
+                && (pool.movableSets.size() < round.view.partitions().size()
+                        || lightestFirst.stream().anyMatch(NodeLoad::isCopying))) {
+            return;
+        }
+        for (NodeLoad node : lightestFirst.reversed()) {
+            if (!outlierFilter.test(node) || !isSettled(node, measure)) {
+                continue;
+            }
+            boolean heavy = (double) measure.measureNode(node) > mean;
+            Optional<Exchange> best = (heavy ? lightestFirst : lightestFirst.reversed())
+                    .stream()
+                            .filter(partner -> isSettled(partner, measure))
+                            .limit(MAX_PARTNER_COUNT)
+                            .flatMap(partner ->
+                                    findExchange(heavy ? node : partner, heavy ? partner : node, measure, minGain)
+                                            .stream())
+                            .findFirst();
+            best.ifPresent(
+                    exchange -> startExchange(exchange, measure == Measure.TIME ? "balancing load" : "balancing data"));
+            if (best.isPresent() && pool.role == Role.LOG) {
+                return;
+            }
+        }
+    }
+
+    private Optional<Exchange> findExchange(NodeLoad heavy, NodeLoad light, Measure measure, double minGain) {
+        if ((double) (measure.measureNode(heavy) - measure.measureNode(light)) < 2 * minGain) {
+            return Optional.empty();
+        }
+        return listExchanges(heavy, light, measure).stream()
+                .filter(exchange -> (double) exchange.computeGain(measure) >= minGain
+                        && exchange.keepsSiblingsSpread()
+                        && keepsTimeEven(exchange))
+                .max(Comparator.comparingLong(exchange -> exchange.computeGain(measure)));
+    }
+
+    /** Copies and the cold caches of a new replica distort a node's times. */
+    private boolean isSettled(NodeLoad node, Measure measure) {
+        return !node.isCopying()
+                && (measure == Measure.DATA
+                        || node.movableSets.stream()
+                                .allMatch(set -> set.hasServedFor(4 * round.limits.loadWindowMillis())));
+    }
+
+    private boolean keepsTimeEven(Exchange exchange) {
+        return exchange.computeGain(Measure.TIME) >= 0
+                || (double) exchange.computePeak(Measure.TIME) <= meanMicrosPerSecond + toleranceMicrosPerSecond * 0.75;
+    }
+
+    private List<Exchange> listExchanges(NodeLoad heavy, NodeLoad light, Measure measure) {
+        Comparator<ReplicaSet> smallestFirst = Comparator.comparingLong(measure::measureSet);
+        List<ReplicaSet> incomingSets = listCandidates(light, heavy, smallestFirst);
+        List<Exchange> exchanges = new ArrayList<>();
+        for (ReplicaSet outgoing : listCandidates(heavy, light, smallestFirst.reversed())) {
+            if (heavy.replicaCount > light.replicaCount && isLeavingReplica(outgoing, heavy, heavy.replicaCount)) {
+                exchanges.add(new Exchange(heavy, light, outgoing, null));
+            }
+            incomingSets.forEach(incoming -> exchanges.add(new Exchange(heavy, light, outgoing, incoming)));
+        }
+        return exchanges;
+    }
+
+    private List<ReplicaSet> listCandidates(NodeLoad source, NodeLoad target, Comparator<ReplicaSet> order) {
+        return source.movableSets.stream()
+                .filter(set -> round.isIdle(set)
+                        && pool.canMove(set, source, target)
+                        && isLeavingReplica(set, source, source.replicaCount + 1))
+                .sorted(order)
+                .limit(BalanceRules.MAX_CANDIDATES_PER_NODE)
+                .toList();
+    }
+
+    /** A partition's move ends by removing the voter with the most replicas, which must be {@code source}. */
+    private boolean isLeavingReplica(ReplicaSet set, NodeLoad source, int replicaCountDuringMove) {
+        return set.shard() != null
+                || set.listAddressesExcept(source.getAddress()).stream()
+                        .allMatch(address -> pool.getReplicaCount(address) < replicaCountDuringMove);
+    }
+
+    private void startExchange(Exchange exchange, String reason) {
+        round.addMove(exchange.outgoing(), exchange.heavy(), exchange.light(), reason);
+        ReplicaSet incoming = exchange.incoming();
+        if (incoming != null) {
+            round.addMove(incoming, exchange.light(), exchange.heavy(), reason);
+        }
+    }
+}

@@ -1,0 +1,70 @@
+package com.worthwise.control.planner;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.control.planner.ClusterView.PartitionView;
+import com.worthwise.control.planner.ClusterView.ReplicaView;
+import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.message.KeyRange;
+import com.worthwise.protocol.message.Replica;
+import com.worthwise.protocol.message.ShardDescriptor;
+import com.worthwise.protocol.message.StoreReplicaStatus;
+
+/**
+ * What one replica adds to its node.
+ *
+ * @param busyMicrosPerSecond the time of its loop and its reads. 0 for a log replica.
+ * @param workspaceKey the workspace that the shard shares with a neighbor, or empty. Shards with the same key are
+ *     <i>siblings</i>: every search and import of that workspace loads all of them.
+ */
+record ReplicaLoad(long sizeBytes, long chunkCount, long busyMicrosPerSecond, ByteString workspaceKey) {
+    static final ReplicaLoad EMPTY = ofSize(0);
+
+    static ReplicaLoad ofSize(long sizeBytes) {
+        return new ReplicaLoad(sizeBytes, 0, 0, ByteString.EMPTY);
+    }
+
+    static ReplicaLoad ofPartition(PartitionView partition) {
+        return new ReplicaLoad(
+                partition.group().sizeBytes(),
+                partition.measurePartition(ReplicaView::chunkCount),
+                0,
+                ByteString.EMPTY);
+    }
+
+    /** The time is the mean of the serving replicas, since reads and ownership shift between them. */
+    static ReplicaLoad ofShard(PartitionView partition, ShardDescriptor shard) {
+        long busyMicrosPerSecond = 0;
+        int servingCount = 0;
+        for (Replica replica : shard.getReplicasList()) {
+            ReplicaView view = partition.replicas().get(replica.getReplicaId());
+            if (view != null && view.state() == StoreReplicaStatus.State.SERVING) {
+                busyMicrosPerSecond +=
+                        view.rates().loopMicrosPerSecond() + view.rates().readMicrosPerSecond();
+                servingCount++;
+            }
+        }
+        return new ReplicaLoad(
+                partition.measureShard(shard, ReplicaView::sizeBytes),
+                partition.measureShard(shard, ReplicaView::chunkCount),
+                busyMicrosPerSecond / Math.max(1, servingCount),
+                findDividedWorkspace(shard.getRange()));
+    }
+
+    /** Returns the estimate for the part with {@code range}, one of {@code partCount}. */
+    ReplicaLoad estimatePart(KeyRange range, int partCount) {
+        return new ReplicaLoad(
+                sizeBytes / partCount,
+                chunkCount / partCount,
+                busyMicrosPerSecond / partCount,
+                findDividedWorkspace(range));
+    }
+
+    boolean hasSiblings() {
+        return !workspaceKey.isEmpty();
+    }
+
+    private static ByteString findDividedWorkspace(KeyRange range) {
+        ByteString key = Keys.isWorkspaceBoundary(range.getStartKey()) ? range.getEndKey() : range.getStartKey();
+        return Keys.isWorkspaceBoundary(key) ? ByteString.EMPTY : Keys.getWorkspaceKey(key);
+    }
+}

@@ -1,0 +1,105 @@
+package com.worthwise.control.planner;
+
+import com.worthwise.control.planner.ClusterView.ReplicaView;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.ToLongFunction;
+
+/** Decides which shards of one store are split for their size, growth or load. See journal/placement-by-load.md. */
+final class ShardSplitPolicy {
+    /** A shard that would exceed its limit within this time is split now, while the copy is short. */
+    private static final long EARLY_SPLIT_SECONDS = 120;
+    /** The parts of a split have capacity for this much further growth. */
+    private static final long PROJECTION_SECONDS = 300;
+    /** The same for the first split of a workspace, which copies far less than any later round of splits. */
+    private static final long FIRST_PROJECTION_SECONDS = 600;
+
+    private static final double MIN_EARLY_SPLIT_FILL = 0.125;
+    /** Below 1, so that the idle workspaces of a shard are divided too. */
+    private static final double LOAD_SPLIT_WORK_SHARE = 0.9;
+
+    private final NodePool pool;
+    private final PlannerLimits limits;
+    private final long medianAddedChunksPerSecond;
+    private final long medianLoopMicrosPerSecond;
+    private final double meanNodeMicrosPerSecond;
+
+    ShardSplitPolicy(NodePool pool, PlannerLimits limits) {
+        this.pool = pool;
+        this.limits = limits;
+        medianAddedChunksPerSecond = computeMedian(pool, ReplicaView::getAddedChunksPerSecond);
+        medianLoopMicrosPerSecond = computeMedian(pool, ReplicaView::getLoopMicrosPerSecond);
+        meanNodeMicrosPerSecond = pool.computeMean(node -> node.busyMicrosPerSecond);
+    }
+
+    Optional<Step.StartSplit> proposeSplit(ReplicaSet set) {
+        long chunkCount = set.load().chunkCount();
+        boolean measured = set.hasServedFor(limits.loadWindowMillis()) && chunkCount >= SplitRules.MIN_SPLIT_CHUNKS;
+        long addedChunksPerSecond = measured ? measureSet(set, ReplicaView::getAddedChunksPerSecond) : 0;
+        long projectionSeconds = set.load().hasSiblings() ? PROJECTION_SECONDS : FIRST_PROJECTION_SECONDS;
+        // Soon after an import starts, the sustained growth is far below the true one.
+        double addedCount =
+                measured ? (double) measureSet(set, ReplicaView::getRecentAddedChunksPerSecond) * projectionSeconds : 0;
+        double projectedCount = (double) chunkCount + addedCount;
+        double partChunkCount = SplitRules.PART_FILL * (double) limits.maxShardChunks();
+        int partCount = Math.max(
+                SplitRules.countParts((double) chunkCount, partChunkCount),
+                Math.min(SplitRules.countParts(projectedCount, partChunkCount), pool.getRetainedNodeCount()));
+        if (chunkCount > limits.maxShardChunks()) {
+            return Optional.of(set.createSplit(
+                    partCount, addedCount / projectedCount, chunkCount + " chunks exceed shard.max_chunks"));
+        }
+        if (needsEarlySplit(chunkCount, addedChunksPerSecond)) {
+            return Optional.of(set.createSplit(
+                    partCount,
+                    addedCount / projectedCount,
+                    chunkCount + " chunks and " + addedChunksPerSecond
+                            + " more a second will exceed shard.max_chunks"));
+        }
+        return measured ? proposeSplitByLoad(set, partCount, addedCount > partChunkCount) : Optional.empty();
+    }
+
+    /** An early split is a guess, made only if it can use other nodes and those are not growing just as fast. */
+    private boolean needsEarlySplit(long chunkCount, long addedChunksPerSecond) {
+        return pool.getRetainedNodeCount() >= 2 * pool.replicationFactor
+                && addedChunksPerSecond > 2 * medianAddedChunksPerSecond
+                && (double) chunkCount >= MIN_EARLY_SPLIT_FILL * (double) limits.maxShardChunks()
+                && chunkCount + addedChunksPerSecond * EARLY_SPLIT_SECONDS > limits.maxShardChunks();
+    }
+
+    /** The load of a shard that is {@code importing} is temporary, so only a saturated loop then counts. */
+    private Optional<Step.StartSplit> proposeSplitByLoad(ReplicaSet set, int minPartCount, boolean importing) {
+        double partMicrosPerSecond = (double) limits.maxBusyMicrosPerSecond() / 2;
+        long loopMicrosPerSecond = measureSet(set, ReplicaView::getLoopMicrosPerSecond);
+        double busyMicrosPerSecond = (double) set.load().busyMicrosPerSecond();
+        int partCount;
+        String reason;
+        // If most loops are about as busy, the machines are the limit, and more loops gain nothing.
+        if (loopMicrosPerSecond > Math.max(limits.maxBusyMicrosPerSecond(), 2 * medianLoopMicrosPerSecond)) {
+            partCount = SplitRules.countParts((double) loopMicrosPerSecond, partMicrosPerSecond);
+            reason = "applying changes for " + loopMicrosPerSecond / 10_000
+                    + "% of the time exceeds shard.max_busy_percent";
+        } else if (!importing && busyMicrosPerSecond > Math.max(partMicrosPerSecond, 2 * meanNodeMicrosPerSecond)) {
+            partCount = SplitRules.countParts(
+                    busyMicrosPerSecond, Math.max(partMicrosPerSecond / 2, meanNodeMicrosPerSecond));
+            reason = "a replica is busy for " + Math.round(busyMicrosPerSecond / 1000)
+                    + " ms a second, and the mean node for " + Math.round(meanNodeMicrosPerSecond / 1000);
+        } else {
+            return Optional.empty();
+        }
+        return Optional.of(set.createSplit(Math.max(minPartCount, partCount), LOAD_SPLIT_WORK_SHARE, reason));
+    }
+
+    private static long measureSet(ReplicaSet set, ToLongFunction<ReplicaView> measure) {
+        return set.partition().measureShard(Objects.requireNonNull(set.shard()), measure);
+    }
+
+    /** Returns the lower median over the shards, or 0 if there is no second shard to compare with. */
+    private static long computeMedian(NodePool pool, ToLongFunction<ReplicaView> measure) {
+        long[] values = pool.movableSets.stream()
+                .mapToLong(set -> measureSet(set, measure))
+                .sorted()
+                .toArray();
+        return values.length < 2 ? 0 : values[(values.length - 1) / 2];
+    }
+}

@@ -1,0 +1,179 @@
+package com.worthwise.control.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.worthwise.protocol.ShardTables;
+import com.worthwise.protocol.message.Role;
+import java.util.DoubleSummaryStatistics;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The planner's decisions for the largest measured workloads. journal/placement-by-load.md has the output. */
+class PlannerLoadTest {
+    @ParameterizedTest
+    @CsvSource({"24, 240, 24", "24, 420, 24", "26, 240, 24", "20, 240, 1000", "24, 150, 1000"})
+    void loads105MillionChunksAndThenCopiesNothingAtThePeak(int nodeCount, int loadSeconds, long diskGigabytes) {
+        LoadSimulation simulation = new LoadSimulation(nodeCount);
+        simulation.diskBytes = diskGigabytes * 1_000_000_000;
+        loadReferenceCorpus(simulation, 105e6, loadSeconds);
+        simulation.runSeconds(60);
+        startReferenceTraffic(simulation, 25_000);
+        List<Step> copiesAtPeak = simulation.runSeconds(400);
+        printSummary("105M loadSeconds=" + loadSeconds + " copiesAtPeak=" + copiesAtPeak.size(), simulation);
+
+        assertThat(copiesAtPeak).isEmpty();
+        assertThat(simulation.harness.listExecuted(Step.SplitPartition.class)).isEmpty();
+        assertThat(simulation.peakShardChunkCount).isLessThan(simulation.harness.limits.maxShardChunks());
+        assertThat(simulation.peakUsedDiskBytes).isLessThan(simulation.diskBytes);
+        assertThat(simulation
+                        .summarizeNodes(Role.VECTOR, WorkloadModel::computeLargeShare)
+                        .getMax())
+                .isLessThan(0.2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"12, 50000", "12, 100000", "12, 150000", "6, 80000"})
+    void growsOneWorkspaceTo60MillionChunks(int nodeCount, int chunksPerSecond) {
+        LoadSimulation simulation = new LoadSimulation(nodeCount);
+        WorkloadModel.Population workspace = simulation.workload.large;
+        workspace.editsPerSecond = 2000;
+        workspace.searchesPerSecond = 270;
+        for (int quarter = 0; quarter < 4; quarter++) {
+            workspace.importChunksPerSecond = chunksPerSecond;
+            simulation.runSeconds(15_000_000 / chunksPerSecond);
+            workspace.importChunksPerSecond = 0;
+            simulation.runSeconds(90);
+        }
+        simulation.runSeconds(240);
+        List<Step> lateCopies = simulation.runSeconds(300);
+        printSummary("60M chunksPerSecond=" + chunksPerSecond, simulation);
+
+        assertThat(lateCopies).isEmpty();
+        assertThat(simulation.harness.listExecuted(Step.SplitPartition.class)).isEmpty();
+        assertThat(simulation.peakShardChunkCount).isLessThan(2 * simulation.harness.limits.maxShardChunks());
+        assertThat(simulation.listLargeShards(Role.VECTOR)).hasSizeBetween(15, 36);
+        assertThat(simulation.copiedVectorCount)
+                .as("at most one copy of each stored vector")
+                .isLessThan(120_000_000);
+        assertDataWithin20Percent(simulation, Role.VECTOR);
+    }
+
+    @Test
+    void splitsTheShardsOfAWorkspaceWith20000EditsPerSecondBeforeIsolatingIt() {
+        LoadSimulation simulation = new LoadSimulation(3);
+        loadReferenceCorpus(simulation, 2e6, 20);
+        simulation.runSeconds(30);
+        simulation.workload.large.editsPerSecond = 20_000;
+        simulation.runSeconds(60);
+        printSummary("hot workspace", simulation);
+
+        for (Role store : ShardTables.STORE_ROLES) {
+            assertThat(simulation.listLargeShards(store))
+                    .extracting(shard -> simulation
+                            .workload
+                            .computeRates(store, shard.getRange())
+                            .loopMicrosPerSecond())
+                    .allMatch(micros -> micros < simulation.harness.limits.maxBusyMicrosPerSecond());
+        }
+        simulation.runSeconds(60);
+        assertThat(simulation.harness.model.partitions.values())
+                .anyMatch(partition -> partition.descriptor.getRange().equals(WorkloadModel.LARGE_RANGE));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2000000, 20", "8000000, 80"})
+    void copiesNothingOnThreeNodesUnderTheReferenceWorkload(int chunkCount, int loadSeconds) {
+        LoadSimulation simulation = new LoadSimulation(3);
+        assertThat(loadReferenceCorpus(simulation, chunkCount, loadSeconds)).isEmpty();
+        startReferenceTraffic(simulation, 25_000);
+        assertThat(simulation.runSeconds(600)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {9, 24})
+    void spreadsTheLargestWorkspaceOfASmallCorpusOverTheNodes(int nodeCount) {
+        LoadSimulation simulation = new LoadSimulation(nodeCount);
+        loadReferenceCorpus(simulation, 333_000.0 * nodeCount, 45);
+        simulation.runSeconds(30);
+        startReferenceTraffic(simulation, 1000.0 * nodeCount);
+        simulation.runSeconds(40);
+        List<Step> lateCopies = simulation.runSeconds(300);
+        printSummary("scaling lateCopies=" + lateCopies.size(), simulation);
+
+        assertThat(lateCopies).isEmpty();
+        assertThat(simulation
+                                .summarizeNodes(Role.VECTOR, WorkloadModel::computeLargeShare)
+                                .getMax()
+                        * simulation.workload.large.chunkCount)
+                .isLessThan(500_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4, 6})
+    void balancesTheDataAfterDoublingAndAfterDraining(int nodeCount) {
+        LoadSimulation simulation = new LoadSimulation(nodeCount);
+        loadReferenceCorpus(simulation, 8e6, 80);
+        startReferenceTraffic(simulation, 5000);
+        simulation.runSeconds(100);
+        simulation.harness.addNodes(nodeCount, _ -> "");
+        simulation.runSeconds(600);
+        printSummary("doubled", simulation);
+        assertThat(simulation.runSeconds(100)).isEmpty();
+        // From eight nodes on, the indivisible log partition of the large workspace puts its nodes above the bound.
+        (nodeCount == 3 ? PlannerHarness.ROLES : ShardTables.STORE_ROLES)
+                .forEach(role -> assertDataWithin20Percent(simulation, role));
+
+        IntStream.range(nodeCount, 2 * nodeCount).forEach(index -> simulation.harness.drainNode("n" + index));
+        simulation.runSeconds(600);
+        assertThat(simulation.runSeconds(100)).isEmpty();
+        PlannerHarness.ROLES.forEach(role -> assertDataWithin20Percent(simulation, role));
+    }
+
+    private static List<Step> loadReferenceCorpus(LoadSimulation simulation, double chunkCount, int seconds) {
+        simulation.workload.large.importChunksPerSecond = 0.15 * chunkCount / seconds;
+        simulation.workload.small.importChunksPerSecond = 0.85 * chunkCount / seconds;
+        List<Step> copies = simulation.runSeconds(seconds);
+        simulation.workload.large.importChunksPerSecond = 0;
+        simulation.workload.small.importChunksPerSecond = 0;
+        return copies;
+    }
+
+    private static void startReferenceTraffic(LoadSimulation simulation, double editsPerSecond) {
+        simulation.workload.large.editsPerSecond = 0.08 * editsPerSecond;
+        simulation.workload.small.editsPerSecond = 0.92 * editsPerSecond;
+        simulation.workload.large.searchesPerSecond = 0.24 * simulation.workload.large.editsPerSecond;
+        simulation.workload.small.searchesPerSecond = 0.24 * simulation.workload.small.editsPerSecond;
+    }
+
+    private static void assertDataWithin20Percent(LoadSimulation simulation, Role role) {
+        DoubleSummaryStatistics chunkCounts =
+                simulation.summarizeNodes(role, range -> (double) simulation.workload.countChunks(range));
+        assertThat(chunkCounts.getMax() / chunkCounts.getAverage())
+                .as("fullest %s node", role)
+                .isLessThanOrEqualTo(1.2);
+        assertThat(chunkCounts.getMin() / chunkCounts.getAverage())
+                .as("emptiest %s node", role)
+                .isGreaterThanOrEqualTo(0.8);
+    }
+
+    private static void printSummary(String name, LoadSimulation simulation) {
+        System.out.printf(
+                Locale.ROOT,
+                "%s nodes=%d largeShards=%d peakShardChunks=%d copiedVectors=%d peakDiskGB=%.1f maxLargeShare=%.3f moves=%d%n",
+                name,
+                simulation.harness.nodes.size(),
+                simulation.listLargeShards(Role.VECTOR).size(),
+                simulation.peakShardChunkCount,
+                simulation.copiedVectorCount,
+                (double) simulation.peakUsedDiskBytes / 1e9,
+                simulation
+                        .summarizeNodes(Role.VECTOR, WorkloadModel::computeLargeShare)
+                        .getMax(),
+                simulation.harness.listExecuted(Step.MoveShard.class).size());
+    }
+}
