@@ -5,9 +5,12 @@ import static com.worthwise.testkit.workload.CorpusShape.requireRange;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.worthwise.client.Json;
 import com.worthwise.embedder.EmbedderSettings;
+import com.worthwise.launcher.ClusterFile;
 import com.worthwise.launcher.ClusterSpec;
+import com.worthwise.launcher.LocalCluster;
 import com.worthwise.launcher.TemporaryCluster;
 import com.worthwise.runtime.Futures;
+import com.worthwise.testkit.bench.Benchmark.FaultSchedule;
 import com.worthwise.testkit.workload.CorpusShape;
 import com.worthwise.testkit.workload.Worker;
 import java.io.IOException;
@@ -16,6 +19,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
@@ -39,6 +43,9 @@ import picocli.CommandLine.Spec;
                     + " only failed rule is a duration below 5 minutes, otherwise 1."
         })
 public final class BenchCommand implements Callable<Integer> {
+    /** The fewest processes with which the log, the stores and the gateway fail separately. */
+    private static final String FAULT_NODES = "log=3,text+metadata=2,vector=2,gateway=2";
+
     @Spec
     private @Nullable CommandSpec command;
 
@@ -53,6 +60,15 @@ public final class BenchCommand implements Callable<Integer> {
 
     @Mixin
     private TrafficOptions traffic = new TrafficOptions();
+
+    @Option(
+            names = "--faults",
+            showDefaultValue = CommandLine.Help.Visibility.NEVER,
+            split = ",",
+            paramLabel = "FAULT",
+            description = "Measure degraded time: all, or a list of pause:ROLE and kill:ROLE. Then --nodes defaults to "
+                    + FAULT_NODES + ".")
+    private List<String> faultNames = new ArrayList<>();
 
     @Option(names = "--json", description = "Print the report as one line of JSON.")
     private boolean printsJson;
@@ -122,17 +138,42 @@ public final class BenchCommand implements Callable<Integer> {
         requireRange("--principals", setup.traffic().principalCount(), 1, shape.userCount());
         ClusterAccess access = cluster.findRunningCluster();
         if (access != null) {
-            return runOnCluster(access, setup, saved, plans);
+            return runOnCluster(access, setup, saved, plans, createSchedule(cluster.findLocalCluster(), plans));
         }
         if (runs.stateFile != null || worker.count() > 1) {
             throw new IllegalArgumentException("--state-file and --worker-count need --data-dir or --url");
         }
-        ClusterSpec spec = cluster.createSpec();
+        ClusterSpec spec = cluster.createSpec(faultNames.isEmpty() ? ClusterSpec.DEFAULT_NODES : FAULT_NODES, Map.of());
+        // Reports a usage error before the cluster starts.
+        parseFaults(spec.nodeRoles(), plans);
         printProgress("Starting a temporary cluster of " + spec.nodeRoles().size() + " nodes");
         try (TemporaryCluster temporary = TemporaryCluster.startCluster(spec)) {
             return runOnCluster(
-                    ClusterAccess.fromClusterFile(temporary.getCluster().readClusterFile()), setup, null, plans);
+                    ClusterAccess.fromClusterFile(temporary.getCluster().readClusterFile()),
+                    setup,
+                    null,
+                    plans,
+                    createSchedule(temporary.getCluster(), plans));
         }
+    }
+
+    private FaultSchedule createSchedule(@Nullable LocalCluster localCluster, List<RunPlan> plans) {
+        if (faultNames.isEmpty()) {
+            return FaultSchedule.NONE;
+        }
+        if (localCluster == null) {
+            throw new IllegalArgumentException("--faults needs a local cluster, so it excludes --url");
+        }
+        List<List<String>> nodeRoles = localCluster.readClusterFile().nodes().stream()
+                .map(ClusterFile.Node::roles)
+                .toList();
+        return new FaultInjector(localCluster, parseFaults(nodeRoles, plans), this::printProgress);
+    }
+
+    private List<NodeFault> parseFaults(List<List<String>> nodeRoles, List<RunPlan> plans) {
+        List<NodeFault> faults = NodeFault.parseFaults(faultNames, nodeRoles);
+        plans.forEach(plan -> FaultInjector.requireDuration(plan, faults.size()));
+        return faults;
     }
 
     private @Nullable LoadedCorpus readSavedState(Worker worker) throws IOException {
@@ -156,7 +197,11 @@ public final class BenchCommand implements Callable<Integer> {
     }
 
     private BenchmarkResults runOnCluster(
-            ClusterAccess access, BenchmarkSetup setup, @Nullable LoadedCorpus saved, List<RunPlan> plans)
+            ClusterAccess access,
+            BenchmarkSetup setup,
+            @Nullable LoadedCorpus saved,
+            List<RunPlan> plans,
+            FaultSchedule schedule)
             throws IOException, InterruptedException {
         try (ClusterDriver driver = new ClusterDriver(access, cluster.networkThreadCount, Benchmark.REQUEST_TIMEOUT)) {
             driver.checkDimensions(setup.dimensions());
@@ -170,7 +215,7 @@ public final class BenchCommand implements Callable<Integer> {
                 if (runs.stateFile != null) {
                     LoadedCorpus.invalidateFile(runs.stateFile);
                 }
-                measurements.add(benchmark.measureRun(loaded, plan, startTime));
+                measurements.add(benchmark.measureRun(loaded, plan, startTime, schedule));
                 loaded = loaded.countRun();
                 results = saveProgress(setup, loaded, measurements);
             }

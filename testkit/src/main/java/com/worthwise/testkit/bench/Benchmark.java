@@ -11,7 +11,10 @@ import com.worthwise.testkit.workload.Worker;
 import com.worthwise.testkit.workload.Workload;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +30,14 @@ public final class Benchmark {
     private final SystemUnderTest system;
     private final BenchmarkSetup setup;
     private final Consumer<String> progress;
+
+    /** The faults of a run. */
+    interface FaultSchedule {
+        FaultSchedule NONE = (_, _) -> List.of();
+
+        /** Injects them during {@code duration} from {@code start}, and returns when the last has ended. */
+        List<InjectedFault> injectFaults(Instant start, Duration duration) throws InterruptedException;
+    }
 
     public Benchmark(SystemUnderTest system, BenchmarkSetup setup, Consumer<String> progress) {
         this.system = system;
@@ -46,6 +57,11 @@ public final class Benchmark {
 
     /** Runs {@code plan}, whose warm-up begins at {@code startTime}, or at once if that is null. */
     public RunMeasurements measureRun(LoadedCorpus loaded, RunPlan plan, @Nullable Instant startTime)
+            throws InterruptedException {
+        return measureRun(loaded, plan, startTime, FaultSchedule.NONE);
+    }
+
+    RunMeasurements measureRun(LoadedCorpus loaded, RunPlan plan, @Nullable Instant startTime, FaultSchedule schedule)
             throws InterruptedException {
         PageStates pages = loaded.pages();
         RunRecorder recorder = new RunRecorder(plan);
@@ -72,6 +88,10 @@ public final class Benchmark {
 
         ResourceUsage measuredUsage;
         double measuredSeconds;
+        FutureTask<List<InjectedFault>> injection = new FutureTask<>(() ->
+                schedule.injectFaults(start.plusMillis(plan.warmupMillis()), Duration.ofMillis(plan.durationMillis())));
+        Thread injector = Thread.ofPlatform().name("fault-injector").start(injection);
+        List<InjectedFault> faults;
         try (OpenLoopTraffic traffic = new OpenLoopTraffic(context, startNanos)) {
             traffic.startSchedulers(random, REQUEST_TIMEOUT);
             UsageSample first = sampleUsageUntil(traffic.getMeasurementStartNanos(), traffic, recorder);
@@ -82,6 +102,12 @@ public final class Benchmark {
                     RunRecorder.GENERATOR_CPU_MILLIS,
                     last.generatorCpu.minus(first.generatorCpu).toMillis());
             traffic.getPendingWork().waitUntilDone(DRAIN_TIMEOUT);
+            faults = injection.get();
+        } catch (ExecutionException e) {
+            throw new BenchmarkException("the fault injection failed: " + e.getCause(), e);
+        } finally {
+            injection.cancel(true);
+            injector.join();
         }
 
         progress.accept("Waiting until every edit is searchable, then measuring recall");
@@ -92,6 +118,7 @@ public final class Benchmark {
         recorder.addToCounter(RunRecorder.LIVE_CHUNKS, loaded.load().chunkCount() + pages.getChunkCountChange());
         return recorder.createMeasurements(
                 start.toEpochMilli() + plan.warmupMillis(),
+                faults,
                 new ServerUsage(measuredUsage, measuredSeconds, settledUsage));
     }
 

@@ -88,10 +88,6 @@ public final class ClusterOptions {
         return dimensions;
     }
 
-    ClusterSpec createSpec() {
-        return createSpec(ClusterSpec.DEFAULT_NODES, Map.of());
-    }
-
     public ClusterSpec createSpec(String defaultNodes, Map<String, String> defaultSettings) {
         if (settings.containsKey(EmbedderSettings.DIMENSIONS.key())) {
             throw new IllegalArgumentException(

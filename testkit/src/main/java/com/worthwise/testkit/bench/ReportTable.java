@@ -64,8 +64,30 @@ final class ReportTable {
         run.violationExamples().forEach(example -> output.println("  " + example));
         printIntervals("Degraded searches", run.degradedSearches());
         printIntervals("Degraded writes", run.degradedWrites());
+        printFaults(run.faults());
         output.println();
         output.println(run.passing() ? "PASSING" : "NOT PASSING: " + String.join(", ", run.listFailedRules()));
+    }
+
+    private void printFaults(List<FaultReport> faults) {
+        if (faults.isEmpty()) {
+            return;
+        }
+        printHeading("Faults", "degraded s of", "degraded s of", "failed", "failed", "recovery");
+        printRow("", "searches", "writes", "searches", "writes", "seconds");
+        for (FaultReport report : faults) {
+            printRow(
+                    "  %s %s at %.1f s"
+                            .formatted(
+                                    RunRecorder.formatName(report.fault().action()),
+                                    report.nodeName(),
+                                    report.startSeconds()),
+                    formatNumber(report.degradedSearchSeconds()),
+                    formatNumber(report.degradedWriteSeconds()),
+                    formatNumber(report.failedSearchCount()),
+                    formatNumber(report.failedWriteCount()),
+                    formatNumber(report.recoverySeconds()));
+        }
     }
 
     private void printIntervals(String title, List<DegradedInterval> intervals) {

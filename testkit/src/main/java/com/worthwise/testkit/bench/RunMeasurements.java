@@ -27,6 +27,7 @@ public record RunMeasurements(
         Map<String, byte[]> histograms,
         Map<String, long[]> series,
         List<String> violationExamples,
+        List<InjectedFault> faults,
         ServerUsage server) {
     /**
      * What the whole cluster used, as one worker read it.
@@ -96,6 +97,7 @@ public record RunMeasurements(
                 Stream.concat(violationExamples.stream(), other.violationExamples.stream())
                         .limit(RunRecorder.MAX_VIOLATION_EXAMPLES)
                         .toList(),
+                Stream.concat(faults.stream(), other.faults.stream()).toList(),
                 server);
     }
 

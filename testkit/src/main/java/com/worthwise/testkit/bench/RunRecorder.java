@@ -89,7 +89,8 @@ final class RunRecorder {
         }
     }
 
-    synchronized RunMeasurements createMeasurements(long startEpochMillis, RunMeasurements.ServerUsage server) {
+    synchronized RunMeasurements createMeasurements(
+            long startEpochMillis, List<InjectedFault> faults, RunMeasurements.ServerUsage server) {
         Map<String, Long> counterValues = new TreeMap<>();
         counters.forEach((name, counter) -> counterValues.put(name, counter.sum()));
         Map<String, byte[]> encodedHistograms = new TreeMap<>();
@@ -106,6 +107,7 @@ final class RunRecorder {
                 encodedHistograms,
                 seriesValues,
                 List.copyOf(violationExamples),
+                faults,
                 server);
     }
 }

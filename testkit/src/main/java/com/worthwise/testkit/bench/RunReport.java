@@ -23,7 +23,8 @@ public record RunReport(
         Map<String, Long> violations,
         List<String> violationExamples,
         List<DegradedInterval> degradedSearches,
-        List<DegradedInterval> degradedWrites) {
+        List<DegradedInterval> degradedWrites,
+        List<FaultReport> faults) {
     static final String DURATION_RULE = "duration_seconds";
 
     public record Latency(
@@ -55,7 +56,9 @@ public record RunReport(
         Figures figures = computeFigures(run, trafficIsComplete)
                 .addValue("degraded_search_seconds", DegradedInterval.sumSeconds(degradedSearches))
                 .addValue("degraded_write_seconds", DegradedInterval.sumSeconds(degradedWrites));
-        List<Rule> rules = evaluateRules(run, latencies, trafficIsComplete);
+        List<FaultReport> faults = FaultReport.fromMeasurements(run);
+        List<Rule> rules =
+                faults.isEmpty() ? evaluateRules(run, latencies, trafficIsComplete) : evaluateFaultRules(run, faults);
         return new RunReport(
                 rules.stream().allMatch(Rule::passed),
                 run.plan(),
@@ -67,7 +70,8 @@ public record RunReport(
                 run.findCounters(RunRecorder.VIOLATION_PREFIX),
                 run.violationExamples(),
                 degradedSearches,
-                degradedWrites);
+                degradedWrites,
+                faults);
     }
 
     List<String> listFailedRules() {
@@ -124,14 +128,11 @@ public record RunReport(
                 .forEach(name -> rules.add(requireLatency(latencies, name, 200, 50)));
         rules.add(requireLatency(latencies, RunRecorder.WRITE_ACK, 250, 50));
         rules.add(requireLatency(latencies, RunRecorder.ACK_TO_SEARCHABLE, 5000, 500));
-        run.findCounters(RunRecorder.RECALL_SAMPLES_PREFIX).forEach((sizeClass, sampleCount) -> {
-            double recall = run.getCounter(RunRecorder.RECALL_MILLIONTHS_PREFIX + sizeClass) / 1e6 / sampleCount;
-            rules.add(Rule.requireAtLeast("recall_" + sizeClass, recall, 0.95, 0.98));
-        });
+        addRecallRules(run, rules);
         long requestCount = run.sumWindows(Series.WRITES) + run.sumWindows(Series.SEARCHES);
         rules.add(Rule.requireAtMost(
                 "error_percent", 100 * sumCounters(run, RunRecorder.ERROR_PREFIX) / requestCount, 0.01, 0));
-        rules.add(Rule.requireAtMost("violation_count", sumCounters(run, RunRecorder.VIOLATION_PREFIX), 0, 0));
+        rules.add(requireNoViolation(run));
         if (trafficIsComplete) {
             double embeddedCount =
                     run.server().settled().embeddedChunkCount() - run.getCounter(RunRecorder.CREATED_CHUNKS);
@@ -144,6 +145,26 @@ public record RunReport(
         rules.add(Rule.requireAtMost("backlog_growth_ms", growthMillis, 250, 0));
         rules.add(Rule.requireAtLeast(DURATION_RULE, run.plan().durationMillis() / 1e3, 300, 300));
         return rules;
+    }
+
+    /** Under faults, the limits on degraded time replace those on latency, errors and cost. */
+    private static List<Rule> evaluateFaultRules(RunMeasurements run, List<FaultReport> faults) {
+        List<Rule> rules = new ArrayList<>();
+        faults.forEach(fault -> rules.addAll(fault.evaluateRules()));
+        addRecallRules(run, rules);
+        rules.add(requireNoViolation(run));
+        return rules;
+    }
+
+    private static void addRecallRules(RunMeasurements run, List<Rule> rules) {
+        run.findCounters(RunRecorder.RECALL_SAMPLES_PREFIX).forEach((sizeClass, sampleCount) -> {
+            double recall = run.getCounter(RunRecorder.RECALL_MILLIONTHS_PREFIX + sizeClass) / 1e6 / sampleCount;
+            rules.add(Rule.requireAtLeast("recall_" + sizeClass, recall, 0.95, 0.98));
+        });
+    }
+
+    private static Rule requireNoViolation(RunMeasurements run) {
+        return Rule.requireAtMost("violation_count", sumCounters(run, RunRecorder.VIOLATION_PREFIX), 0, 0);
     }
 
     private static Rule requireLatency(Map<String, Latency> latencies, String name, double limit, double goal) {

@@ -1,0 +1,90 @@
+package com.worthwise.testkit.bench;
+
+import com.worthwise.client.WorthwiseClient;
+import com.worthwise.client.model.ClusterStatus;
+import com.worthwise.launcher.ClusterFile;
+import com.worthwise.launcher.LocalCluster;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Injects faults into a local cluster, one at a time, at equal intervals. */
+final class FaultInjector implements Benchmark.FaultSchedule {
+    private static final Duration OUTAGE = Duration.ofSeconds(8);
+    private static final Duration MIN_INTERVAL = Duration.ofSeconds(12);
+    private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(3);
+
+    private final LocalCluster cluster;
+    private final List<NodeFault> faults;
+    private final Consumer<String> progress;
+
+    FaultInjector(LocalCluster cluster, List<NodeFault> faults, Consumer<String> progress) {
+        this.cluster = cluster;
+        this.faults = faults;
+        this.progress = progress;
+    }
+
+    static void requireDuration(RunPlan plan, int faultCount) {
+        Duration minDuration = MIN_INTERVAL.multipliedBy(faultCount);
+        if (plan.durationMillis() < minDuration.toMillis()) {
+            throw new IllegalArgumentException(
+                    faultCount + " faults need a --duration of at least " + minDuration.toSeconds() + "s");
+        }
+    }
+
+    /** A fault is postponed until the node of the previous one serves again. */
+    @Override
+    public List<InjectedFault> injectFaults(Instant start, Duration duration) throws InterruptedException {
+        List<InjectedFault> injected = new ArrayList<>();
+        try (WorthwiseClient client = cluster.createClient()) {
+            for (NodeFault fault : faults) {
+                Instant due = start.plus(duration.multipliedBy(injected.size()).dividedBy(faults.size()));
+                Thread.sleep(Duration.between(Instant.now(), due));
+                String nodeName = chooseNode(fault.role(), client.getAdmin().getClusterStatus(null));
+                Thread.sleep(FaultReport.LEAD_MILLIS);
+                injected.add(injectFault(fault, nodeName));
+            }
+        }
+        return injected;
+    }
+
+    /** Returns the node with {@code role} that leads the most shards, whose failure has the largest effect. */
+    private String chooseNode(String role, ClusterStatus status) {
+        return cluster.readClusterFile().nodes().stream()
+                .filter(node -> node.roles().contains(role))
+                .map(ClusterFile.Node::name)
+                .max(Comparator.comparingLong(name -> status.shards().stream()
+                        .filter(shard -> name.equals(shard.leader()))
+                        .count()))
+                .orElseThrow(() -> new BenchmarkException("no node has the role " + role));
+    }
+
+    private InjectedFault injectFault(NodeFault fault, String nodeName) throws InterruptedException {
+        boolean isPause = fault.action() == NodeFault.Action.PAUSE;
+        progress.accept((isPause ? "Pausing " : "Killing ") + nodeName + " at " + Instant.now());
+        long startMillis = System.currentTimeMillis();
+        if (isPause) {
+            cluster.pauseNode(nodeName);
+        } else {
+            cluster.killNode(nodeName);
+        }
+        long endMillis = startMillis + OUTAGE.toMillis();
+        try {
+            Thread.sleep(Math.max(0, endMillis - System.currentTimeMillis()));
+        } finally {
+            if (isPause) {
+                cluster.resumeNode(nodeName);
+            } else {
+                cluster.startNode(nodeName);
+            }
+        }
+        if (!cluster.waitUntilReady(nodeName, RECOVERY_TIMEOUT)) {
+            throw new BenchmarkException(
+                    nodeName + " was not ready " + RECOVERY_TIMEOUT.toSeconds() + " s after " + fault.formatName());
+        }
+        return new InjectedFault(fault, nodeName, startMillis, endMillis, System.currentTimeMillis());
+    }
+}

@@ -1,0 +1,42 @@
+package com.worthwise.testkit.bench;
+
+import com.worthwise.launcher.ClusterSpec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** A pause or a kill of one node that has {@code role}. */
+public record NodeFault(Action action, String role) {
+    private static final Pattern SYNTAX = Pattern.compile("(pause|kill):([a-z]+)");
+
+    public enum Action {
+        PAUSE,
+        KILL
+    }
+
+    /** Parses {@code ACTION:ROLE}, or {@code all} for both actions on each distinct element of {@code nodeRoles}. */
+    static List<NodeFault> parseFaults(List<String> names, List<List<String>> nodeRoles) {
+        List<NodeFault> faults = new ArrayList<>();
+        for (String name : names) {
+            Matcher matcher = SYNTAX.matcher(name);
+            if (name.equals("all")) {
+                nodeRoles.stream().map(List::getFirst).distinct().sorted().forEach(role -> {
+                    faults.add(new NodeFault(Action.PAUSE, role));
+                    faults.add(new NodeFault(Action.KILL, role));
+                });
+            } else if (matcher.matches() && ClusterSpec.parseRoles("all").contains(matcher.group(2))) {
+                faults.add(new NodeFault(Action.valueOf(matcher.group(1).toUpperCase(Locale.ROOT)), matcher.group(2)));
+            } else {
+                throw new IllegalArgumentException(
+                        "--faults=" + name + " must be all, pause:ROLE or kill:ROLE, such as kill:log");
+            }
+        }
+        return faults;
+    }
+
+    String formatName() {
+        return RunRecorder.formatName(action) + "_" + role;
+    }
+}
