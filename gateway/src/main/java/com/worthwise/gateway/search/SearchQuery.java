@@ -10,6 +10,7 @@ import com.worthwise.protocol.message.AttributeCondition;
 import com.worthwise.protocol.message.AttributeValue;
 import com.worthwise.protocol.message.DocumentFilter;
 import java.io.IOException;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -133,9 +134,7 @@ final class SearchQuery {
         switch (input.getToken()) {
             case START_OBJECT -> {
                 input.readObject(name, (_, operator) -> readBound(input, operator, name, condition));
-                if (!condition.hasGt() && !condition.hasGte() && !condition.hasLt() && !condition.hasLte()) {
-                    throw ApiException.ofInvalidRequest(name + " needs at least one of gt, gte, lt and lte");
-                }
+                requireBoundsOfOneType(name, condition);
             }
             case START_ARRAY -> {
                 while (input.advanceToElement()) {
@@ -148,6 +147,20 @@ final class SearchQuery {
                 condition.addAnyOf(AttributeJson.readScalar(input, name, "a value, a list or an object of bounds"));
         }
         filter.addConditions(condition);
+    }
+
+    private static void requireBoundsOfOneType(String filterName, AttributeCondition.Builder condition) {
+        List<AttributeValue> bounds =
+                List.of(condition.getGt(), condition.getGte(), condition.getLt(), condition.getLte());
+        boolean hasNumber = bounds.stream().anyMatch(AttributeValue::hasNumberValue);
+        boolean hasString = bounds.stream().anyMatch(AttributeValue::hasStringValue);
+        if (!hasNumber && !hasString) {
+            throw ApiException.ofInvalidRequest(filterName + " needs at least one of gt, gte, lt and lte");
+        }
+        if (hasNumber && hasString) {
+            throw ApiException.ofInvalidRequest(
+                    filterName + " has a number bound and a string bound: expected bounds of one type");
+        }
     }
 
     private void countFilterValue() {

@@ -81,6 +81,8 @@ class InvalidRequestTest {
             {'query': 'a', 'filter': {'k': [[1]]}}      | filter on "k"
             {'query': 'a', 'filter': {'k': {'ne': 1}}}  | "ne"
             {'query': 'a', 'filter': {'k': {'gt': true}}} | gt
+            {'query': 'a', 'filter': {'k': {'gt': 1, 'lte': '5'}}} | filter on "k" has a number bound and a string bound
+            {'query': 'a', 'filter': {'k': {'gte': '', 'lt': 0}}}  | filter on "k" has a number bound and a string bound
             """)
     void refusesInvalidSearch(String body, String expectedDetail) {
         workspace.searchDocuments(body).requireInvalid(expectedDetail);
