@@ -1,12 +1,15 @@
 package com.worthwise.system.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.worthwise.launcher.LocalCluster;
+import com.worthwise.launcher.Polling;
 import com.worthwise.launcher.PortRange;
 import java.io.File;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -17,6 +20,8 @@ import java.util.Map;
 import java.util.jar.Attributes;
 import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -27,6 +32,11 @@ import org.junit.jupiter.api.io.TempDir;
 /** Runs {@code bin/worthwise} in the layout of the package, through a link, in the C locale. */
 @Timeout(600)
 final class ScriptTest {
+    private static final String ARENA_LIMIT = "glibc.malloc.arena_max=2";
+
+    /** It must follow the script's entries, so that it could override them. */
+    private static final String OPERATOR_TUNABLE = "glibc.malloc.perturb=0";
+
     @TempDir
     Path directory;
 
@@ -96,6 +106,8 @@ final class ScriptTest {
                 LocalCluster cluster = LocalCluster.openCluster(directory.resolve("data"));
                 assertThat(cluster.getSettings())
                         .isEqualTo(Map.of("embedder.dimensions", "32", "embedder.model", "from-flag"));
+                assertThat(readTunables(file.at("/nodes/0/pid").asLong())).endsWith(ARENA_LIMIT, OPERATOR_TUNABLE);
+
                 // The shell expands the escapes, so the test does not depend on this JVM's locale.
                 CommandResult.runProcess(
                                 directory,
@@ -134,6 +146,51 @@ final class ScriptTest {
         }
     }
 
+    @Test
+    void serviceUnitStartsANodeWithTheArenaLimit() throws IOException, InterruptedException {
+        Files.writeString(directory.resolve("worthwise.properties"), "security.secret_file = cluster.secret\n");
+        String command = Files.readString(Path.of("../deploy/worthwise.service"))
+                .replace("\\\n", " ")
+                .lines()
+                .filter(line -> line.startsWith("ExecStart="))
+                .findFirst()
+                .orElseThrow()
+                .replace("ExecStart=/opt/worthwise", "exec './unpacked package'")
+                .replace("/var/lib/worthwise", "data")
+                .replace("/etc/worthwise", ".");
+        Path logFile = directory.resolve("node.log");
+        ProcessBuilder builder = new ProcessBuilder("bash", "-c", command)
+                .directory(directory.toFile())
+                .redirectErrorStream(true)
+                .redirectOutput(logFile.toFile());
+        try (PortRange ports = PortRange.reserveFreeRange()) {
+            String address = "127.0.0.1:" + ports.getBasePort();
+            builder.environment().putAll(createEnvironment());
+            builder.environment()
+                    .putAll(Map.of("ROLES", "log", "LISTEN", address, "ADVERTISE", address, "SEEDS", address));
+            Process node = builder.start();
+            try {
+                Polling.waitUntil(
+                        Duration.ofMinutes(2),
+                        () -> !node.isAlive() || contentOf(logFile.toFile()).contains("node started"));
+                assertThat(logFile).content().contains("node started");
+                assertThat(readTunables(node.pid())).endsWith(ARENA_LIMIT, OPERATOR_TUNABLE);
+            } finally {
+                node.destroyForcibly().waitFor();
+            }
+        }
+    }
+
+    private static List<String> readTunables(long pid) throws IOException {
+        String environment = Files.readString(Path.of("/proc/" + pid + "/environ"), StandardCharsets.ISO_8859_1);
+        // Some versions of glibc replace the colons with zero bytes when they parse the variable.
+        return Pattern.compile("glibc\\.[\\w.]+=\\w+")
+                .matcher(environment)
+                .results()
+                .map(MatchResult::group)
+                .toList();
+    }
+
     private CommandResult runScript(String... arguments) throws IOException, InterruptedException {
         return CommandResult.runProcess(
                 directory,
@@ -143,6 +200,6 @@ final class ScriptTest {
     }
 
     private static Map<String, String> createEnvironment() {
-        return Map.of("LC_ALL", "C", "JAVA_HOME", System.getProperty("java.home"));
+        return Map.of("LC_ALL", "C", "GLIBC_TUNABLES", OPERATOR_TUNABLE, "JAVA_HOME", System.getProperty("java.home"));
     }
 }
