@@ -5,11 +5,14 @@ package com.worthwise.runtime.http;
  *
  * <p>Such requests wait in socket buffers, where no admission limit sees them, and they delay the RPCs of the same
  * thread, Raft's included. So a probe task measures how late the thread runs it. When every probe has been late for a
- * second, the requests that are read while a probe is overdue should be refused, which keeps each pass over the sockets
- * short. That ends with a second in which few were.
+ * second, requests should be refused once the thread has served them for 10 ms with the probe overdue, which keeps
+ * each pass over the sockets short. That ends with a second in which few were.
  */
 final class ThreadLoad {
-    static final long PROBE_INTERVAL_MILLIS = 10;
+    static final long PROBE_INTERVAL_MILLIS = 5;
+
+    /** A thread that wakes reads its sockets before it runs a due probe, so an overdue probe alone is no excess. */
+    private static final long MAX_OVERDUE_SERVICE_MILLIS = 10;
 
     private static final long LATE_PROBE_MILLIS = 80;
     private static final long OBSERVATION_MILLIS = 1000;
@@ -20,6 +23,7 @@ final class ThreadLoad {
 
     private boolean probePending;
     private long probeDueMillis;
+    private long serviceEndMillis;
     private int lateProbeCount;
     private boolean overloaded;
     private long periodStartMillis;
@@ -35,6 +39,7 @@ final class ThreadLoad {
             lateProbeCount = 0;
         }
         probePending = true;
+        serviceEndMillis = Long.MAX_VALUE;
         probeDueMillis = nowMillis + PROBE_INTERVAL_MILLIS;
         return true;
     }
@@ -61,7 +66,10 @@ final class ThreadLoad {
         if (!overloaded) {
             return false;
         }
-        boolean excess = nowMillis > probeDueMillis;
+        if (nowMillis > probeDueMillis) {
+            serviceEndMillis = Math.min(serviceEndMillis, nowMillis + MAX_OVERDUE_SERVICE_MILLIS);
+        }
+        boolean excess = nowMillis > serviceEndMillis;
         requestCount++;
         excessCount += excess ? 1 : 0;
         return excess;

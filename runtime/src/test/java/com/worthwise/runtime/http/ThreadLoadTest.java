@@ -12,6 +12,7 @@ final class ThreadLoadTest {
     private long probeDueMillis = Long.MAX_VALUE;
     private int refusedCount;
     private long longestPassMillis;
+    private boolean wakesForProbe = true;
 
     @Test
     void longPauseRefusesNothing() {
@@ -38,6 +39,18 @@ final class ThreadLoadTest {
         assertThat(refusedCount).isZero();
     }
 
+    /** With paced polls, the probe becomes due while the thread sleeps, and runs after the next pass. */
+    @Test
+    void overloadEndsAlthoughTheThreadSleepsBetweenPolls() {
+        runFor(20_000, 30);
+        assertThat(refusedCount).isPositive();
+        wakesForProbe = false;
+        runFor(3000, 5);
+        refusedCount = 0;
+        runFor(3000, 5);
+        assertThat(refusedCount).isZero();
+    }
+
     /** Each pass reads the requests that arrived since the previous one began, and then runs a probe that is due. */
     private void runFor(long durationMillis, int requestsPerTenMillis) {
         for (long endMillis = nowMillis + durationMillis; nowMillis < endMillis; ) {
@@ -45,7 +58,9 @@ final class ThreadLoadTest {
             long startMillis = nowMillis;
             long requestCount = (nowMillis - readUntilMillis) * requestsPerTenMillis / 10;
             readUntilMillis = nowMillis;
-            finishDueProbe();
+            if (wakesForProbe) {
+                finishDueProbe();
+            }
             for (int index = 0; index < requestCount; index++) {
                 if (load.startProbe(nowMillis)) {
                     probeDueMillis = nowMillis + ThreadLoad.PROBE_INTERVAL_MILLIS;
