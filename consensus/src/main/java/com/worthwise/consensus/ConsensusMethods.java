@@ -18,10 +18,10 @@ final class ConsensusMethods {
             new RpcMethod<>(100, "raft_message", RaftEnvelope.parser(), Empty.parser());
 
     static final RpcMethod<Keepalive, Empty> KEEPALIVE =
-            new RpcMethod<>(101, "raft_keepalive", Keepalive.parser(), Empty.parser());
+            new RpcMethod<>(1, "raft_keepalive", Keepalive.parser(), Empty.parser());
 
     static final RpcMethod<ConfirmTermRequest, Empty> CONFIRM_TERM =
-            new RpcMethod<>(102, "raft_confirm_term", ConfirmTermRequest.parser(), Empty.parser());
+            new RpcMethod<>(2, "raft_confirm_term", ConfirmTermRequest.parser(), Empty.parser());
 
     static final RpcMethod<ReportRequest, ReplicaReport> GET_REPORT =
             new RpcMethod<>(103, "raft_get_report", ReportRequest.parser(), ReplicaReport.parser());

@@ -41,6 +41,7 @@ public final class NetworkThreads implements AutoCloseable {
     }
 
     private final EventLoopGroup group;
+    private final EventLoopGroup priorityGroup;
 
     public NetworkThreads(int threadCount) {
         this(threadCount, Duration.ZERO);
@@ -48,15 +49,17 @@ public final class NetworkThreads implements AutoCloseable {
 
     /** Under load, each thread polls at most once in {@code pollInterval}. */
     public NetworkThreads(int threadCount, Duration pollInterval) {
-        IoHandlerFactory handlers = Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
-        group = new MultiThreadIoEventLoopGroup(
-                threadCount,
-                new DefaultThreadFactory("network", true),
-                executor -> new PacedIoHandler(handlers.newHandler(executor), pollInterval));
+        group = createGroup("network", threadCount, pollInterval);
+        priorityGroup = createGroup("network-priority", 1, pollInterval);
     }
 
     public EventLoopGroup getGroup() {
         return group;
+    }
+
+    /** Returns a loop outside {@link #getGroup}, for small messages that must not wait. Its thread starts on first use. */
+    public EventLoop getPriorityLoop() {
+        return priorityGroup.next();
     }
 
     /** Returns the loop of the calling thread if it is a network thread, which saves a wake-up, or else the next one. */
@@ -115,6 +118,15 @@ public final class NetworkThreads implements AutoCloseable {
     @Override
     public void close() {
         group.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+        priorityGroup.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+    }
+
+    private static EventLoopGroup createGroup(String name, int threadCount, Duration pollInterval) {
+        IoHandlerFactory handlers = Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+        return new MultiThreadIoEventLoopGroup(
+                threadCount,
+                new DefaultThreadFactory(name, true),
+                executor -> new PacedIoHandler(handlers.newHandler(executor), pollInterval));
     }
 
     /** A buffer that holds a typical page makes a request one read call. */

@@ -35,7 +35,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class NettyTransport implements Transport {
     private static final Logger LOGGER = LoggerFactory.getLogger(NettyTransport.class);
-    private static final int METHOD_IDS_PER_CONNECTION = 100;
     private static final WriteBufferWaterMark RESPONSE_QUEUE_BYTES = new WriteBufferWaterMark(8 << 20, 16 << 20);
 
     private final String ownAddress;
@@ -93,7 +92,9 @@ public final class NettyTransport implements Transport {
         FrameDecoder decoder = new FrameDecoder(Handshake.MAX_PAYLOAD_BYTES);
         pipeline.channel().config().setWriteBufferWaterMark(RESPONSE_QUEUE_BYTES);
         pipeline.addLast(
-                createFlushConsolidator(), decoder, new ServerConnection(handlers, createHandshake(), decoder));
+                createFlushConsolidator(),
+                decoder,
+                new ServerConnection(handlers, createHandshake(), decoder, threads.getPriorityLoop()));
         inboundChannels.add(pipeline.channel());
         if (draining) {
             pipeline.close();
@@ -109,7 +110,7 @@ public final class NettyTransport implements Transport {
         for (Channel channel : inboundChannels) {
             ServerConnection connection = channel.pipeline().get(ServerConnection.class);
             if (connection != null) {
-                channel.eventLoop().execute(() -> connection.sendGoAway(channel));
+                connection.sendGoAway(channel);
             }
         }
         inboundChannels.newCloseFuture().awaitUninterruptibly(timeout.toMillis());
@@ -156,14 +157,18 @@ public final class NettyTransport implements Transport {
     }
 
     private ClientConnection getConnection(String address, RpcMethod<?, ?> method) {
-        ConnectionKey key = new ConnectionKey(address, method.id() / METHOD_IDS_PER_CONNECTION);
+        ConnectionKey key = new ConnectionKey(address, RpcMethod.getBlock(method.id()));
         ClientConnection connection = connections.get(key);
         return connection != null
                 ? connection
                 : connections.computeIfAbsent(
                         key,
                         _ -> new ClientConnection(
-                                this, address, threads.getGroup().next()));
+                                this,
+                                address,
+                                RpcMethod.hasPriority(method.id())
+                                        ? threads.getPriorityLoop()
+                                        : threads.getGroup().next()));
     }
 
     private <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callLocally(

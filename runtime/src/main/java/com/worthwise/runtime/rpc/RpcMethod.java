@@ -4,8 +4,21 @@ import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 
 /**
- * One remote procedure. {@code id} is its stable number on the wire: 100-199 consensus, 200-299 log, 300-399
- * controller, 400-499 stores, 500-599 vector store.
+ * One remote procedure. {@code id} is its stable number on the wire: 1-99 priority, 100-199 consensus, 200-299 log,
+ * 300-399 controller, 400-499 stores, 500-599 vector store.
+ *
+ * <p>Priority methods have a network thread of their own on both nodes, so their messages must be small and
+ * their handlers must respond at once.
  */
 public record RpcMethod<Q extends MessageLite, R extends MessageLite>(
-        int id, String name, Parser<Q> requestParser, Parser<R> responseParser) {}
+        int id, String name, Parser<Q> requestParser, Parser<R> responseParser) {
+    private static final int IDS_PER_BLOCK = 100;
+
+    static int getBlock(int id) {
+        return id / IDS_PER_BLOCK;
+    }
+
+    static boolean hasPriority(int id) {
+        return getBlock(id) == 0;
+    }
+}

@@ -4,6 +4,7 @@ import com.google.protobuf.MessageLite;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -18,8 +19,10 @@ final class ServerConnection extends SimpleChannelInboundHandler<Frame> {
     private final HandlerRegistry handlers;
     private final Handshake handshake;
     private final FrameDecoder decoder;
-    private State state = State.EXPECTING_HELLO;
+    private final EventLoop priorityLoop;
+    private volatile State state = State.EXPECTING_HELLO;
     private long lastCallId;
+    private boolean hasPriority;
 
     private enum State {
         EXPECTING_HELLO,
@@ -29,10 +32,11 @@ final class ServerConnection extends SimpleChannelInboundHandler<Frame> {
         CLOSING
     }
 
-    ServerConnection(HandlerRegistry handlers, Handshake handshake, FrameDecoder decoder) {
+    ServerConnection(HandlerRegistry handlers, Handshake handshake, FrameDecoder decoder, EventLoop priorityLoop) {
         this.handlers = handlers;
         this.handshake = handshake;
         this.decoder = decoder;
+        this.priorityLoop = priorityLoop;
     }
 
     @Override
@@ -80,6 +84,11 @@ final class ServerConnection extends SimpleChannelInboundHandler<Frame> {
 
     /** Ends the service of calls. The client closes the channel, because closing it with unread data would reset it. */
     void sendGoAway(Channel channel) {
+        if (!channel.eventLoop().inEventLoop()) {
+            // The channel can move to the priority loop before the task runs, so the task checks again.
+            channel.eventLoop().execute(() -> sendGoAway(channel));
+            return;
+        }
         if (state == State.EXPECTING_HELLO) {
             channel.close();
         } else {
@@ -95,6 +104,12 @@ final class ServerConnection extends SimpleChannelInboundHandler<Frame> {
         }
         lastCallId = callId;
         int methodId = frame.code();
+        if (!hasPriority && RpcMethod.hasPriority(methodId)) {
+            // A connection carries one block of methods, which is unknown until its first request.
+            hasPriority = true;
+            Channel channel = context.channel();
+            channel.deregister().addListener(_ -> priorityLoop.register(channel));
+        }
         boolean expectsResponse = frame.type() == Frame.Type.REQUEST;
         CompletableFuture<? extends MessageLite> result;
         try {

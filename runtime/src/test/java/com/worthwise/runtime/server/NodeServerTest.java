@@ -17,6 +17,7 @@ import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcMethod;
 import com.worthwise.runtime.rpc.RpcStatus;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -34,9 +35,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class NodeServerTest {
-    private static final RpcMethod<BytesValue, BytesValue> ECHO = createMethod(1);
-    private static final RpcMethod<BytesValue, BytesValue> REFUSE = createMethod(2);
-    private static final RpcMethod<BytesValue, BytesValue> IGNORE = createMethod(3);
+    private static final RpcMethod<BytesValue, BytesValue> ECHO = createMethod(101);
+    private static final RpcMethod<BytesValue, BytesValue> REFUSE = createMethod(102);
+    private static final RpcMethod<BytesValue, BytesValue> IGNORE = createMethod(103);
+    private static final RpcMethod<BytesValue, BytesValue> PRIORITY_ECHO = createMethod(1);
     private static final BytesValue MESSAGE = BytesValue.of(ByteString.copyFromUtf8("hello"));
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
@@ -57,6 +59,7 @@ class NodeServerTest {
         transport.registerHandler(REFUSE, request -> {
             throw new RpcException(RpcStatus.MOVED, "moved", request.getValue());
         });
+        transport.registerHandler(PRIORITY_ECHO, CompletableFuture::completedFuture);
         transport.registerHandler(IGNORE, _ -> new CompletableFuture<>());
         HttpHandler echo = request -> CompletableFuture.completedFuture(HttpResponse.ofJson(200, request.body()));
         server = new NodeServer(
@@ -78,12 +81,44 @@ class NodeServerTest {
         RpcException refusal = getFailure(client.call(address, REFUSE, MESSAGE, TIMEOUT));
         assertThat(refusal.getStatus()).isEqualTo(RpcStatus.MOVED);
         assertThat(refusal.getDetails()).isEqualTo(MESSAGE.getValue());
-        assertThat(getFailure(client.call(address, createMethod(4), MESSAGE, TIMEOUT))
+        assertThat(getFailure(client.call(address, createMethod(104), MESSAGE, TIMEOUT))
                         .getStatus())
                 .isEqualTo(RpcStatus.UNAVAILABLE);
         assertThat(getFailure(client.call(address, IGNORE, MESSAGE, Duration.ofMillis(50)))
                         .getStatus())
                 .isEqualTo(RpcStatus.TIMEOUT);
+    }
+
+    @Test
+    void servesPriorityCallsWhileEveryOtherNetworkThreadIsBlocked() {
+        NettyTransport client = createTransport("one");
+        // These are in flight while the server moves the connection to its priority thread.
+        assertThat(Stream.generate(() -> client.call(address, PRIORITY_ECHO, MESSAGE, TIMEOUT))
+                        .limit(1000)
+                        .toList())
+                .allSatisfy(call -> assertThat(call.join()).isEqualTo(MESSAGE));
+        CompletableFuture<Void> release = new CompletableFuture<>();
+        try {
+            for (EventExecutor loop : threads.getGroup()) {
+                CompletableFuture<Void> blocked = new CompletableFuture<>();
+                loop.execute(() -> {
+                    blocked.complete(null);
+                    release.join();
+                });
+                blocked.join();
+            }
+            CompletableFuture<BytesValue> ordinaryCall = client.call(address, ECHO, MESSAGE, TIMEOUT);
+            assertThat(client.call(address, PRIORITY_ECHO, MESSAGE, TIMEOUT))
+                    .succeedsWithin(TIMEOUT)
+                    .isEqualTo(MESSAGE);
+            assertThat(ordinaryCall).isNotDone();
+        } finally {
+            release.complete(null);
+        }
+        server.closeConnections(TIMEOUT);
+        assertThat(getFailure(client.call(address, PRIORITY_ECHO, MESSAGE, TIMEOUT))
+                        .getStatus())
+                .isEqualTo(RpcStatus.UNREACHABLE);
     }
 
     @Test
