@@ -22,13 +22,19 @@ import org.slf4j.LoggerFactory;
 final class Leadership {
     private static final class Transfer {
         final Member target;
-        final long deadlineMillis;
+        final long startMillis;
+        final long startIndex;
         final CompletableFuture<Object> outcome;
+
+        /** Whether commands are refused, so that the target can get the whole log. */
+        boolean draining;
+
         boolean triggered;
 
-        Transfer(Member target, long deadlineMillis, CompletableFuture<Object> outcome) {
+        Transfer(Member target, long startMillis, long startIndex, CompletableFuture<Object> outcome) {
             this.target = target;
-            this.deadlineMillis = deadlineMillis;
+            this.startMillis = startMillis;
+            this.startIndex = startIndex;
             this.outcome = outcome;
         }
     }
@@ -109,8 +115,12 @@ final class Leadership {
 
     void runMaintenance(RaftEngine engine) {
         proposals.expireProposals(isActive());
-        if (transfer != null && context.getNowMillis() >= transfer.deadlineMillis) {
+        if (transfer != null && context.getNowMillis() >= transfer.startMillis + TRANSFER_TIMEOUT_MILLIS) {
             failTransfer("it did not finish within " + TRANSFER_TIMEOUT_MILLIS + " ms");
+        } else if (transfer != null
+                && engine.isLeader()
+                && !contacts.isFollowerResponsive(transfer.target.getAddress())) {
+            failTransfer("the target does not answer");
         } else if (transfer != null) {
             transfer.triggered = false;
         }
@@ -119,7 +129,8 @@ final class Leadership {
 
     /** Runs inside a task of {@code engine}. */
     void proposeCommand(RaftEngine engine, ByteString command, CompletableFuture<Object> outcome) {
-        if (refuseUnlessLeading(outcome)) {
+        boolean awaitsTarget = isActive() && transfer != null && !transfer.draining;
+        if (!awaitsTarget && refuseUnlessLeading(outcome)) {
             return;
         }
         String overloadReason = context.host().wal.getOverloadReason();
@@ -153,7 +164,7 @@ final class Leadership {
                     action + " of replica " + member.getReplicaId() + " at " + member.getAddress() + " rejected, since "
                             + problem + ": " + context.describeReplica()));
         } else if (action == Action.TRANSFER_LEADERSHIP) {
-            startTransfer(member, outcome);
+            startTransfer(engine, member, outcome);
         } else if (engine.appendMembership(applyAction(current, action, member))) {
             openReadBarrier();
             proposals.awaitLastEntry(outcome);
@@ -172,7 +183,7 @@ final class Leadership {
             context.getContent().getLatestMembership().getVotersList().stream()
                     .filter(voter -> !voter.equals(context.self()) && contacts.isFollowerResponsive(voter.getAddress()))
                     .max(Comparator.comparingLong(engine.replication::getMatchIndex))
-                    .ifPresent(target -> startTransfer(target, outcome));
+                    .ifPresent(target -> startTransfer(engine, target, outcome));
         }
         advanceTransfer(engine);
         if (transfer == null) {
@@ -187,13 +198,17 @@ final class Leadership {
             return;
         }
         LogContent content = context.getContent();
+        // A target that has just failed, or that lags, must not stall the writes.
+        transfer.draining |= contacts.isFollowerHeardSince(transfer.target.getAddress(), transfer.startMillis)
+                && engine.replication.getMatchIndex(transfer.target) >= transfer.startIndex;
         if (getLeaderAddress().equals(transfer.target.getAddress())) {
             CompletableFuture<Object> outcome = transfer.outcome;
             transfer = null;
             outcome.complete(true);
         } else if (!engine.isLeader() && !getLeaderAddress().isEmpty()) {
             failTransfer(getLeaderAddress() + " was elected");
-        } else if (!transfer.triggered
+        } else if (transfer.draining
+                && !transfer.triggered
                 && content.getCommitIndex() == content.getLastIndex()
                 && engine.replication.getMatchIndex(transfer.target) == content.getLastIndex()) {
             transfer.triggered = true;
@@ -266,8 +281,10 @@ final class Leadership {
         return members.stream().filter(member -> !member.equals(removed)).toList();
     }
 
-    private void startTransfer(Member target, CompletableFuture<Object> outcome) {
-        transfer = new Transfer(target, context.getNowMillis() + TRANSFER_TIMEOUT_MILLIS, outcome);
+    private void startTransfer(RaftEngine engine, Member target, CompletableFuture<Object> outcome) {
+        transfer = new Transfer(
+                target, context.getNowMillis(), context.getContent().getLastIndex(), outcome);
+        engine.replication.resendAppendRequest(MicroRaftModels.toEndpoint(target));
     }
 
     private void failTransfer(String reason) {

@@ -120,8 +120,12 @@ final class PeerContacts {
         return heardCount <= current.membership().getVotersCount() / 2;
     }
 
-    private boolean isFollowerHeardWithin(String address, long intervalMillis) {
+    boolean isFollowerHeardSince(String address, long sinceMillis) {
         Long contactMillis = followerContactMillis.get(address);
-        return contactMillis != null && context.getNowMillis() - contactMillis < intervalMillis;
+        return contactMillis != null && contactMillis >= sinceMillis;
+    }
+
+    private boolean isFollowerHeardWithin(String address, long intervalMillis) {
+        return isFollowerHeardSince(address, context.getNowMillis() - intervalMillis + 1);
     }
 }

@@ -7,6 +7,7 @@ import static com.worthwise.consensus.RaftCluster.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.worthwise.consensus.message.RaftEnvelope;
+import com.worthwise.protocol.message.ChangeMembershipRequest.Action;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import java.time.Duration;
@@ -47,6 +48,23 @@ final class FailoverTest {
         cluster.getNode(A).resume();
         assertThat(cluster.awaitStatus(read)).isEqualTo(RpcStatus.NOT_LEADER);
         assertThat(cluster.awaitConvergence(GROUP)).hasSize(6);
+    }
+
+    @Test
+    void acceptsCommandsDuringATransferToAFollowerThatHasJustFailed() {
+        cluster.getNode(B).pause();
+        cluster.runFor(20);
+        RaftGroup leader = cluster.getGroup(A);
+        CompletableFuture<?> transfer = leader.changeMembership(
+                Action.TRANSFER_LEADERSHIP,
+                cluster.findMember(GROUP, B),
+                leader.getMembership().index());
+        for (int index = 0; index < 30; index++) {
+            assertThat(cluster.awaitStatus(cluster.proposeCommand(GROUP, A, 0))).isNull();
+            cluster.runFor(30);
+        }
+        assertThat(transfer).isDone();
+        assertThat(cluster.awaitStatus(transfer)).isEqualTo(RpcStatus.OUTCOME_UNKNOWN);
     }
 
     @Test
