@@ -1,6 +1,7 @@
 package com.worthwise.routing;
 
 import com.google.protobuf.MessageLite;
+import com.worthwise.routing.LeaderFinder.Attempt;
 import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcMethod;
@@ -8,6 +9,8 @@ import com.worthwise.runtime.rpc.RpcStatus;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /** Calls the members of one Raft group, following redirects and remembering who answered. Thread-safe. */
 public final class ReplicaGroupClient {
@@ -16,6 +19,7 @@ public final class ReplicaGroupClient {
 
     private final NodeEnvironment environment;
     private final Runnable onUnreachable;
+    private final LeaderFinder leaderFinder;
     private volatile List<String> memberAddresses;
     private volatile String leaderAddress = "";
     private volatile String replicaAddress = "";
@@ -25,6 +29,7 @@ public final class ReplicaGroupClient {
         this.environment = environment;
         this.memberAddresses = List.copyOf(memberAddresses);
         this.onUnreachable = onUnreachable;
+        leaderFinder = new LeaderFinder(environment, this);
     }
 
     public List<String> getMemberAddresses() {
@@ -64,6 +69,15 @@ public final class ReplicaGroupClient {
         return new Call<>(method, request, Mode.LEADER, attemptTimeout, timeout).start();
     }
 
+    /** Like {@link #callLeader} for a read that a working leader answers at once. See {@link LeaderFinder}. */
+    public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> readFromLeader(
+            RpcMethod<Q, R> method, Q request, Duration timeout) {
+        Call<Q, R> call = new Call<>(method, request, Mode.LEADER, timeout, timeout);
+        CompletableFuture<R> result = call.start();
+        leaderFinder.addRead(call);
+        return result.whenComplete((_, _) -> leaderFinder.removeRead(call));
+    }
+
     /** Calls any member with an idempotent request: the one that last answered, at first this node or the leader. */
     public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callAnyReplica(
             RpcMethod<Q, R> method, Q request, Duration attemptTimeout, Duration timeout) {
@@ -73,6 +87,13 @@ public final class ReplicaGroupClient {
     /** Makes the next {@link #callAnyReplica} start at another member, for a caller that suspects this one of lagging. */
     public void rotateReplica() {
         replicaAddress = getNextMember(replicaAddress);
+    }
+
+    /** Returns the leader that {@code failure} names, or an empty string. */
+    static String getRedirectAddress(RpcException failure) {
+        return failure.getStatus() == RpcStatus.NOT_LEADER
+                ? failure.getDetails().toStringUtf8()
+                : "";
     }
 
     private String getNextMember(String address) {
@@ -87,13 +108,18 @@ public final class ReplicaGroupClient {
     }
 
     /** The attempts of one request. MOVED, REJECTED and OVERLOADED end it. */
-    private final class Call<Q extends MessageLite, R extends MessageLite> {
+    private final class Call<Q extends MessageLite, R extends MessageLite> implements LeaderFinder.Read {
         private final CompletableFuture<R> result = new CompletableFuture<>();
         private final RpcMethod<Q, R> method;
         private final Q request;
         private final Mode mode;
         private final long attemptTimeoutNanos;
         private final long deadlineNanos;
+
+        /** Whoever replaces an attempt with null sends the next one, so only one thread at a time does. */
+        private final AtomicReference<@Nullable Attempt> runningAttempt = new AtomicReference<>();
+
+        private volatile Attempt latestAttempt = new Attempt("", 0);
         private int attemptCount;
 
         Call(RpcMethod<Q, R> method, Q request, Mode mode, Duration attemptTimeout, Duration timeout) {
@@ -107,6 +133,28 @@ public final class ReplicaGroupClient {
         CompletableFuture<R> start() {
             sendAttempt(chooseFirstAddress());
             return result;
+        }
+
+        @Override
+        public Attempt getLatestAttempt() {
+            return latestAttempt;
+        }
+
+        @Override
+        public CompletableFuture<?> sendCopy(String address) {
+            Duration timeout = Duration.ofNanos(Math.max(1, Math.min(attemptTimeoutNanos, getRemainingNanos())));
+            return environment
+                    .getTransport()
+                    .call(address, method, request, timeout)
+                    .thenAccept(response -> handleResponse(address, response));
+        }
+
+        @Override
+        public void redirectTo(String address) {
+            Attempt attempt = latestAttempt;
+            if (!result.isDone() && !attempt.address().equals(address) && runningAttempt.compareAndSet(attempt, null)) {
+                sendAttempt(address);
+            }
         }
 
         private String chooseFirstAddress() {
@@ -124,19 +172,23 @@ public final class ReplicaGroupClient {
 
         private void sendAttempt(String address) {
             attemptCount++;
-            Duration timeout = Duration.ofNanos(Math.max(1, Math.min(attemptTimeoutNanos, getRemainingNanos())));
-            environment.getTransport().call(address, method, request, timeout).whenComplete((response, failure) -> {
-                if (failure != null) {
+            Attempt attempt = new Attempt(address, environment.getClock().getMonotonicMillis());
+            latestAttempt = attempt;
+            runningAttempt.set(attempt);
+            sendCopy(address).whenComplete((_, failure) -> {
+                if (failure != null && !result.isDone() && runningAttempt.compareAndSet(attempt, null)) {
                     handleFailure(address, RpcException.fromFailure(failure));
-                    return;
                 }
-                if (mode == Mode.ANY_REPLICA) {
-                    replicaAddress = address;
-                } else {
-                    leaderAddress = address;
-                }
-                result.complete(response);
             });
+        }
+
+        private void handleResponse(String address, R response) {
+            if (mode == Mode.ANY_REPLICA) {
+                replicaAddress = address;
+            } else {
+                leaderAddress = address;
+            }
+            result.complete(response);
         }
 
         private void handleFailure(String address, RpcException failure) {
@@ -145,9 +197,9 @@ public final class ReplicaGroupClient {
                 result.completeExceptionally(failure);
                 return;
             }
-            boolean redirected =
-                    status == RpcStatus.NOT_LEADER && !failure.getDetails().isEmpty();
-            String nextAddress = redirected ? failure.getDetails().toStringUtf8() : getNextMember(address);
+            String namedLeader = getRedirectAddress(failure);
+            boolean redirected = !namedLeader.isEmpty();
+            String nextAddress = redirected ? namedLeader : getNextMember(address);
             if (mode == Mode.ANY_REPLICA) {
                 replicaAddress = nextAddress;
             } else if (redirected || address.equals(leaderAddress)) {

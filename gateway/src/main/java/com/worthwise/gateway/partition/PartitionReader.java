@@ -24,23 +24,13 @@ public final class PartitionReader {
     /** The timeout of a read for a request that has no timeout parameter. */
     public static final long DEFAULT_TIMEOUT_MILLIS = 5000;
 
-    /** Short at first, to leave a paused leader quickly. It doubles, so that a slow leader still gets to answer. */
-    private static final long FIRST_ATTEMPT_TIMEOUT_MILLIS = 200;
+    /** After this long, a request or its response is assumed to be lost. */
+    private static final long ATTEMPT_TIMEOUT_MILLIS = 2000;
 
-    /** Under overload the first timeout follows the recent latency, because each retry would add to the load. */
-    private static final int TIMEOUT_LATENCY_FACTOR = 4;
-
-    private static final long LATENCY_LIFETIME_MILLIS = 1000;
-    private static final double LATENCY_SMOOTHING = 1.0 / 16;
-    private static final int ATTEMPTS_PER_TIMEOUT_STEP = 5;
     private static final Duration RETRY_DELAY = Duration.ofMillis(20);
 
     private final NodeEnvironment environment;
     private final PartitionRouter router;
-
-    // A hint, so a lost update does no harm.
-    private volatile double meanLatencyMillis;
-    private volatile long latencyExpiryMillis = Long.MIN_VALUE;
 
     public PartitionReader(NodeContext context) {
         environment = context.environment();
@@ -70,52 +60,24 @@ public final class PartitionReader {
     /** Sends the idempotent request that {@code createRequest} builds for the current route of {@code key}. */
     public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> readFromLeader(
             ByteString key, RpcMethod<Q, R> method, long timeoutMillis, Function<PartitionRoute, Q> createRequest) {
-        long startMillis = environment.getClock().getMonotonicMillis();
-        long attemptTimeoutMillis = Math.max(
-                FIRST_ATTEMPT_TIMEOUT_MILLIS, (long) (TIMEOUT_LATENCY_FACTOR * getRecentLatencyMillis(startMillis)));
-        return readUntilDeadline(key, method, createRequest, attemptTimeoutMillis, startMillis + timeoutMillis)
-                .thenApply(response -> {
-                    recordLatency(startMillis);
-                    return response;
-                });
-    }
-
-    private double getRecentLatencyMillis(long nowMillis) {
-        return nowMillis < latencyExpiryMillis ? meanLatencyMillis : 0;
-    }
-
-    private void recordLatency(long startMillis) {
-        long nowMillis = environment.getClock().getMonotonicMillis();
-        double previousMillis = getRecentLatencyMillis(nowMillis);
-        meanLatencyMillis = previousMillis + LATENCY_SMOOTHING * ((double) (nowMillis - startMillis) - previousMillis);
-        latencyExpiryMillis = nowMillis + LATENCY_LIFETIME_MILLIS;
+        return readUntilDeadline(
+                key, method, createRequest, environment.getClock().getMonotonicMillis() + timeoutMillis);
     }
 
     private <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> readUntilDeadline(
-            ByteString key,
-            RpcMethod<Q, R> method,
-            Function<PartitionRoute, Q> createRequest,
-            long attemptTimeoutMillis,
-            long deadlineMillis) {
+            ByteString key, RpcMethod<Q, R> method, Function<PartitionRoute, Q> createRequest, long deadlineMillis) {
         return router.callWithRoute(key, route -> {
-                    long timeoutMillis = Math.min(
-                            ATTEMPTS_PER_TIMEOUT_STEP * attemptTimeoutMillis, getRemainingMillis(deadlineMillis));
+                    long timeoutMillis = Math.min(ATTEMPT_TIMEOUT_MILLIS, getRemainingMillis(deadlineMillis));
                     return route.getClient()
-                            .callLeader(
-                                    method,
-                                    createRequest.apply(route),
-                                    Duration.ofMillis(attemptTimeoutMillis),
-                                    Duration.ofMillis(timeoutMillis));
+                            .readFromLeader(method, createRequest.apply(route), Duration.ofMillis(timeoutMillis));
                 })
                 .exceptionallyCompose(failure -> {
                     if (RpcException.fromFailure(failure).getStatus() == RpcStatus.OVERLOADED
                             || getRemainingMillis(deadlineMillis) <= 2 * RETRY_DELAY.toMillis()) {
                         return CompletableFuture.failedFuture(failure);
                     }
-                    long nextTimeoutMillis = Math.min(2 * attemptTimeoutMillis, DEFAULT_TIMEOUT_MILLIS);
                     return Futures.createDelay(environment.getTimer(), RETRY_DELAY)
-                            .thenCompose(_ ->
-                                    readUntilDeadline(key, method, createRequest, nextTimeoutMillis, deadlineMillis));
+                            .thenCompose(_ -> readUntilDeadline(key, method, createRequest, deadlineMillis));
                 });
     }
 
