@@ -22,10 +22,17 @@ import java.util.function.Supplier;
  * vector shards alternates instead: every replica holds its index, and its searches cost the most. A replica that
  * refused or lagged is avoided until a probe finds it current, and a silent node until it answers again. Once per
  * {@link #PROBE_INTERVAL_MILLIS}, one read tries a silent node, and hedging protects that read.
+ *
+ * <p>A node that returns from an outage is behind the log, and after a restart its caches are empty and its code is not
+ * compiled. So it gets a slow start: its share of the reads grows quadratically during {@link #SLOW_START_MILLIS}.
  */
 final class ReplicaSelector {
     private static final long PROBE_INTERVAL_MILLIS = 500;
     private static final long AVOIDANCE_MILLIS = 60_000;
+    private static final long SLOW_START_MILLIS = 20_000;
+
+    /** A shorter silence, such as a garbage collection, needs no slow start. */
+    private static final long MIN_OUTAGE_MILLIS = 1000;
 
     /** Replicas and shards are replaced over time. The state is a hint, so a full map is simply cleared. */
     private static final int MAX_ENTRY_COUNT = 65_536;
@@ -43,6 +50,19 @@ final class ReplicaSelector {
         volatile long lastResponseMillis = Long.MIN_VALUE;
         volatile boolean silent;
         volatile long nextProbeMillis;
+        volatile long silenceStartMillis;
+        volatile long slowStartEndMillis = Long.MIN_VALUE;
+        private double readCredit;
+
+        /** Returns true for {@code share} of the calls. */
+        synchronized boolean tryAcquireRead(double share) {
+            readCredit += share;
+            if (readCredit < 1) {
+                return false;
+            }
+            readCredit--;
+            return true;
+        }
     }
 
     private static final class ShardState {
@@ -77,8 +97,16 @@ final class ReplicaSelector {
 
     void recordResponse(Replica replica) {
         NodeState node = getNode(replica.getAddress());
-        node.lastResponseMillis = clock.getMonotonicMillis();
+        long nowMillis = clock.getMonotonicMillis();
+        if (node.silent && nowMillis - node.silenceStartMillis >= MIN_OUTAGE_MILLIS) {
+            node.slowStartEndMillis = nowMillis + SLOW_START_MILLIS;
+        }
+        node.lastResponseMillis = nowMillis;
         node.silent = false;
+    }
+
+    boolean isInSlowStart(Replica replica) {
+        return clock.getMonotonicMillis() < getNode(replica.getAddress()).slowStartEndMillis;
     }
 
     boolean hasRespondedSince(Replica replica, long sinceMillis) {
@@ -87,7 +115,11 @@ final class ReplicaSelector {
 
     void recordSilence(String address) {
         NodeState node = getNode(address);
-        node.nextProbeMillis = clock.getMonotonicMillis() + PROBE_INTERVAL_MILLIS;
+        long nowMillis = clock.getMonotonicMillis();
+        if (!node.silent) {
+            node.silenceStartMillis = nowMillis;
+        }
+        node.nextProbeMillis = nowMillis + PROBE_INTERVAL_MILLIS;
         node.silent = true;
     }
 
@@ -152,13 +184,17 @@ final class ReplicaSelector {
         return avoidanceEndMillis != null && nowMillis < avoidanceEndMillis;
     }
 
-    private boolean isNodeAvoided(Replica replica, long nowMillis, boolean mayProbe) {
+    private boolean isNodeAvoided(Replica replica, long nowMillis, boolean isFirstChoice) {
         NodeState node = getNode(replica.getAddress());
-        if (node.silent && mayProbe && nowMillis >= node.nextProbeMillis) {
+        if (node.silent && isFirstChoice && nowMillis >= node.nextProbeMillis) {
             node.nextProbeMillis = nowMillis + PROBE_INTERVAL_MILLIS;
             return false;
         }
-        return node.silent;
+        if (node.silent || nowMillis >= node.slowStartEndMillis) {
+            return node.silent;
+        }
+        double progress = 1 - (double) (node.slowStartEndMillis - nowMillis) / SLOW_START_MILLIS;
+        return !isFirstChoice || !node.tryAcquireRead(progress * progress);
     }
 
     private NodeState getNode(String address) {

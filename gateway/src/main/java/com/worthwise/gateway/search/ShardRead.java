@@ -27,7 +27,7 @@ final class ShardRead<Q extends MessageLite, R extends MessageLite> {
     /** A read may wait for a thread for half of its time, which leaves time for another replica, or for this long. */
     private static final int MIN_QUEUE_MILLIS = 100;
 
-    /** A responsive node gets this many hedge delays before a budgeted hedge. */
+    /** A responsive node gets this many hedge delays before a budgeted hedge, or one during its slow start. */
     private static final int SLOW_READ_DELAY_COUNT = 4;
 
     /** A read from a node that has answered nothing for this long is hedged even without budget. */
@@ -233,11 +233,15 @@ final class ShardRead<Q extends MessageLite, R extends MessageLite> {
         long delayMillis = context.hedgeDelay().toMillis();
         int runningCount = 0;
         boolean responsive = false;
+        int delayCount = SLOW_READ_DELAY_COUNT;
         for (Attempts attempts : replicas) {
             if (!attempts.running) {
                 continue;
             }
             runningCount++;
+            if (selector.isInSlowStart(attempts.replica)) {
+                delayCount = 1;
+            }
             long allowedMillis = minVersion == 0 ? delayMillis : delayMillis + MAX_WAIT_MILLIS;
             if (nowMillis - attempts.sentMillis < allowedMillis
                     || selector.hasRespondedSince(attempts.replica, nowMillis - delayMillis)) {
@@ -253,8 +257,7 @@ final class ShardRead<Q extends MessageLite, R extends MessageLite> {
             // A read that waits for a version asks every replica, because any of them can get there first.
             return true;
         }
-        boolean due = !responsive
-                || (!request.longRunning() && nowMillis - startMillis >= SLOW_READ_DELAY_COUNT * delayMillis);
+        boolean due = !responsive || (!request.longRunning() && nowMillis - startMillis >= delayCount * delayMillis);
         boolean hedged = due && (selector.tryAcquireHedge(!responsive) || (!responsive && hasLongSilence(nowMillis)));
         if (hedged) {
             context.metrics().countEvent(GatewayMetrics.Event.HEDGED_READ);
