@@ -22,10 +22,13 @@ public record NodeFault(Action action, String role) {
         for (String name : names) {
             Matcher matcher = SYNTAX.matcher(name);
             if (name.equals("all")) {
-                nodeRoles.stream().map(List::getFirst).distinct().sorted().forEach(role -> {
-                    faults.add(new NodeFault(Action.PAUSE, role));
-                    faults.add(new NodeFault(Action.KILL, role));
-                });
+                ClusterSpec.parseRoles("all").stream()
+                        .filter(role -> nodeRoles.stream()
+                                .anyMatch(roles -> roles.getFirst().equals(role)))
+                        .forEach(role -> {
+                            faults.add(new NodeFault(Action.PAUSE, role));
+                            faults.add(new NodeFault(Action.KILL, role));
+                        });
             } else if (matcher.matches() && ClusterSpec.parseRoles("all").contains(matcher.group(2))) {
                 faults.add(new NodeFault(Action.valueOf(matcher.group(1).toUpperCase(Locale.ROOT)), matcher.group(2)));
             } else {
