@@ -20,6 +20,10 @@ public final class CheckedTraffic {
     private static final Duration TICK_INTERVAL = Duration.ofMillis(5);
     private static final Duration REOPEN_DELAY = Duration.ofMillis(300);
     private static final int MAX_IN_FLIGHT_COUNT = 4000;
+
+    /** Requests started in one task. Responses wait behind that task, and their wait would count as the cluster's latency. */
+    private static final int MAX_BURST_COUNT = 32;
+
     private static final int HOT_PAGE_COUNT = 4;
     private static final int MAX_PARAGRAPH_COUNT = 60;
     private static final int USER_COUNT = 3;
@@ -109,10 +113,11 @@ public final class CheckedTraffic {
             return;
         }
         long dueCount = (long) ((clock.getMonotonicNanos() - startNanos) * 1e-9 * rate);
-        for (long count = startedCount; count < dueCount && inFlightCount < MAX_IN_FLIGHT_COUNT; count++) {
+        long endCount = Math.min(dueCount, startedCount + MAX_BURST_COUNT);
+        for (long count = startedCount; count < endCount && inFlightCount < MAX_IN_FLIGHT_COUNT; count++) {
             trackOperation(operation.get());
         }
-        loop.schedule(TICK_INTERVAL, () -> runAtRate(runGeneration, startNanos, dueCount, rate, operation));
+        loop.schedule(endCount < dueCount ? Duration.ZERO : TICK_INTERVAL, () -> runAtRate(runGeneration, startNanos, endCount, rate, operation));
     }
 
     private void trackOperation(CompletableFuture<?> operation) {
