@@ -108,7 +108,11 @@ final class RocksResources {
         switch (layout) {
             case SMALL_VALUES, LARGE_VALUES -> tuneForPointReads(options, format);
             case QUEUE -> format.setBlockSize(4096);
-            case SCANNED_VALUES -> format.setBlockSize(16_384);
+            case SCANNED_VALUES -> {
+                // A search without cached full codes reads hundreds of these rows by key.
+                tuneForPointReads(options, format);
+                format.setBlockSize(16_384).setBlockRestartInterval(8);
+            }
         }
         return options.setTableFormatConfig(format);
     }
