@@ -117,7 +117,9 @@ public final class CheckedTraffic {
         for (long count = startedCount; count < endCount && inFlightCount < MAX_IN_FLIGHT_COUNT; count++) {
             trackOperation(operation.get());
         }
-        loop.schedule(endCount < dueCount ? Duration.ZERO : TICK_INTERVAL, () -> runAtRate(runGeneration, startNanos, endCount, rate, operation));
+        loop.schedule(
+                endCount < dueCount ? Duration.ZERO : TICK_INTERVAL,
+                () -> runAtRate(runGeneration, startNanos, endCount, rate, operation));
     }
 
     private void trackOperation(CompletableFuture<?> operation) {

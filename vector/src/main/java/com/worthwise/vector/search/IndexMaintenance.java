@@ -3,8 +3,10 @@ package com.worthwise.vector.search;
 import com.worthwise.index.MaintenancePlan;
 import com.worthwise.store.ReplicaHandle;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Applies the queued changes of a loaded {@link WorkspaceIndex} and clusters its entries. The two are independent, so
@@ -59,11 +61,28 @@ final class IndexMaintenance {
     }
 
     private void startClustering() {
-        MaintenancePlan plan = index.planMaintenance();
-        clusteringExecutor.execute(() -> {
-            plan.computeMoves();
+        runNextStage(index.planMaintenance());
+    }
+
+    /** Runs the tasks of one stage in parallel. The last one to finish starts the next stage. */
+    private void runNextStage(MaintenancePlan plan) {
+        if (index.isDropped()) {
+            return;
+        }
+        List<Runnable> tasks = plan.createNextTasks();
+        if (tasks.isEmpty()) {
+            // Waiting for the write lock must not occupy a clustering thread.
             replica.runInBackground(() -> applyPlan(plan));
-        });
+        }
+        AtomicInteger remainingCount = new AtomicInteger(tasks.size());
+        for (Runnable task : tasks) {
+            clusteringExecutor.execute(() -> {
+                task.run();
+                if (remainingCount.decrementAndGet() == 0) {
+                    runNextStage(plan);
+                }
+            });
+        }
     }
 
     private void applyPlan(MaintenancePlan plan) {
