@@ -6,10 +6,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.worthwise.embedder.EmbeddingException.Kind;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.Arrays;
-import java.util.Base64;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,27 +17,24 @@ final class EmbeddingResponseDecoder {
             .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
             .build();
 
-    private final byte[] body;
+    private final Base64Vectors body;
     private final JsonParser parser;
     private final int dimensions;
     private final float[][] vectors;
-    private final byte[] decodedBytes;
-    private final byte[] encodedBytes;
     private int itemCount;
 
-    private EmbeddingResponseDecoder(byte[] body, JsonParser parser, int inputCount, int dimensions) {
+    private EmbeddingResponseDecoder(Base64Vectors body, JsonParser parser, int inputCount, int dimensions) {
         this.body = body;
         this.parser = parser;
         this.dimensions = dimensions;
         this.vectors = new float[inputCount][];
-        this.decodedBytes = new byte[dimensions * Float.BYTES];
-        this.encodedBytes = new byte[Math.ceilDiv(decodedBytes.length, 3) * 4];
     }
 
     /** Returns {@code inputCount} unit vectors in the order of their {@code index}, or throws EmbeddingException. */
     static List<float[]> decodeVectors(byte[] body, int inputCount, int dimensions) {
-        try (JsonParser parser = JSON.createParser(body)) {
-            return new EmbeddingResponseDecoder(body, parser, inputCount, dimensions).readResponse();
+        Base64Vectors extracted = Base64Vectors.extractVectors(body, dimensions);
+        try (JsonParser parser = JSON.createParser(extracted.json())) {
+            return new EmbeddingResponseDecoder(extracted, parser, inputCount, dimensions).readResponse();
         } catch (IOException e) {
             // The parser's message quotes the body, which could echo an input.
             throw createMalformedFailure("its " + body.length + " bytes are not valid embeddings JSON");
@@ -97,31 +91,16 @@ final class EmbeddingResponseDecoder {
     }
 
     private float[] readBase64Vector() throws IOException {
-        byte[] bytes = decodeUnescapedBase64() ? decodedBytes : parser.getBinaryValue();
-        if (bytes.length != decodedBytes.length) {
+        float[] vector =
+                body.vectorsByOffset().get(parser.currentTokenLocation().getByteOffset());
+        if (vector != null) {
+            return vector;
+        }
+        byte[] bytes = parser.getBinaryValue();
+        if (bytes.length != dimensions * Float.BYTES) {
             throw createDimensionFailure(bytes.length / Float.BYTES);
         }
-        float[] vector = new float[dimensions];
-        ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).asFloatBuffer().get(vector);
-        return vector;
-    }
-
-    /**
-     * Decodes the current string into {@code decodedBytes} with the JDK's vectorized decoder, which is several times
-     * faster than the parser's. Returns false if the string has another length or contains escapes.
-     */
-    private boolean decodeUnescapedBase64() {
-        int start = (int) parser.currentTokenLocation().getByteOffset() + 1;
-        int end = start + encodedBytes.length;
-        if (start < 1 || end >= body.length || body[start - 1] != '"' || body[end] != '"') {
-            return false;
-        }
-        System.arraycopy(body, start, encodedBytes, 0, encodedBytes.length);
-        try {
-            return Base64.getDecoder().decode(encodedBytes, decodedBytes) == decodedBytes.length;
-        } catch (IllegalArgumentException _) {
-            return false;
-        }
+        return Base64Vectors.readFloats(bytes);
     }
 
     private float[] readNumericVector() throws IOException {
@@ -142,10 +121,7 @@ final class EmbeddingResponseDecoder {
     }
 
     private static void normalizeVector(float[] vector, int index) {
-        double squaredNorm = 0;
-        for (float value : vector) {
-            squaredNorm += (double) value * value;
-        }
+        double squaredNorm = computeSquaredNorm(vector);
         float scale = (float) (1 / Math.sqrt(squaredNorm));
         if (!Float.isFinite(scale) || scale == 0) {
             throw new EmbeddingException(
@@ -154,6 +130,24 @@ final class EmbeddingResponseDecoder {
         for (int i = 0; i < vector.length; i++) {
             vector[i] *= scale;
         }
+    }
+
+    /** Four squares are added before each accumulation, whose latency would otherwise bound the loop. */
+    private static double computeSquaredNorm(float[] vector) {
+        double sum = 0;
+        int index = 0;
+        for (; index < vector.length - 3; index += 4) {
+            sum += (computeSquare(vector[index]) + computeSquare(vector[index + 1]))
+                    + (computeSquare(vector[index + 2]) + computeSquare(vector[index + 3]));
+        }
+        for (; index < vector.length; index++) {
+            sum += computeSquare(vector[index]);
+        }
+        return sum;
+    }
+
+    private static double computeSquare(double value) {
+        return value * value;
     }
 
     private EmbeddingException createDimensionFailure(int actualDimensions) {
