@@ -41,7 +41,15 @@ final class SimulatedDatabase implements Database {
         checkOpen();
         disk.beginOperation(0);
         dirty = true;
+        int index = 0;
         for (WriteBatch.Mutation mutation : batch.getMutations()) {
+            // A real database could bring the existing row back when the inserted one is deleted.
+            if (batch.isInsertion(index++)
+                    && mutation instanceof WriteBatch.Put put
+                    && rows.getTable(put.table()).get(put.key()) != null) {
+                throw new IllegalStateException(
+                        "insertion of an existing row into table=" + put.table().name());
+            }
             rows = rows.applyMutation(mutation);
         }
         if (random.nextInt(MEAN_WRITES_PER_FLUSH) == 0) {

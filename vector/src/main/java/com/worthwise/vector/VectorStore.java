@@ -32,12 +32,20 @@ import com.worthwise.vector.search.SearchContext;
 import com.worthwise.vector.search.VectorSearch;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** The rows of one vector replica. It makes every write, on the replica's loop. */
 final class VectorStore implements Store {
     private static final byte[] EMPTY_VALUE = {};
 
+    /** A size check opens a cursor, which drains the write-back buffer on the loop. */
+    private static final int SAMPLES_PER_SIZE_CHECK = 8;
+
+    private static final int MAX_SAMPLED_WORKSPACE_COUNT = 4096;
+
+    private final Map<ByteString, Integer> uncheckedSampleCounts = new HashMap<>();
     private final ReplicaHandle replica;
     private final EmbeddingContext embedding;
     private final SearchContext search;
@@ -224,9 +232,18 @@ final class VectorStore implements Store {
         pendingSet.completeChunks(storedChunks, mutations);
         replica.getDatabase().write(mutations);
         finishCommit();
-        sampledWorkspaceKeys.forEach(indexes::checkWorkspaceSize);
+        sampledWorkspaceKeys.forEach(this::countSample);
         replica.recheckWaitingReads();
         return storedChunks.size();
+    }
+
+    private void countSample(ByteString workspaceKey) {
+        if (uncheckedSampleCounts.merge(workspaceKey, 1, Integer::sum) == SAMPLES_PER_SIZE_CHECK) {
+            uncheckedSampleCounts.remove(workspaceKey);
+            indexes.checkWorkspaceSize(workspaceKey);
+        } else if (uncheckedSampleCounts.size() > MAX_SAMPLED_WORKSPACE_COUNT) {
+            uncheckedSampleCounts.clear();
+        }
     }
 
     private void finishCommit() {

@@ -46,7 +46,7 @@ public final class WriteBatch {
         hasRangeDeletion |= mutation instanceof DeleteRange;
     }
 
-    boolean isInsertion(int mutationIndex) {
+    public boolean isInsertion(int mutationIndex) {
         return insertionIndexes.get(mutationIndex);
     }
 

@@ -31,6 +31,7 @@ public final class PendingDocument {
     final List<PendingChunk> chunks = new ArrayList<>(2);
     long version;
     PendingAge age = PendingAge.NONE;
+    private boolean hasRow;
 
     PendingDocument(ByteString key, ByteString workspaceKey) {
         this.key = key;
@@ -49,6 +50,7 @@ public final class PendingDocument {
                     new PendingAge(buffer.getLong(), buffer.getLong())));
         }
         document.updateAge();
+        document.hasRow = true;
         return document;
     }
 
@@ -92,7 +94,9 @@ public final class PendingDocument {
     void writeRow(WriteBatch mutations) {
         chunks.removeIf(chunk -> !chunk.pending);
         updateAge();
-        if (chunks.isEmpty()) {
+        boolean hadRow = hasRow;
+        hasRow = !chunks.isEmpty();
+        if (!hasRow) {
             mutations.delete(VectorTables.PENDING, key.toByteArray());
             return;
         }
@@ -105,7 +109,11 @@ public final class PendingDocument {
                     .putLong(chunk.getAge().version())
                     .putLong(chunk.getAge().logTimeMillis());
         }
-        mutations.put(VectorTables.PENDING, key.toByteArray(), row.array());
+        if (hadRow) {
+            mutations.put(VectorTables.PENDING, key.toByteArray(), row.array());
+        } else {
+            mutations.insert(VectorTables.PENDING, key.toByteArray(), row.array());
+        }
     }
 
     private void updateAge() {
