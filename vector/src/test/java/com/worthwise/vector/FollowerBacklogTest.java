@@ -53,6 +53,7 @@ class FollowerBacklogTest {
         cluster.runFor(60_000);
         assertThat(follower.countRows(VectorTables.VECTORS)).isEqualTo(40_000);
         assertThat(follower.store.getPendingCount()).isEqualTo(16_000);
+        assertThat(follower.getMeter("chunks.evicted")).isPositive();
         assertThat(follower.store.isReadyToServe()).isTrue();
         assertThat(cluster.readFreshness(2, "stalled7")).isEqualTo(cluster.readFreshness(1, "stalled7"));
         cluster.embedder.releaseCalls();

@@ -244,10 +244,11 @@ final class VectorPuller {
             Set<ByteString> workspaceKeys = new LinkedHashSet<>();
             missedChunks.forEach(chunk -> workspaceKeys.add(chunk.getWorkspaceKey()));
             workspaceKeys.removeAll(foundWorkspaceKeys);
-            workspaceKeys.forEach(pendingSet::blockWorkspace);
+            long nowMillis = getNowMillis();
+            workspaceKeys.forEach(workspaceKey -> pendingSet.blockWorkspace(workspaceKey, nowMillis));
             // A first miss is common just ahead of the owner's progress, so only a repeated one evicts.
             if (origin.blocked && ownerActive) {
-                pendingSet.evictWorkspaces(workspaceKeys);
+                pendingSet.evictWorkspaces(workspaceKeys, nowMillis);
             }
         }
 

@@ -13,6 +13,7 @@ public final class VectorMetrics {
     public final Counter pulledChunks;
     public final Counter unchangedChunks;
     public final Counter cancelledChunks;
+    public final Counter evictedChunks;
     public final Counter discardedResults;
     public final Counter fetchedDocuments;
     public final Counter ownerTimeouts;
@@ -37,6 +38,8 @@ public final class VectorMetrics {
         unchangedChunks =
                 registerCounter("chunks.unchanged", "Embeddings skipped because a change kept the chunk hash");
         cancelledChunks = registerCounter("chunks.cancelled", "Pending chunks removed by a later change or a deletion");
+        evictedChunks =
+                registerCounter("chunks.evicted", "Pending chunks spilled because the owner lacked their vectors");
         discardedResults = registerCounter("results.discarded", "Vectors that arrived for a chunk no longer pending");
         fetchedDocuments = registerCounter("documents.fetched", "Documents whose text was read again from the log");
         ownerTimeouts = registerCounter("owner.timeouts", "Times that a replica began to embed in place of its owner");

@@ -224,9 +224,9 @@ public final class PendingSet {
     }
 
     /** Records that a pull found no vector of the workspace, which has a resident chunk. */
-    public void blockWorkspace(ByteString workspaceKey) {
+    public void blockWorkspace(ByteString workspaceKey, long nowMillis) {
         WorkspaceBacklog backlog = getBacklog(workspaceKey);
-        budget.setBlocked(backlog, true);
+        budget.blockWorkspace(backlog, nowMillis);
         queueRefill(backlog);
     }
 
@@ -238,16 +238,20 @@ public final class PendingSet {
      * Spills the resident documents of the blocked {@code workspaceKeys} if blocked workspaces fill their share.
      * Otherwise the chunks that the owner lacks would accumulate in memory, and keep out those that it has.
      */
-    public void evictWorkspaces(Collection<ByteString> workspaceKeys) {
+    public void evictWorkspaces(Collection<ByteString> workspaceKeys, long nowMillis) {
         if (!budget.isBlockedShareFull()) {
             return;
         }
         WriteBatch mutations = new WriteBatch();
         for (ByteString workspaceKey : workspaceKeys) {
             WorkspaceBacklog backlog = getBacklog(workspaceKey);
+            if (nowMillis < backlog.evictableSinceMillis) {
+                continue;
+            }
             for (PendingDocument document : List.copyOf(backlog.residentDocuments.values())) {
                 if (document.chunks.stream().noneMatch(chunk -> chunk.quarantined || listener.isSubmitted(chunk))) {
                     cancelChunks(backlog, document);
+                    metrics.evictedChunks.increment(document.chunks.size());
                     backlog.residentDocuments.remove(document.getKey());
                     spillDocument(backlog, document, mutations);
                 }

@@ -10,6 +10,9 @@ final class ResidentBudget {
     static final int MAX_WORKSPACE_SHARE = 8192;
     static final int MIN_WORKSPACE_SHARE = 32;
 
+    /** A workspace that is making progress misses for its newest edits, while other pulls are about to deliver. */
+    private static final long EVICTION_DELAY_MILLIS = 1000;
+
     private final IntSupplier capacity;
     private int activeCount;
 
@@ -27,7 +30,14 @@ final class ResidentBudget {
         blockedCount += backlog.blocked ? difference : 0;
     }
 
-    void setBlocked(WorkspaceBacklog backlog, boolean blocked) {
+    void blockWorkspace(WorkspaceBacklog backlog, long nowMillis) {
+        if (!backlog.blocked) {
+            backlog.evictableSinceMillis = nowMillis + (backlog.hasCompletedChunk ? EVICTION_DELAY_MILLIS : 0);
+        }
+        setBlocked(backlog, true);
+    }
+
+    private void setBlocked(WorkspaceBacklog backlog, boolean blocked) {
         if (backlog.blocked != blocked) {
             backlog.blocked = blocked;
             blockedCount += blocked ? backlog.activeCount : -backlog.activeCount;
@@ -37,6 +47,7 @@ final class ResidentBudget {
     /** Unblocks {@code backlog}. After an eviction its share doubles with each round trip, as in TCP slow start. */
     void recordCompletion(WorkspaceBacklog backlog) {
         setBlocked(backlog, false);
+        backlog.hasCompletedChunk = true;
         backlog.maxShare = Math.clamp(backlog.maxShare + 1L, MIN_WORKSPACE_SHARE, MAX_WORKSPACE_SHARE);
     }
 

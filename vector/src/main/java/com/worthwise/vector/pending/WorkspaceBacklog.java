@@ -19,6 +19,11 @@ final class WorkspaceBacklog {
     /** True from a pull that found none of the workspace's vectors until one is stored. */
     boolean blocked;
 
+    boolean hasCompletedChunk;
+
+    /** While {@link #blocked}: the monotonic time from which the workspace may be evicted. */
+    long evictableSinceMillis;
+
     long pendingCount;
     long spilledCount;
 
