@@ -33,7 +33,9 @@ public final class ControlSettings {
     public static final Setting<Duration> REPAIR_DELAY = Setting.ofDuration(
             "repair.delay", "30s", "Time for which a node is down before its replicas are replaced on other nodes.");
     public static final Setting<Duration> BALANCE_DELAY = Setting.ofDuration(
-            "balance.delay", "5s", "Time for which a node is up before balancing gives it replicas or leadership.");
+            "balance.delay",
+            "5s",
+            "Time for which a node is up before balancing gives it replicas or leadership. Four times as long after a restart.");
     public static final Setting<Duration> SPREAD_DELAY = Setting.ofDuration(
             "balance.split_delay",
             "30s",

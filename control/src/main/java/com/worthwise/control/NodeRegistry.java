@@ -26,6 +26,10 @@ import org.slf4j.LoggerFactory;
 /** The nodes of the cluster and their liveness. Membership is durable, and liveness is known to the leader only. */
 final class NodeRegistry {
     private static final Logger LOGGER = LoggerFactory.getLogger(NodeRegistry.class);
+
+    /** A node that restarts under load first has to catch up and to compile its code, so it would be a slow leader. */
+    private static final int RESTART_DELAY_FACTOR = 4;
+
     private static final int MAX_DRAINED_RECORDS = 1000;
 
     private final LeaderContext context;
@@ -73,8 +77,9 @@ final class NodeRegistry {
             addNode(node);
             lastResizeMillis = nowMillis;
         }
-        if (!getHealth(node).isUp() || node.descriptor.getIncarnation() != descriptor.getIncarnation()) {
-            node.upSinceMillis = nowMillis;
+        boolean isNewProcess = node.descriptor.getIncarnation() != descriptor.getIncarnation();
+        if (isNewProcess || !getHealth(node).isUp()) {
+            node.stableAtMillis = nowMillis + (isNewProcess ? RESTART_DELAY_FACTOR : 1) * balanceDelayMillis;
         }
         replaceDescriptor(node, descriptor);
         node.reported = true;
@@ -193,7 +198,7 @@ final class NodeRegistry {
         if (downMillis > 0 || !node.reported) {
             return downMillis > repairDelayMillis ? Health.LOST : Health.DOWN;
         }
-        return nowMillis - node.upSinceMillis >= balanceDelayMillis ? Health.STABLE : Health.UP;
+        return nowMillis >= node.stableAtMillis ? Health.STABLE : Health.UP;
     }
 
     private void addNode(TrackedNode node) {

@@ -16,7 +16,7 @@ final class TrackedNode {
 
     boolean saving;
     long heartbeatMillis;
-    long upSinceMillis;
+    long stableAtMillis;
     long freeDiskBytes;
     long totalDiskBytes;
 
