@@ -151,11 +151,10 @@ final class RealEmbedderTest {
         System.out.printf(
                 "questions: count=%d first_hit=%d top_10=%d float32_top_10=%d fake_embedder_top_10=%d%n",
                 questions.size(), firstHitCount, foundCount, exactCount, lexicalCount);
+        // Brute force uses the cluster's chunks, so only a fixed bound detects a worse chunker.
+        assertThat(exactCount).isGreaterThanOrEqualTo(23);
         // What the model misses in float32 is not the cluster's failure. Quantization can swap the tenth hit.
-        assertThat((long) foundCount)
-                .isGreaterThanOrEqualTo(exactCount - 1)
-                .isGreaterThan(lexicalCount)
-                .isGreaterThan(questions.size() / 2);
+        assertThat((long) foundCount).isGreaterThanOrEqualTo(exactCount - 1).isGreaterThan(lexicalCount);
     }
 
     /** Returns the number of {@code questions} whose document has one of the 10 closest chunks. */

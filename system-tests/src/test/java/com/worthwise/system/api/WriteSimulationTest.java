@@ -38,6 +38,8 @@ class WriteSimulationTest {
                         .path("retryable")
                         .asBoolean())
                 .isFalse();
+        // A resend after the reply would apply the write twice too.
+        api.simulation.runFor(Duration.ofSeconds(30));
         assertThat(acceptedRequestCount).isEqualTo(1);
         assertThat(workspace.getDocument("page").requireSuccess().path("text").asText())
                 .isEqualTo("third");

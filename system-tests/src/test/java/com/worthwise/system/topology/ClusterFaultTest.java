@@ -110,7 +110,7 @@ class ClusterFaultTest {
 
         requireNoFailedRequestFor(5);
         getDisk(name).setSyncFailing(false);
-        restartAndCheck(List.of(name));
+        checkRecoveryAndRestart(name);
     }
 
     @ParameterizedTest
@@ -123,7 +123,7 @@ class ClusterFaultTest {
 
         requireNoFailedRequestFor(5);
         getDisk(name).setTotalBytes(totalBytes);
-        restartAndCheck(List.of(name));
+        checkRecoveryAndRestart(name);
     }
 
     @Test
@@ -197,6 +197,30 @@ class ClusterFaultTest {
         loaded.checkPromises();
     }
 
+    @Test
+    void embedsNoChunkOfAWorkspaceThatWasDeletedDuringAStall() {
+        startTraffic(Map.of());
+        loaded.checkPromises();
+        loaded.operator.configureEmbedder(Map.of("max_inputs_per_second", 0));
+        for (int index = 0; index < 300; index++) {
+            String uri = "/v1/workspaces/" + (index % 30 == 0 ? "kept" : "deleted") + "/documents/page-" + index;
+            assertThat(loaded.operator
+                            .sendRequest("PUT", uri, Map.of("text", "page " + index))
+                            .status())
+                    .isEqualTo(200);
+        }
+        assertThat(loaded.operator
+                        .sendRequest("DELETE", "/v1/workspaces/deleted", null)
+                        .status())
+                .isEqualTo(200);
+        // The embedder refuses a call after 20 s, so none from before the deletion remains in flight.
+        runSeconds(25);
+        long embeddedCount = loaded.operator.getEmbeddedChunkCount();
+        loaded.operator.configureEmbedder(Map.of("max_inputs_per_second", 1_000_000));
+        runSeconds(40);
+        assertThat(loaded.operator.getEmbeddedChunkCount() - embeddedCount).isEqualTo(10);
+    }
+
     /** The old owner never learns of the cut-over, and the gateways can still reach it. */
     @Test
     void fencesAnOldOwnerThatWakesWithoutTheLog() {
@@ -253,6 +277,13 @@ class ClusterFaultTest {
                         .anyMatch(replica -> replica.node().equals(name) && !replica.isServing()));
         runSeconds(15);
         assertThat(cluster.findProcess(name) == null).isEqualTo(name.startsWith("log"));
+    }
+
+    /** A store node must recover without a restart. What any node wrote meanwhile must then survive a power loss. */
+    private void checkRecoveryAndRestart(String name) {
+        restartAndCheck(List.of(name));
+        cluster.killNode(name);
+        restartAndCheck(List.of(name));
     }
 
     private void restartAndCheck(List<String> names) {

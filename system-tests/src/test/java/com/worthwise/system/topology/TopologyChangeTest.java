@@ -9,9 +9,11 @@ import com.worthwise.protocol.message.ChangePartitionRequest;
 import com.worthwise.simulator.Simulation;
 import com.worthwise.system.simulation.SimulatedCluster;
 import com.worthwise.testkit.fault.ReplicaBalance;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -180,6 +182,40 @@ class TopologyChangeTest {
                 status -> LoadedCluster.isSettled(status)
                         && countReplicas(status, store).keySet().equals(replacements));
         loaded.checkPromises();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"text", "metadata", "vector"})
+    void keepsADrainRunningUntilItsLostDestinationIsReplaced(String store) {
+        LoadedCluster loaded = new LoadedCluster(12, SimulatedCluster.SEPARATE_ROLES, Map.of());
+        loaded.load.startTraffic();
+        String destinationName = loaded.joinNode(store);
+        String operationId = loaded.startDrain(store + "-1");
+        loaded.cluster.killNode(destinationName);
+        loaded.cluster.waitFor(Duration.ofSeconds(30));
+        ClusterStatus status = loaded.waitForStatus("the status", _ -> true);
+        assertThat(status.operations()).anyMatch(operation -> operation.detail().contains("add a node first"));
+        assertThat(loaded.listShards(store, ""))
+                .allSatisfy(shard -> assertThat(shard.replicas())
+                        .filteredOn(ClusterStatus.Replica::isServing)
+                        .extracting(ClusterStatus.Replica::node)
+                        .containsExactlyInAnyOrder(store + "-1", store + "-2"));
+        loaded.cluster.addNode(store);
+        loaded.waitForSuccess(operationId);
+        loaded.checkPromises();
+    }
+
+    @Test
+    void returnsLeadershipToARestartedNodeOnlyAfterItsWarmUp() {
+        LoadedCluster loaded = new LoadedCluster(13, "all=3", Map.of());
+        Predicate<ClusterStatus> hasLeadership =
+                status -> status.shards().stream().anyMatch(shard -> "node-2".equals(shard.leader()));
+        loaded.cluster.killNode("node-2");
+        loaded.waitForStatus("the failover", hasLeadership.negate());
+        loaded.cluster.startNode("node-2");
+        loaded.cluster.waitFor(Duration.ofSeconds(15));
+        assertThat(loaded.waitUntilSettled()).matches(hasLeadership.negate());
+        loaded.waitForStatus("leadership to return", hasLeadership);
     }
 
     @Test

@@ -1,0 +1,73 @@
+package com.worthwise.testkit.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.tuple;
+
+import com.worthwise.launcher.ClusterSpec;
+import com.worthwise.testkit.bench.NodeFault.Action;
+import com.worthwise.testkit.bench.RunMeasurements.ServerUsage;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+final class FaultReportTest {
+    private static final long START_MILLIS = 1_000_000;
+
+    private final RunPlan plan = new RunPlan(10_000, 10_000, 0, 30_000, 1);
+    private final RunRecorder recorder = new RunRecorder(plan);
+
+    @Test
+    void attributesEachWindowToOneFaultAndAppliesTheTargetOfItsRole() {
+        IntStream.range(5, 14).forEach(window -> recorder.addToWindow(Series.DEGRADED_SEARCHES, window, 11));
+        recorder.addToWindow(Series.DEGRADED_SEARCHES, 50, 10);
+        recorder.addToWindow(Series.DEGRADED_SEARCHES, 149, 11);
+        recorder.addToWindow(Series.PARTIAL_SEARCHES, 149, 1);
+        recorder.addToWindow(Series.DEGRADED_SEARCHES, 150, 11);
+
+        RunReport report = createReport(createFault("log", 500, 10_000), createFault("vector", 15_500, 25_000));
+        assertThat(report.faults())
+                .extracting(FaultReport::degradedSearchSeconds, FaultReport::failedSearchCount)
+                .containsExactly(tuple(1.0, 1L), tuple(0.1, 0L));
+        assertThat(report.listFailedRules()).containsExactly("kill_log.failed_searches", "kill_vector.search_seconds");
+    }
+
+    @Test
+    void failsIfTheNodeRecoversOnlyAfterTheRun() {
+        assertThat(createReport(createFault("text", 500, 29_000)).passing()).isTrue();
+        assertThat(createReport(createFault("text", 500, 31_000)).passing()).isFalse();
+    }
+
+    @Test
+    void expandsAllAndRefusesInvalidOptions() {
+        List<List<String>> nodeRoles =
+                ClusterSpec.parseNodes("log+gateway=3,text+metadata+vector=2").nodeRoles();
+        assertThat(NodeFault.parseFaults(List.of("all", "kill:vector"), nodeRoles))
+                .extracting(NodeFault::formatName)
+                .containsExactly("pause_log", "kill_log", "pause_text", "kill_text", "kill_vector");
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> NodeFault.parseFaults(List.of("kill:all"), nodeRoles))
+                .withMessageContaining("--faults=kill:all");
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> FaultInjector.requireDuration(plan, 3))
+                .withMessageContaining("at least 36s");
+    }
+
+    private RunReport createReport(InjectedFault... faults) {
+        IntStream.range(0, 300).forEach(window -> recorder.addToWindow(Series.SEARCHES, window, 1000));
+        ResourceUsage usage = new ResourceUsage(Map.of("all", 1.0), null, 0, 1, 1, 0);
+        return RunReport.fromMeasurements(
+                recorder.createMeasurements(START_MILLIS, List.of(faults), new ServerUsage(usage, 30, usage)), true);
+    }
+
+    private static InjectedFault createFault(String role, long startOffsetMillis, long readyOffsetMillis) {
+        long startMillis = START_MILLIS + startOffsetMillis;
+        return new InjectedFault(
+                new NodeFault(Action.KILL, role),
+                role + "-1",
+                startMillis,
+                startMillis + 8000,
+                START_MILLIS + readyOffsetMillis);
+    }
+}
