@@ -50,6 +50,20 @@ second, directly after a compaction that took less. It now waits for the next sa
 | `doesNotCountTheLeaderBeforeItsOwnFsync` | Stalls the fsync instead of failing it | Stricter: a halted leader acknowledges nothing whatever the commit rule is. No test of that module still fails the leader's own fsync, so `ClusterFaultTest` now does |
 | `distrustsAChildThatAnOldDiskCreatesAgain` | Keeps the third replica lagging until the split is replayed | Stricter: it also requires that the third replica serves, so that a wrong majority is possible |
 
+A second reading covered the changes below. The failing versions of the first five were never committed, so they were judged
+by what the present test can detect.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TopologyFaultTest`, 8 moves whose target is paused or destroyed | Adds a node | The old setup was wrong: one node remained for two replicas. But the node came at once, so nothing checked that a drain without it keeps both replicas and does not report success. `keepsADrainRunningUntilItsLostDestinationIsReplaced` now does |
+| `TopologyChangeTest`, replacement of nodes | Waits until the new node has registered before it kills an old one | As strict for repairs. A node whose seeds are all gone cannot join, which `docs/operations.md` states. We inferred from the code that this was the changed case |
+| `WriteSimulationTest` | Counts the requests that a leader processed, not those sent | As strict, since a redirect has no effect. With a gateway that resends every single write, two of its tests failed. It now also waits 30 s for a resend after the reply |
+| `ClusterFaultTest`, failed fsync and full disk | A store node must stay up, and only a log node must halt | Right: a store is rebuilt from the log, and the test requires recovery without a restart. It no longer restarted a store from that disk, so it now does, after a power loss |
+| `RealEmbedderTest` | "At least 24 of 30" became "within one of brute force" | Weaker than necessary. 24 is above what the model finds, but brute force uses the cluster's chunks, so a worse chunker could have lowered both to 16. Brute force must now find its measured 23 |
+| `delete-during-backlog`, short form | Scale 0.004 became 0.008 | The old one was wrong: it allowed a quarter of the backlog, about 2,600 chunks, while one node can have 4,096 in flight. The new one allows twice as many, so it misses a small leak. `embedsNoChunkOfAWorkspaceThatWasDeletedDuringAStall` now allows none |
+| `followerWaitsForALaggingOwner` (`8358b70`) | See the last section | As strict. The old workload was a stuck owner, for which another test requires the opposite |
+| `CheckedTraffic` (`49601aa`) | Starts at most 32 requests in one task | As strict: overdue requests are still sent, and a search still counts from its send to its response. Unlike `bench`, scenarios never counted the delay before the send |
+
 ## Gaps left open
 
 Neither loses data or gives a wrong answer, and both are in `docs/guarantees.md`. A removed voter that alone holds its uncommitted
