@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param userIndex the user who searches, in addition to {@code *}
  * @param group the required value of the attribute {@code group}, or null
  * @param minVersion 0 for none
+ * @param timeoutMillis 0 for the default
  */
 public record Probe(
         DocumentHistory document,
@@ -19,25 +20,30 @@ public record Probe(
         int userIndex,
         @Nullable Integer group,
         boolean exact,
-        long minVersion) {
+        long minVersion,
+        int timeoutMillis) {
     /** Returns an unfiltered exact search for one chunk, selected by {@code chunkSelector}, of the latest text sent. */
     public static Probe createExactProbe(DocumentHistory document, int chunkSelector, int topK) {
         int chunkCount = document.draft.getChunkCount();
         String query =
                 chunkCount == 0 ? "empty page" : document.draft.renderChunk(Math.floorMod(chunkSelector, chunkCount));
-        return new Probe(document, query, topK, 0, null, true, 0);
+        return new Probe(document, query, topK, 0, null, true, 0, 0);
     }
 
     public Probe withAccess(int userIndex, @Nullable Integer group) {
-        return new Probe(document, query, topK, userIndex, group, exact, minVersion);
+        return new Probe(document, query, topK, userIndex, group, exact, minVersion, timeoutMillis);
     }
 
     public Probe withExact(boolean exact) {
-        return new Probe(document, query, topK, userIndex, group, exact, minVersion);
+        return new Probe(document, query, topK, userIndex, group, exact, minVersion, timeoutMillis);
     }
 
     public Probe withMinVersion(long minVersion) {
-        return new Probe(document, query, topK, userIndex, group, exact, minVersion);
+        return new Probe(document, query, topK, userIndex, group, exact, minVersion, timeoutMillis);
+    }
+
+    public Probe withTimeout(int timeoutMillis) {
+        return new Probe(document, query, topK, userIndex, group, exact, minVersion, timeoutMillis);
     }
 
     boolean admitsAccess(Access access) {
@@ -58,6 +64,9 @@ public record Probe(
         }
         if (minVersion != 0) {
             body.put("min_version", minVersion);
+        }
+        if (timeoutMillis != 0) {
+            body.put("timeout_ms", timeoutMillis);
         }
         return body;
     }

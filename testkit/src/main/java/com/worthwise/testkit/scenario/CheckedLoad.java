@@ -27,6 +27,9 @@ import java.util.stream.Stream;
 
 /** Checked traffic on a set of workspaces, with blocking methods for the phases of a scenario. */
 public final class CheckedLoad {
+    /** The timeout of an exact search of millions of chunks. */
+    static final int LARGE_SCAN_TIMEOUT_MILLIS = 14_000;
+
     private static final int BATCH_SIZE = 100;
     private static final int MAX_AUDITED_DOCUMENTS_PER_WORKSPACE = 20_000;
     private static final int AUDIT_SEARCHES_PER_WORKSPACE = 5;
@@ -38,6 +41,7 @@ public final class CheckedLoad {
     private final EventLoop loop;
     private final List<WorkspaceHistory> workspaces;
     private final CheckedTraffic traffic;
+    private final int auditTimeoutMillis;
 
     /** Nothing else may write to the workspaces {@code workspaceIds}. The first is the busiest. */
     public CheckedLoad(
@@ -56,6 +60,7 @@ public final class CheckedLoad {
                 cluster.getDimensions());
         loop = client.getConnection().getLoop();
         workspaces = workspaceIds.stream().map(WorkspaceHistory::new).toList();
+        auditTimeoutMillis = shape.exactSearches() ? 0 : LARGE_SCAN_TIMEOUT_MILLIS;
         traffic = new CheckedTraffic(client, cluster.getClock(), random, workspaces, shape);
     }
 
@@ -116,7 +121,8 @@ public final class CheckedLoad {
                         "a complete search without lag in " + workspace,
                         ClusterOperator.RECOVERY_TIMEOUT,
                         () -> runOnLoop(() -> client.runSearch(Probe.createExactProbe(document, 0, 1000)
-                                        .withExact(documents.size() < 100_000)))
+                                        .withExact(documents.size() < 100_000)
+                                        .withTimeout(auditTimeoutMillis)))
                                 .filter(CheckedLoad::isCurrent));
             }
             int stride = Math.max(1, documents.size() / MAX_AUDITED_DOCUMENTS_PER_WORKSPACE);

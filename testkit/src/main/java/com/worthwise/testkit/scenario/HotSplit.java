@@ -165,7 +165,7 @@ final class HotSplit implements Scenario {
                 "top_k",
                 1000,
                 "timeout_ms",
-                14_000,
+                CheckedLoad.LARGE_SCAN_TIMEOUT_MILLIS,
                 "filter",
                 Map.of(BulkPages.NUMBER_ATTRIBUTE, Map.of("lt", REFERENCE_PAGE_COUNT)));
         List<SearchResponse.Hit> hits = run.operator
