@@ -15,6 +15,7 @@ import com.worthwise.protocol.message.Candidate;
 import com.worthwise.protocol.message.SearchVectorsRequest;
 import com.worthwise.protocol.message.SearchVectorsResponse;
 import com.worthwise.runtime.settings.Settings;
+import com.worthwise.store.ReadCost;
 import com.worthwise.testkit.workload.TextGenerator;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -115,7 +116,10 @@ class SearchTest {
         SearchVectorsRequest.Builder search =
                 createSearch("w", createText(5), 50).setExact(exact);
         search.getFilterBuilder().addConditionsBuilder().setName("state").addAnyOf(value);
+        double previousReadCount = cluster.getReplica(2).getMeter("searches.read_vectors");
         SearchVectorsResponse all = cluster.searchReplica(2, search);
+        assertThat(cluster.getReplica(2).getMeter("searches.read_vectors") - previousReadCount)
+                .isLessThan(200);
         assertThat(all.getCandidatesList())
                 .extracting(Candidate::getDocumentKey)
                 .hasSize(8)
@@ -217,6 +221,46 @@ class SearchTest {
                         .getChunkHash())
                 .isEqualTo(hashText("replacement text"));
         assertThat(replica.getMeter("searches.read_vectors")).isEqualTo(readCount);
+    }
+
+    @Test
+    void largeWorkspacesDoNotEvictEachOthersFullCodes() {
+        cluster = new VectorCluster(4, Settings.DEFAULTS.with(VectorSettings.INDEX_CACHE_SIZE, "22MiB"));
+        List<String> workspaceIds = List.of("v", "w");
+        workspaceIds.forEach(workspaceId -> cluster.importDocuments(workspaceId, 8000, 8));
+        workspaceIds.forEach(this::loadIndex);
+        TestReplica replica = cluster.getReplica(2);
+        for (int round = 0; round < 150; round++) {
+            for (String workspaceId : workspaceIds) {
+                cluster.searchReplica(2, createSearch(workspaceId, "document" + round, 1000));
+            }
+            cluster.runFor(20);
+        }
+        assertThat(replica.getMeter("searches.read_vectors")).isGreaterThan(2 * 64_000);
+        assertThat(replica.getMeter("searches.cached_vectors")).isGreaterThan(2 * 64_000);
+        assertThat(replica.getMeter("index.evictions")).isZero();
+    }
+
+    @Test
+    void refusedWorkspaceIsLoadedOnceItFitsAndItsSearchCostFollows() {
+        cluster = new VectorCluster(4, Settings.DEFAULTS.with(VectorSettings.INDEX_CACHE_SIZE, "5MiB"));
+        for (String workspaceId : List.of("v", "w")) {
+            cluster.importDocuments(workspaceId, 8000, 8);
+            loadIndex(workspaceId);
+        }
+        assertThat(estimateCost("small", true)).isEqualTo(ReadCost.SHORT_SCAN);
+        assertThat(estimateCost("v", false)).isEqualTo(ReadCost.LONG_SCAN);
+        assertThat(estimateCost("v", true)).isEqualTo(ReadCost.FULL_SCAN);
+        assertThat(estimateCost("w", false)).isEqualTo(ReadCost.FULL_SCAN);
+        cluster.log.deleteWorkspace("v");
+        cluster.runFor(2000);
+        assertThat(estimateCost("w", false)).isEqualTo(ReadCost.LONG_SCAN);
+    }
+
+    private ReadCost estimateCost(String workspaceId, boolean exact) {
+        return ((VectorStore) cluster.getReplica(2).store)
+                .estimateSearchCost(
+                        createSearch(workspaceId, "any", 10).setExact(exact).build());
     }
 
     @Test

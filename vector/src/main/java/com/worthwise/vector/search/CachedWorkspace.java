@@ -74,6 +74,10 @@ final class CachedWorkspace {
         return refused;
     }
 
+    long getSignBytes() {
+        return reservedSignBytes;
+    }
+
     /** Loads about {@code chunkCount} vectors in the background. Call it on the replica's loop. */
     void startLoad(long chunkCount, boolean withFullCodes, Runnable onCompletion) {
         if (withFullCodes) {

@@ -116,7 +116,7 @@ public final class IndexCache {
         }
     }
 
-    private boolean canReserve(Tier tier, long sizeBytes) {
+    synchronized boolean canReserve(Tier tier, long sizeBytes) {
         long availableBytes = capacityBytes - usedBytesByTier[Tier.ESSENTIAL_SIGN_CODES.ordinal()];
         return sizeBytes <= availableBytes - (tier == Tier.FULL_CODES ? usedBytesByTier[Tier.SIGN_CODES.ordinal()] : 0);
     }

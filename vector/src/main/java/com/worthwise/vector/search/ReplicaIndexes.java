@@ -33,7 +33,10 @@ public final class ReplicaIndexes {
     /** A target takes over with at most this many unclustered entries, plus a sixteenth of all. Every search scans them. */
     private static final int MAX_CUT_OVER_UNCLUSTERED_COUNT = 1 << 16;
 
-    private static final Duration REFUSAL_DELAY = Duration.ofSeconds(30);
+    private static final Duration REFUSAL_CHECK_INTERVAL = Duration.ofSeconds(1);
+
+    /** After this many checks a refused workspace is tried anyway, because it may have shrunk. */
+    private static final int MAX_REFUSAL_CHECK_COUNT = 30;
 
     private final SearchContext context;
     private final ReplicaHandle replica;
@@ -174,8 +177,21 @@ public final class ReplicaIndexes {
                             + " replicaId={} workspaceKey={}",
                     replica.getReplicaId(),
                     KeyRanges.formatKey(workspaceKey));
-            replica.getLoop().schedule(REFUSAL_DELAY, () -> refusedWorkspaceKeys.remove(workspaceKey));
+            scheduleReload(workspaceKey, cached.getSignBytes(), 1);
         }
+    }
+
+    /** A split needs memory twice until its source retires, so a refusal is often brief. */
+    private void scheduleReload(ByteString workspaceKey, long signBytes, int checkCount) {
+        replica.getLoop().schedule(REFUSAL_CHECK_INTERVAL, () -> {
+            if (checkCount < MAX_REFUSAL_CHECK_COUNT
+                    && !context.cache().canReserve(IndexCache.Tier.ESSENTIAL_SIGN_CODES, signBytes)) {
+                scheduleReload(workspaceKey, signBytes, checkCount + 1);
+            } else {
+                refusedWorkspaceKeys.remove(workspaceKey);
+                checkWorkspaceSize(workspaceKey);
+            }
+        });
     }
 
     private long estimateChunkCount(ByteString workspaceKey) {
