@@ -122,6 +122,9 @@ final class VectorStore implements Store {
                     : new PendingAge(change.firstVersion(), change.firstLogTimeMillis());
             applyChange(change, age, mutations);
         }
+        if (!batch.changes().isEmpty()) {
+            pullServer.resolveWaitingPulls(batch.changes().getLast().change().getVersion());
+        }
         return this::finishCommit;
     }
 

@@ -72,6 +72,11 @@ public final class PullServer {
         return pull.response;
     }
 
+    /** Finds the chunks that the changes up to {@code version} have added for the waiting pulls. */
+    public void resolveWaitingPulls(long version) {
+        waitingPulls.forEach(pull -> resolveChunks(pull, version));
+    }
+
     /** Answers the waiting pulls whose chunks are no longer pending. Call it after each commit. */
     public void answerReadyPulls() {
         waitingPulls.removeIf(pull -> {
@@ -86,6 +91,7 @@ public final class PullServer {
 
     private void acceptPull(WaitingPull pull) {
         supplier.getPeers().learnCallerRole(pull.request);
+        resolveChunks(pull, replica.getAppliedVersion());
         if (waitingPulls.size() >= MAX_WAITING_COUNT || isReady(pull)) {
             answerPull(pull);
             return;
@@ -100,9 +106,11 @@ public final class PullServer {
     }
 
     private boolean isReady(WaitingPull pull) {
-        resolveChunks(pull);
         for (; pull.readyCount < pull.chunks.length && supplier.isEmbedding(); pull.readyCount++) {
             RequestedChunk requested = pull.request.getChunks(pull.readyCount);
+            if (pull.chunks[pull.readyCount] == null) {
+                pull.chunks[pull.readyCount] = findResidentChunk(requested);
+            }
             PendingChunk chunk = pull.chunks[pull.readyCount];
             boolean awaited = chunk != null
                     ? chunk.isPending() && !chunk.isQuarantined()
@@ -115,13 +123,19 @@ public final class PullServer {
         return true;
     }
 
-    /** Holds on to the requested chunks that are resident, which spares reading their vectors back. */
-    private void resolveChunks(WaitingPull pull) {
+    /**
+     * Holds on to the requested chunks that are resident, which spares reading their vectors back. It looks each chunk
+     * up only once, when {@code appliedVersion} reaches its version.
+     */
+    private void resolveChunks(WaitingPull pull, long appliedVersion) {
         for (int index = pull.readyCount; index < pull.chunks.length; index++) {
-            if (pull.chunks[index] == null) {
-                pull.chunks[index] = findResidentChunk(pull.request.getChunks(index));
+            RequestedChunk requested = pull.request.getChunks(index);
+            long version = requested.getDocumentVersion();
+            if (pull.chunks[index] == null && version > pull.resolvedVersion && version <= appliedVersion) {
+                pull.chunks[index] = findResidentChunk(requested);
             }
         }
+        pull.resolvedVersion = appliedVersion;
     }
 
     private void answerPull(WaitingPull pull) {
@@ -200,6 +214,7 @@ public final class PullServer {
         final CompletableFuture<PullVectorsResponse> response = new CompletableFuture<>();
         final @Nullable PendingChunk[] chunks;
         int readyCount;
+        long resolvedVersion;
         EventLoop.@Nullable ScheduledTask timeout;
 
         WaitingPull(PullVectorsRequest request) {
