@@ -2,6 +2,9 @@ package com.worthwise.control;
 
 /** An exponential moving average of a rate. It starts at 0, so only sustained load approaches the true rate. */
 final class MovingAverage {
+    /** Limits the weight of the first sample after a node was paused or cut off. */
+    private static final long MAX_SAMPLE_MILLIS = 1000;
+
     private final double windowMillis;
     private double value;
     private double sampledWeight;
@@ -13,7 +16,7 @@ final class MovingAverage {
     }
 
     void addSample(long rate, long nowMillis) {
-        double weight = Math.min(1, (double) (nowMillis - updateMillis) / windowMillis);
+        double weight = Math.min(1, (double) Math.min(MAX_SAMPLE_MILLIS, nowMillis - updateMillis) / windowMillis);
         value += ((double) rate - value) * weight;
         sampledWeight += (1 - sampledWeight) * weight;
         updateMillis = nowMillis;

@@ -21,10 +21,12 @@ final class BalanceRules {
 
     private final Round round;
     private final NodePool pool;
+    private final double meanReplicaCount;
 
     BalanceRules(Round round, NodePool pool) {
         this.round = round;
         this.pool = pool;
+        meanReplicaCount = pool.computeMean(node -> node.replicaCount);
     }
 
     void planMoves() {
@@ -39,7 +41,10 @@ final class BalanceRules {
                 balanceCount(source);
             }
         }
-        new ExchangeRules(round, pool).planExchanges();
+        if (!pool.isCopying()
+                || heaviestFirst.stream().allMatch(node -> Math.abs(node.replicaCount - meanReplicaCount) < 1)) {
+            new ExchangeRules(round, pool).planExchanges();
+        }
         if (pool.role == Role.LOG || pool.role == Role.VECTOR) {
             Set<String> relievedAddresses = new HashSet<>();
             pool.movableSets.forEach(set -> balanceLeadership(set, relievedAddresses));
@@ -105,12 +110,18 @@ final class BalanceRules {
                     NodePool.Priority.OPTIONAL);
             if (target != null
                     && target.replicaCount <= maxReplicaCount
+                    && !overshootsMean(source, target)
                     && set.keepsSiblingsSpread(source, target)
                     && canSend(set, source)) {
                 round.addMove(set, source, target, "balancing replica counts");
                 return;
             }
         }
+    }
+
+    /** While copies occupy the fullest or emptiest nodes, a move between others would need a second move later. */
+    private boolean overshootsMean(NodeLoad source, NodeLoad target) {
+        return pool.isCopying() && (source.replicaCount <= meanReplicaCount || target.replicaCount >= meanReplicaCount);
     }
 
     /**

@@ -97,6 +97,10 @@ public record ClusterView(
             return Math.min(rates.loopMicrosPerSecond(), recentRates.loopMicrosPerSecond());
         }
 
+        public long getReadMicrosPerSecond() {
+            return Math.min(rates.readMicrosPerSecond(), recentRates.readMicrosPerSecond());
+        }
+
         /** Returns the sustained growth. */
         public long getAddedChunksPerSecond() {
             return Math.min(rates.addedChunksPerSecond(), getRecentAddedChunksPerSecond());

@@ -111,8 +111,7 @@ final class ExchangeRules {
                 .toList();
         // Concurrent moves of partitions would change the replica counts from which each derives its leaving voter.
         if (pool.role == Role.LOG
-                && (pool.movableSets.size() < round.view.partitions().size()
-                        || lightestFirst.stream().anyMatch(NodeLoad::isCopying))) {
+                && (pool.movableSets.size() < round.view.partitions().size() || pool.isCopying())) {
             return;
         }
         for (NodeLoad node : lightestFirst.reversed()) {

@@ -49,6 +49,7 @@ final class NodePool {
     private final int retainedNodeCount;
     private final int maxReplicasPerDomain;
     private boolean indexed;
+    private boolean copying;
     private double replicaUnit;
     private double chunkUnit;
     private double busyUnit;
@@ -84,6 +85,10 @@ final class NodePool {
 
     int getRetainedNodeCount() {
         return retainedNodeCount;
+    }
+
+    boolean isCopying() {
+        return copying;
     }
 
     /** Returns what each retained node would have of {@code measure} in a perfect balance. */
@@ -165,15 +170,19 @@ final class NodePool {
 
     /** Counts a copy to each of {@code destinations}. Any of {@code sources} can be the one that serves it. */
     void countCopies(List<String> sources, List<String> destinations, long sizeBytes) {
+        copying = true;
         for (String source : sources) {
             updateLoad(source, load -> load.outgoingCopyCount++);
         }
         for (String destination : destinations) {
-            updateLoad(destination, load -> {
-                load.incomingCopyCount++;
-                load.incomingBytes += sizeBytes;
-            });
+            updateLoad(destination, load -> load.incomingCopyCount++);
         }
+        reserveDiskSpace(destinations, sizeBytes);
+    }
+
+    /** Reserves {@code sizeBytes} at each of {@code addresses}. A negative size releases the space. */
+    void reserveDiskSpace(List<String> addresses, long sizeBytes) {
+        addresses.forEach(address -> updateLoad(address, load -> load.incomingBytes += sizeBytes));
     }
 
     /** Returns true if one of {@code sources} can serve another copy, or if none is up, so that the log serves it. */

@@ -8,7 +8,6 @@ import java.util.Optional;
 
 /** Decides which log partitions are split for their size, their write rate or a hot workspace. */
 final class PartitionSplitPolicy {
-    private static final long MIN_IMPORT_BACKLOG_CHUNKS = 100_000;
     private static final long MIN_IMPORT_CHUNKS_PER_SECOND = 1000;
 
     private PartitionSplitPolicy() {}
@@ -56,7 +55,7 @@ final class PartitionSplitPolicy {
     }
 
     private static boolean isOverloaded(ReplicaView replica, PlannerLimits limits) {
-        return replica.pendingCount() > MIN_IMPORT_BACKLOG_CHUNKS
+        return replica.pendingCount() > SplitRules.MIN_IMPORT_BACKLOG_CHUNKS
                 || replica.chunkCount() > limits.maxShardChunks()
                 || (replica.recentRates().loopMicrosPerSecond() > limits.maxBusyMicrosPerSecond()
                         && replica.chunkCount() >= SplitRules.MIN_SPLIT_CHUNKS);

@@ -38,8 +38,7 @@ record ReplicaLoad(long sizeBytes, long chunkCount, long busyMicrosPerSecond, By
         for (Replica replica : shard.getReplicasList()) {
             ReplicaView view = partition.replicas().get(replica.getReplicaId());
             if (view != null && view.state() == StoreReplicaStatus.State.SERVING) {
-                busyMicrosPerSecond +=
-                        view.rates().loopMicrosPerSecond() + view.rates().readMicrosPerSecond();
+                busyMicrosPerSecond += view.getLoopMicrosPerSecond() + view.getReadMicrosPerSecond();
                 servingCount++;
             }
         }

@@ -2,10 +2,12 @@ package com.worthwise.control.planner;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.control.planner.ClusterView.PartitionView;
+import com.worthwise.control.planner.ClusterView.ReplicaView;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.ShardDescriptor;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +26,15 @@ record ReplicaSet(PartitionView partition, @Nullable ShardDescriptor shard, List
 
     /** Returns true if every store replica has served for {@code durationMillis}, which its averages then cover. */
     boolean hasServedFor(long durationMillis) {
-        return shard == null || partition.measureShard(shard, replica -> durationMillis - replica.stateMillis()) == 0;
+        return allReplicasMatch(replica -> replica.stateMillis() >= durationMillis);
+    }
+
+    /** Returns true for a partition. */
+    boolean allReplicasMatch(Predicate<ReplicaView> predicate) {
+        return shard == null
+                || shard.getReplicasList().stream()
+                        .map(replica -> partition.replicas().get(replica.getReplicaId()))
+                        .allMatch(predicate);
     }
 
     /** Returns true unless a move from {@code source} to {@code target} makes the shard's siblings less even. */

@@ -56,7 +56,9 @@ final class ShardSplitPolicy {
                     chunkCount + " chunks and " + addedChunksPerSecond
                             + " more a second will exceed shard.max_chunks"));
         }
-        return measured ? proposeSplitByLoad(set, partCount, addedCount > partChunkCount) : Optional.empty();
+        boolean importing = addedCount > partChunkCount
+                || measureSet(set, ReplicaView::pendingCount) > SplitRules.MIN_IMPORT_BACKLOG_CHUNKS;
+        return measured ? proposeSplitByLoad(set, partCount, importing) : Optional.empty();
     }
 
     /** An early split is a guess, made only if it can use other nodes and those are not growing just as fast. */
@@ -74,8 +76,7 @@ final class ShardSplitPolicy {
         double busyMicrosPerSecond = (double) set.load().busyMicrosPerSecond();
         int partCount;
         String reason;
-        // If most loops are about as busy, the machines are the limit, and more loops gain nothing.
-        if (loopMicrosPerSecond > Math.max(limits.maxBusyMicrosPerSecond(), 2 * medianLoopMicrosPerSecond)) {
+        if (isLoopSaturated(set, loopMicrosPerSecond, importing)) {
             partCount = SplitRules.countParts((double) loopMicrosPerSecond, partMicrosPerSecond);
             reason = "applying changes for " + loopMicrosPerSecond / 10_000
                     + "% of the time exceeds shard.max_busy_percent";
@@ -88,6 +89,16 @@ final class ShardSplitPolicy {
             return Optional.empty();
         }
         return Optional.of(set.createSplit(Math.max(minPartCount, partCount), LOAD_SPLIT_WORK_SHARE, reason));
+    }
+
+    /**
+     * If most loops are about as busy, the machines are the limit, and if only one replica is, its node is slow. More
+     * loops then gain nothing. An import saturates any cluster, so it must be concentrated on this shard.
+     */
+    private boolean isLoopSaturated(ReplicaSet set, long loopMicrosPerSecond, boolean importing) {
+        long limit = limits.maxBusyMicrosPerSecond();
+        return loopMicrosPerSecond > Math.max(limit, (importing ? 4 : 2) * medianLoopMicrosPerSecond)
+                && set.allReplicasMatch(replica -> replica.getLoopMicrosPerSecond() > limit / 3);
     }
 
     private static long measureSet(ReplicaSet set, ToLongFunction<ReplicaView> measure) {

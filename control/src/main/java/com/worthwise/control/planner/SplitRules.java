@@ -26,6 +26,9 @@ final class SplitRules {
     /** The share of a size limit that the parts of a split are to reach. */
     static final double PART_FILL = 0.75;
 
+    /** The pending chunks of a shard that indicate an import. */
+    static final long MIN_IMPORT_BACKLOG_CHUNKS = 100_000;
+
     private static final int MAX_PART_COUNT = 8;
 
     private SplitRules() {}
@@ -152,10 +155,14 @@ final class SplitRules {
                 break;
             }
             pool.countReplicaSet(addresses, 1, partLoad);
+            pool.reserveDiskSpace(addresses, partLoad.sizeBytes());
             parts.add(new Step.SplitPart(range, addresses));
         }
-        parts.forEach(
-                part -> pool.countReplicaSet(part.addresses(), -1, load.estimatePart(part.range(), ranges.size())));
+        for (Step.SplitPart part : parts) {
+            ReplicaLoad partLoad = load.estimatePart(part.range(), ranges.size());
+            pool.countReplicaSet(part.addresses(), -1, partLoad);
+            pool.reserveDiskSpace(part.addresses(), -partLoad.sizeBytes());
+        }
         return parts;
     }
 

@@ -201,6 +201,38 @@ class PlannerTest {
     }
 
     @Test
+    void splitsNothingForOneSlowNodeOrForEquallyBusyLoops() {
+        PlannerHarness harness = PlannerHarness.createCluster(6, 12);
+        harness.runUntilQuiet();
+        harness.setChunkCounts(_ -> 1_000_000);
+        ReplicaRates rates = new ReplicaRates(1_000_000, 0, 0);
+        for (Set<String> busyAddresses : List.of(Set.of("n0"), harness.nodes.keySet())) {
+            harness.viewFilter = view -> {
+                view.descriptor().getShardsList().stream()
+                        .flatMap(shard -> shard.getReplicasList().stream())
+                        .forEach(replica -> {
+                            ReplicaRates replicaRates =
+                                    busyAddresses.contains(replica.getAddress()) ? rates : ReplicaRates.IDLE;
+                            view.replicas()
+                                    .compute(
+                                            replica.getReplicaId(),
+                                            (_, old) -> new ReplicaView(
+                                                    old.state(),
+                                                    old.chunkCount(),
+                                                    0,
+                                                    0,
+                                                    replicaRates,
+                                                    replicaRates,
+                                                    100_000,
+                                                    0));
+                        });
+                return view;
+            };
+            assertThat(harness.planSteps()).noneMatch(Step.StartSplit.class::isInstance);
+        }
+    }
+
+    @Test
     void emptiesAFullDiskAndPlacesNothingOnIt() {
         PlannerHarness harness = PlannerHarness.createCluster(5, 10);
         harness.updateNode("n3", Health.STABLE, false, 1 << 20);

@@ -6,13 +6,16 @@ import com.worthwise.client.model.ClusterStatus;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.ChangePartitionRequest;
+import com.worthwise.protocol.message.HeartbeatRequest;
 import com.worthwise.simulator.Simulation;
 import com.worthwise.system.simulation.SimulatedCluster;
 import com.worthwise.testkit.fault.ReplicaBalance;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -135,6 +138,42 @@ class TopologyChangeTest {
                         && status.shards().stream()
                                 .flatMap(shard -> shard.replicas().stream())
                                 .allMatch(replica -> replica.chunkCount() <= 80));
+        loaded.checkPromises();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void splitsAShardIntoSeveralPartsWithOneCopy(boolean destroysOwner) {
+        LoadedCluster loaded =
+                new LoadedCluster(11, "log=3,text+metadata=2,vector=4,gateway=2", Map.of("shard.max_chunks", "400"));
+        ClusterStatus.Shard source = loaded.listShards("vector", BUSY).getFirst();
+        List<Integer> targetCounts = new ArrayList<>();
+        AtomicBoolean importing = new AtomicBoolean(true);
+        loaded.cluster.getSimulation().getNetwork().setInterceptor((message, deliver) -> {
+            if (message.payload() instanceof ChangePartitionRequest change
+                    && source.shardId()
+                            .equals(Long.toString(change.getPrepareTransition().getSourceShardId()))) {
+                targetCounts.add(change.getPrepareTransition().getTargetsCount());
+            }
+            // Without the replicas' reports, the controller learns of the whole import at once.
+            deliver.accept(
+                    importing.get() && message.payload() instanceof HeartbeatRequest heartbeat
+                            ? heartbeat.toBuilder().clearStoreReplicas().build()
+                            : message.payload());
+        });
+        loaded.load.addPages(loaded.load.getWorkspaces().getFirst(), 500);
+        importing.set(false);
+        loaded.load.startTraffic();
+        loaded.waitForStatus("the prepare record", _ -> !targetCounts.isEmpty());
+        if (destroysOwner) {
+            loaded.cluster.killNode(source.leader());
+        }
+        loaded.waitForStatus(
+                "the cut-over",
+                status -> LoadedCluster.isSettled(status)
+                        && status.shards().stream()
+                                .noneMatch(shard -> shard.shardId().equals(source.shardId())));
+        assertThat(targetCounts).allMatch(count -> count >= 4);
         loaded.checkPromises();
     }
 
