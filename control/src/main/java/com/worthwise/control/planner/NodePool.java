@@ -238,8 +238,14 @@ final class NodePool {
                         .thenComparingInt(load -> Collections.frequency(avoided, load.getAddress())));
     }
 
-    /** Returns the nodes for all replicas of a new shard or partition, leader first, or none if too few are free. */
-    List<String> chooseReplicaSet(ReplicaLoad replica, List<String> avoided) {
+    /**
+     * Returns the nodes for all replicas of a new shard or partition, leader first, or none if too few are free.
+     *
+     * @param avoidedSets their nodes are avoided, and above all their pairs, so that a failed node's reads go to several
+     */
+    List<String> chooseReplicaSet(ReplicaLoad replica, List<List<String>> avoidedSets) {
+        List<String> avoided = new ArrayList<>();
+        avoidedSets.forEach(avoided::addAll);
         List<NodeLoad> chosen = new ArrayList<>();
         List<String> addresses = new ArrayList<>();
         while (addresses.size() < getAchievableReplicaCount()) {
@@ -248,6 +254,7 @@ final class NodePool {
                 return List.of();
             }
             chosen.add(load);
+            avoidedSets.stream().filter(set -> set.contains(load.getAddress())).forEach(avoided::addAll);
             addresses.add(load.getAddress());
         }
         return chosen.stream()

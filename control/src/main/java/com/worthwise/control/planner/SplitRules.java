@@ -144,11 +144,11 @@ final class SplitRules {
         for (KeyRange range : ranges) {
             ReplicaLoad partLoad = load.estimatePart(range, ranges.size());
             // Parts on the same nodes would divide neither the load nor the growth that caused the split.
-            List<String> avoided = new ArrayList<>();
-            parts.forEach(part -> avoided.addAll(part.addresses()));
+            List<List<String>> avoided = new ArrayList<>();
+            parts.forEach(part -> avoided.add(part.addresses()));
             if (partLoad.hasSiblings()) {
                 // The log cannot divide the workspace, so these nodes already store and send all of it.
-                avoided.addAll(partition.group().listAddresses());
+                avoided.add(partition.group().listAddresses());
             }
             List<String> addresses = pool.chooseReplicaSet(partLoad, avoided);
             if (addresses.isEmpty()) {

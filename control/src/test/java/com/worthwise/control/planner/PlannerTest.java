@@ -139,6 +139,19 @@ class PlannerTest {
     }
 
     @Test
+    void pairsTheNodesDifferentlyForEachPartOfASplit() {
+        PlannerHarness harness = PlannerHarness.createCluster(4, 8);
+        IntStream.range(0, 3)
+                .forEach(index ->
+                        harness.requestSplit(Role.VECTOR, Keys.createDocumentKey(WORKSPACE_KEY, "page-" + index)));
+        harness.runRound();
+        assertThat(harness.listExecuted(Step.SplitShard.class).getFirst().parts())
+                .extracting(part -> Set.copyOf(part.addresses()))
+                .hasSize(4)
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
     void splitsUntilNoShardExceedsTheChunkLimit() {
         PlannerHarness harness = PlannerHarness.createCluster(3, 6);
         ShardDescriptor large = harness.model.listShards().getLast();

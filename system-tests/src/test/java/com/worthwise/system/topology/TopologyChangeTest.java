@@ -143,9 +143,9 @@ class TopologyChangeTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void splitsAShardIntoSeveralPartsWithOneCopy(boolean destroysOwner) {
+    void splitsAShardIntoSeveralPartsWithOneCopy(boolean killsOwner) {
         LoadedCluster loaded =
-                new LoadedCluster(11, "log=3,text+metadata=2,vector=4,gateway=2", Map.of("shard.max_chunks", "400"));
+                new LoadedCluster(11, "log=3,text=2,metadata=2,vector=4,gateway=2", Map.of("shard.max_chunks", "400"));
         ClusterStatus.Shard source = loaded.listShards("vector", BUSY).getFirst();
         List<Integer> targetCounts = new ArrayList<>();
         AtomicBoolean importing = new AtomicBoolean(true);
@@ -165,7 +165,7 @@ class TopologyChangeTest {
         importing.set(false);
         loaded.load.startTraffic();
         loaded.waitForStatus("the prepare record", _ -> !targetCounts.isEmpty());
-        if (destroysOwner) {
+        if (killsOwner) {
             loaded.cluster.killNode(source.leader());
         }
         loaded.waitForStatus(
@@ -173,7 +173,8 @@ class TopologyChangeTest {
                 status -> LoadedCluster.isSettled(status)
                         && status.shards().stream()
                                 .noneMatch(shard -> shard.shardId().equals(source.shardId())));
-        assertThat(targetCounts).allMatch(count -> count >= 4);
+        // The loss of a target aborts the split, and a repair of the source precedes the second attempt.
+        assertThat(List.of(targetCounts.getFirst(), targetCounts.getLast())).allMatch(count -> count >= 4);
         loaded.checkPromises();
     }
 
