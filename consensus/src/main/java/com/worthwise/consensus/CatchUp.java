@@ -11,8 +11,10 @@ import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.disk.DiskException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -37,6 +39,7 @@ final class CatchUp {
     private final Consumer<Boolean> resultListener;
     private final Set<String> stateAddresses = new LinkedHashSet<>();
     private LogPosition knownCommitted = LogPosition.getDefaultInstance();
+    private final Map<String, Long> appendedBytesBySource = new HashMap<>();
     private long copiedStateBytes;
     private boolean cancelled;
 
@@ -187,21 +190,26 @@ final class CatchUp {
         awaitResult(
                 context.getTransport().call(address, ConsensusMethods.FETCH_STATE, request, STATE_TIMEOUT),
                 response -> {
-                    Duration delay = applyPage(response);
+                    Duration delay = applyPage(address, response);
                     context.loop().schedule(delay, () -> fetchPage(snapshot, failureCount, continuation));
                 },
                 _ -> retry.run());
     }
 
     /** Returns the delay before the next page. */
-    private Duration applyPage(FetchStateResponse response) {
+    private Duration applyPage(String address, FetchStateResponse response) {
         int pageBytes = response.getPage().size();
         adoptTerm(response.getTerm());
         raiseKnownCommitted(response.getCommitted());
         state.applyCopyPage(response.getPage());
         copiedStateBytes += pageBytes;
         context.host().metrics.copiedStateBytes.increment(pageBytes);
-        return context.host().chargeCopiedBytes(pageBytes);
+        // The copy rate applies on top of the group's write rate. Otherwise a copy under faster writes would never end.
+        Long previousBytes = appendedBytesBySource.put(address, response.getAppendedBytes());
+        long writtenBytes = previousBytes == null ? 0 : Math.max(0, response.getAppendedBytes() - previousBytes);
+        return writtenBytes >= pageBytes
+                ? Duration.ZERO
+                : context.host().chargeCopiedBytes((int) (pageBytes - writtenBytes));
     }
 
     /** A follower acknowledges its commit index unchecked, so it must refuse every leader from before that commit. */

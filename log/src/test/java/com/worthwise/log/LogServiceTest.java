@@ -22,7 +22,10 @@ import com.worthwise.runtime.settings.Settings;
 import io.micrometer.core.instrument.DistributionSummary;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,6 +46,32 @@ final class LogServiceTest {
         assertThat(cluster.checkVersion(PARTITION_ID, KEY).getVersionsList()).containsExactly(version);
         assertThat(cluster.write(PARTITION_ID, createPut(KEY, "new")).getVersion())
                 .isGreaterThan(version);
+    }
+
+    @Test
+    void restartedReplicaCatchesUpWhileWritesExceedTheCopyRate() {
+        LogCluster limited = new LogCluster(
+                1, new Settings(Map.of("copy.max_bytes_per_second", "2MiB", "raft.max_retained_bytes", "4MiB")));
+        String follower = limited.listFollowers(PARTITION_ID).getFirst();
+        limited.crashNode(follower);
+        Random random = new Random(1);
+        byte[] content = new byte[300_000];
+        List<Long> versions = new ArrayList<>();
+        // About 3 MB/s for 20 s, of which the follower misses the first 4 s.
+        for (int index = 0; index < 200; index++) {
+            if (index == 40) {
+                limited.startNode(follower);
+            }
+            random.nextBytes(content);
+            String text = Base64.getEncoder().encodeToString(content);
+            versions.add(limited.write(PARTITION_ID, createPut(createKey(0, "page-" + index), text))
+                    .getVersion());
+            limited.simulation.runFor(Duration.ofMillis(90));
+        }
+
+        assertThat(limited.isServing(follower, PARTITION_ID)).isTrue();
+        assertThat(limited.findStatus(follower, PARTITION_ID).orElseThrow().getAppliedVersion())
+                .isGreaterThan(versions.get(180));
     }
 
     @Test
