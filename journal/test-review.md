@@ -63,6 +63,7 @@ by what the present test can detect.
 | `delete-during-backlog`, short form | Scale 0.004 became 0.008 | The old one was wrong: it allowed a quarter of the backlog, about 2,600 chunks, while one node can have 4,096 in flight. The new one allows twice as many, so it misses a small leak. `embedsNoChunkOfAWorkspaceThatWasDeletedDuringAStall` now allows none |
 | `followerWaitsForALaggingOwner` (`8358b70`) | See the last section | As strict. The old workload was a stuck owner, for which another test requires the opposite |
 | `CheckedTraffic` (`49601aa`) | Starts at most 32 requests in one task | As strict: overdue requests are still sent, and a search still counts from its send to its response. Unlike `bench`, scenarios never counted the delay before the send |
+| The audit of `hot-split` (`707384d`) | Its searches get 14 s instead of 2 s | As strict about answers, which is all that the audit checks. The scenario's latency limit is unchanged |
 
 ## Gaps left open
 

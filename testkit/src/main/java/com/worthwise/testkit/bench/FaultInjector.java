@@ -35,7 +35,7 @@ final class FaultInjector implements Benchmark.FaultSchedule {
         }
     }
 
-    /** A fault is postponed until the node of the previous one serves again. */
+    /** A fault is postponed until every replica serves. */
     @Override
     public List<InjectedFault> injectFaults(Instant start, Duration duration) throws InterruptedException {
         List<InjectedFault> injected = new ArrayList<>();
@@ -43,6 +43,7 @@ final class FaultInjector implements Benchmark.FaultSchedule {
             for (NodeFault fault : faults) {
                 Instant due = start.plus(duration.multipliedBy(injected.size()).dividedBy(faults.size()));
                 Thread.sleep(Duration.between(Instant.now(), due));
+                waitUntilHealthy();
                 String nodeName = chooseNode(fault.role(), client.getAdmin().getClusterStatus(null));
                 Thread.sleep(FaultReport.LEAD_MILLIS);
                 injected.add(injectFault(fault, nodeName));
@@ -85,6 +86,13 @@ final class FaultInjector implements Benchmark.FaultSchedule {
             throw new BenchmarkException(
                     nodeName + " was not ready " + RECOVERY_TIMEOUT.toSeconds() + " s after " + fault.formatName());
         }
+        waitUntilHealthy();
         return new InjectedFault(fault, nodeName, startMillis, endMillis, System.currentTimeMillis());
+    }
+
+    private void waitUntilHealthy() {
+        if (!cluster.waitUntilHealthy(RECOVERY_TIMEOUT)) {
+            throw new BenchmarkException("not every replica was serving after " + RECOVERY_TIMEOUT.toSeconds() + " s");
+        }
     }
 }
