@@ -33,12 +33,13 @@ import org.jspecify.annotations.Nullable;
 /** An HTTP/1.1 client with a stack of idle connections for each network thread, so that a request needs no lock. */
 public final class NettyHttpClient implements HttpClient {
     // Below the idle timeout of common servers, so that a request does not race with the server's close.
-    private static final long MAX_IDLE_NANOS = TimeUnit.SECONDS.toNanos(4);
+    private static final Duration DEFAULT_IDLE_TIMEOUT = Duration.ofSeconds(4);
 
     private final String authority;
     private final InetSocketAddress address;
     private final NetworkThreads threads;
     private final int maxConnectionCount;
+ private final long maxIdleNanos;
     private final @Nullable SslContext tls;
     private final AtomicInteger activeCount = new AtomicInteger();
     private final IdentityHashMap<EventLoop, Deque<HttpClientConnection>> idleConnectionsByLoop =
@@ -47,6 +48,12 @@ public final class NettyHttpClient implements HttpClient {
 
     /** {@code caFile} holds the certificates to trust for https, or is null for the trust store of the JDK. */
     public NettyHttpClient(URI origin, NetworkThreads threads, int maxConnectionCount, @Nullable Path caFile) {
+ this(origin, threads, maxConnectionCount, caFile, DEFAULT_IDLE_TIMEOUT);
+ }
+
+ /** {@code idleTimeout} must be below that of the server. */
+ public NettyHttpClient(URI origin, NetworkThreads threads, int maxConnectionCount, @Nullable Path caFile, Duration idleTimeout) {
+ this.maxIdleNanos = idleTimeout.toNanos();
         boolean secure = "https".equalsIgnoreCase(origin.getScheme());
         if (origin.getHost() == null || (!secure && !"http".equalsIgnoreCase(origin.getScheme()))) {
             throw new IllegalArgumentException(
@@ -87,17 +94,17 @@ public final class NettyHttpClient implements HttpClient {
     private void startRequest(
             EventLoop loop, HttpRequest request, Duration timeout, CompletableFuture<HttpResponse> result) {
         Deque<HttpClientConnection> idleConnections = idleConnectionsByLoop.getOrDefault(loop, new ArrayDeque<>());
-        while (!idleConnections.isEmpty() && !idleConnections.getLast().isReusable(MAX_IDLE_NANOS)) {
+        while (!idleConnections.isEmpty() && !idleConnections.getLast().isReusable(maxIdleNanos)) {
             idleConnections.removeLast().close();
         }
         HttpClientConnection idle = idleConnections.pollFirst();
-        HttpClientConnection connection = idle != null && idle.isReusable(MAX_IDLE_NANOS) ? idle : openConnection(loop);
+        HttpClientConnection connection = idle != null && idle.isReusable(maxIdleNanos) ? idle : openConnection(loop);
         Future<?> timeoutTask =
                 loop.schedule(() -> connection.expireRequest(timeout), timeout.toNanos(), TimeUnit.NANOSECONDS);
         connection.sendRequest(encodeRequest(request)).whenComplete((response, failure) -> {
             timeoutTask.cancel(false);
             activeCount.decrementAndGet();
-            if (closed || !connection.isReusable(MAX_IDLE_NANOS)) {
+            if (closed || !connection.isReusable(maxIdleNanos)) {
                 connection.close();
             } else {
                 idleConnections.addFirst(connection);

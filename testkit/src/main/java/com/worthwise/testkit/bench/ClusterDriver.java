@@ -41,7 +41,7 @@ public final class ClusterDriver implements SystemUnderTest {
                 .setApiKey(access.apiKey())
                 .setCaFile(access.caFile())
                 .build();
-        this.threads = new NetworkThreads(threadCount);
+        this.threads = new NetworkThreads(threadCount, Duration.ofMillis(1));
         this.gateways = new GatewayBalancer(access, threads);
         this.metrics = new ClusterMetrics(access, gateways, threads);
         this.requestTimeout = requestTimeout;

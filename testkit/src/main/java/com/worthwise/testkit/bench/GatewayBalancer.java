@@ -23,6 +23,8 @@ import java.util.concurrent.atomic.AtomicInteger;
  * to the next one if it could not be sent. A request that was sent is never resent. Thread-safe.
  */
 final class GatewayBalancer implements AutoCloseable {
+    /** Keeps the connections of one burst for the next, as a load balancer does. */
+    private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(50);
 
     private final List<Gateway> gateways;
     private final String authorization;
@@ -37,7 +39,7 @@ final class GatewayBalancer implements AutoCloseable {
                                 threads,
                                 ProcessResources.getMaxConnectionCount()
                                         / access.gatewayUrls().size(),
-                                access.caFile()),
+                                access.caFile(), IDLE_TIMEOUT),
                         new AtomicInteger()))
                 .toList();
         authorization = "Bearer " + access.apiKey();

@@ -28,6 +28,9 @@ final class OpenLoopTraffic implements AutoCloseable {
     private static final long WINDOW_NANOS = Series.WINDOW_MILLIS * 1_000_000L;
     private static final long DEGRADED_SEARCH_NANOS = 200_000_000;
     private static final long DEGRADED_WRITE_NANOS = 1_000_000_000;
+    /** Saves wake-ups at a high rate. The delay counts as latency of the system. */
+    private static final long MIN_SLEEP_NANOS = 1_000_000;
+
     private static final int COLD_AFTER_SECONDS = 30;
     private static final int EDITS_PER_PROBE = 500;
     private static final double MIN_PROBES_PER_SECOND = 4;
@@ -98,7 +101,7 @@ final class OpenLoopTraffic implements AutoCloseable {
         while ((scheduledNanos += (long) Math.min(1e17, random.nextExponential() * 1e9 / rate)) < endNanos && !closed) {
             long delayNanos;
             while ((delayNanos = System.nanoTime() - scheduledNanos) < 0) {
-                LockSupport.parkNanos(-delayNanos);
+                LockSupport.parkNanos(Math.max(-delayNanos, MIN_SLEEP_NANOS));
             }
             int window = (int) Math.floorDiv(scheduledNanos - measurementStartNanos, WINDOW_NANOS);
             if (window >= 0) {
