@@ -7,6 +7,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -21,10 +22,14 @@ import org.jspecify.annotations.Nullable;
 final class BlobDatabase implements Database {
     private static final double MAX_GARBAGE_RATIO = 0.15;
     private static final double MAX_GARBAGE_RATIO_AFTER_COMPACTION = 0.02;
-    /** A collection is due after writes of this share of the files' size. A flush starts it after half as many. */
+    /** A collection is due after writes of this share of the files' size. A flush starts it a quarter earlier. */
     private static final double COLLECTION_INTERVAL_RATIO = 0.16;
     /** The size that a deleted value is assumed to have. */
     private static final int TYPICAL_VALUE_BYTES = 2048;
+    /** All replicas of a log node flush at once, and their collections would saturate the disk together. */
+    private static final int MAX_RUNNING_COLLECTION_COUNT = 2;
+
+    private static final AtomicInteger RUNNING_COLLECTION_COUNT = new AtomicInteger();
 
     private final Database delegate;
     private final Path root;
@@ -117,14 +122,14 @@ final class BlobDatabase implements Database {
                         ? batch
                         : replaceValues(batch, log.appendValues(values).iterator()));
         changedBytes.addAndGet(byteCount);
-        if (byteCount > 0 && isCollectionDue(1) && collectionPermit.tryAcquire()) {
+        if (byteCount > 0 && tryReserveCollection(1)) {
             runInBackground(() -> beginCollection(MAX_GARBAGE_RATIO).run());
         }
     }
 
     @Override
     public void flush() {
-        if (isCollectionDue(0.5) && collectionPermit.tryAcquire()) {
+        if (tryReserveCollection(0.75)) {
             runInBackground(beginCollection(MAX_GARBAGE_RATIO));
         } else {
             delegate.flush();
@@ -142,6 +147,7 @@ final class BlobDatabase implements Database {
     public void compactRange(Table table, byte[] startKey, byte[] endKey) {
         if (BlobReader.hasBlobs(table)) {
             collectionPermit.acquireUninterruptibly();
+            RUNNING_COLLECTION_COUNT.incrementAndGet();
             beginCollection(MAX_GARBAGE_RATIO_AFTER_COMPACTION).run();
         }
         delegate.compactRange(table, startKey, endKey);
@@ -213,6 +219,21 @@ final class BlobDatabase implements Database {
         }
     }
 
+    /** Takes the permit if a collection is due. While enough others are running, it must be overdue. */
+    private boolean tryReserveCollection(double intervalShare) {
+        boolean busy = RUNNING_COLLECTION_COUNT.get() >= MAX_RUNNING_COLLECTION_COUNT;
+        if (!isCollectionDue(busy ? 2 : intervalShare) || !collectionPermit.tryAcquire()) {
+            return false;
+        }
+        RUNNING_COLLECTION_COUNT.incrementAndGet();
+        return true;
+    }
+
+    private void endCollection() {
+        RUNNING_COLLECTION_COUNT.decrementAndGet();
+        collectionPermit.release();
+    }
+
     private boolean isCollectionDue(double intervalShare) {
         double byteCount = changedBytes.get() / intervalShare;
         return byteCount >= minCollectionIntervalBytes
@@ -226,7 +247,7 @@ final class BlobDatabase implements Database {
         try {
             snapshot = createDurableSnapshot();
         } catch (RuntimeException e) {
-            collectionPermit.release();
+            endCollection();
             throw e;
         }
         return () -> {
@@ -243,7 +264,7 @@ final class BlobDatabase implements Database {
                 failure = e;
                 throw e;
             } finally {
-                collectionPermit.release();
+                endCollection();
             }
         };
     }

@@ -17,7 +17,7 @@ final class BlobLog {
     private static final int FILE_COUNT = 32;
     private static final long MAX_FILE_BYTES = 128 << 20;
     /** A large fsync would delay those of the write-ahead log. */
-    static final long MAX_UNSYNCED_BYTES = 4 << 20;
+    static final long MAX_UNSYNCED_BYTES = 2 << 20;
 
     final BlobDirectory directory;
 

@@ -39,7 +39,7 @@ public final class NettyHttpClient implements HttpClient {
     private final InetSocketAddress address;
     private final NetworkThreads threads;
     private final int maxConnectionCount;
- private final long maxIdleNanos;
+    private final long maxIdleNanos;
     private final @Nullable SslContext tls;
     private final AtomicInteger activeCount = new AtomicInteger();
     private final IdentityHashMap<EventLoop, Deque<HttpClientConnection>> idleConnectionsByLoop =
@@ -48,12 +48,13 @@ public final class NettyHttpClient implements HttpClient {
 
     /** {@code caFile} holds the certificates to trust for https, or is null for the trust store of the JDK. */
     public NettyHttpClient(URI origin, NetworkThreads threads, int maxConnectionCount, @Nullable Path caFile) {
- this(origin, threads, maxConnectionCount, caFile, DEFAULT_IDLE_TIMEOUT);
- }
+        this(origin, threads, maxConnectionCount, caFile, DEFAULT_IDLE_TIMEOUT);
+    }
 
- /** {@code idleTimeout} must be below that of the server. */
- public NettyHttpClient(URI origin, NetworkThreads threads, int maxConnectionCount, @Nullable Path caFile, Duration idleTimeout) {
- this.maxIdleNanos = idleTimeout.toNanos();
+    /** {@code idleTimeout} must be below that of the server. */
+    public NettyHttpClient(
+            URI origin, NetworkThreads threads, int maxConnectionCount, @Nullable Path caFile, Duration idleTimeout) {
+        this.maxIdleNanos = idleTimeout.toNanos();
         boolean secure = "https".equalsIgnoreCase(origin.getScheme());
         if (origin.getHost() == null || (!secure && !"http".equalsIgnoreCase(origin.getScheme()))) {
             throw new IllegalArgumentException(

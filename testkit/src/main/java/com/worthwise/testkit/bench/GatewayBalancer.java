@@ -39,7 +39,8 @@ final class GatewayBalancer implements AutoCloseable {
                                 threads,
                                 ProcessResources.getMaxConnectionCount()
                                         / access.gatewayUrls().size(),
-                                access.caFile(), IDLE_TIMEOUT),
+                                access.caFile(),
+                                IDLE_TIMEOUT),
                         new AtomicInteger()))
                 .toList();
         authorization = "Bearer " + access.apiKey();
