@@ -57,6 +57,11 @@ record BitPlanes(long[] words, int planeCount, float scale) {
         return new BitPlanes(packLevels(levels, planeCount), planeCount, scale);
     }
 
+    /** Converts the index of a coordinate to the index of its bit in a plane, or back. */
+    static int swapBitOrder(int index) {
+        return (index & -Long.SIZE) | (index & 7) << 3 | (index >> 3 & 7);
+    }
+
     int getWordsPerPlane() {
         return words.length / planeCount;
     }

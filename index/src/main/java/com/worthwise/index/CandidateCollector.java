@@ -21,7 +21,7 @@ final class CandidateCollector {
     private static final float COLLECTION_MARGIN = 3.25f;
 
     /** The fewest best entries by which convergence is judged, since a handful would be too small a sample. */
-    private static final int MIN_SAMPLE_COUNT = 64;
+    private static final int MIN_SAMPLE_COUNT = Integer.getInteger("sc", 128);
 
     /** A search has converged if the unscanned lists are expected to hold at most this share of the best entries. */
     private static final double CONVERGED_SHARE = 0.03;
@@ -65,50 +65,63 @@ final class CandidateCollector {
         marginDistance = query.convertToDistance(COLLECTION_MARGIN * query.getStandardError());
     }
 
+    static long selectedTotal;
+    static final double SHARE = Double.parseDouble(System.getProperty("sh", "0.09")),
+            POW = Double.parseDouble(System.getProperty("pw", "0.6")),
+            PRIOR = Double.parseDouble(System.getProperty("pr", "0.5"));
+    static final int PK = Integer.getInteger("pk", 1);
+    private int[] positions = {};
+    private SliceQuery sliceQuery;
+
     void scanList(CodeList list) {
-        int size = list.getSize();
-        if (size == 0) {
-            return;
-        }
-        if (distances.length < size) {
-            distances = new long[Kernels.roundUpToGroup(size)];
-        }
+        int firstOrdinal = registerList(list);
         KernelSelection.getQueryKernels()
-                .computeQueryDistances(list.getCodes(), size, query.getCoarseWords(), distances);
-        int firstReference = scannedCount;
-        firstOrdinals.add(scannedCount);
-        scannedLists.add(list);
-        scannedCount += size;
+                .computeQueryDistances(list.getCodes(), list.getSize(), query.getCoarseWords(), distances);
         long maxDistance = Math.max(maxContenderDistance, maxReserveDistance);
-        for (int position = 0; position < size; position++) {
-            long distance = distances[position];
-            if (distance <= maxDistance) {
-                (distance < maxContenderDistance ? contenders : reserve)
-                        .add(distance << Integer.SIZE | (firstReference + position));
+        for (int position = 0; position < list.getSize(); position++) {
+            if (distances[position] <= maxDistance) {
+                addCandidate(distances[position], firstOrdinal + position);
             }
-        }
-        if (contenders.size() >= sampleCount) {
-            mergeContenders();
         }
     }
 
-    /**
-     * Returns true if the unscanned lists, which are expected to hold {@code remainingRatio} times as many of the best
-     * entries as the last {@code listCount} scanned ones, would add almost none.
-     */
-    boolean hasConverged(int listCount, double remainingRatio) {
+    /** Computes the distances of only those members that the slices do not rule out. */
+    void scanCluster(Cluster cluster) {
+        if (cluster.getSize() == 0) {
+            return;
+        }
+        if (sliceQuery == null) {
+            sliceQuery = query.createSliceQuery();
+        }
+        int firstOrdinal = registerList(cluster.getMembers());
+        if (positions.length < distances.length) {
+            positions = new int[distances.length];
+        }
+        int rank = Math.max(PK, resultCount);
+        int maxMismatchCount = best.size() < rank
+                ? sliceQuery.rows().length
+                : sliceQuery.computeMaxMismatchCount(
+                        query.estimateScore(best.getLong(rank - 1) >>> Integer.SIZE) - query.getStandardError() / 2);
+        int count = cluster.selectPositions(sliceQuery, maxMismatchCount, positions);
+        selectedTotal += count;
+        KernelSelection.getSelectedKernels()
+                .computeSelectedDistances(
+                        cluster.getMembers().getCodes(), positions, count, query.getCoarseWords(), distances);
+        for (int index = 0; index < count; index++) {
+            addCandidate(distances[index], firstOrdinal + positions[index]);
+        }
+    }
+
+    boolean hasConverged(int unclusteredCount, int entryCount) {
         mergeContenders();
-        int firstReference = listCount == 0 || listCount > firstOrdinals.size()
-                ? 0
-                : firstOrdinals.getInt(firstOrdinals.size() - listCount);
+        int firstRecentOrdinal = (unclusteredCount + scannedCount) >>> 1;
         int foundCount = 0;
         for (int index = 0; index < best.size(); index++) {
-            foundCount += (int) best.getLong(index) >= firstReference ? 1 : 0;
+            foundCount += (int) best.getLong(index) >= firstRecentOrdinal ? 1 : 0;
         }
-        // Half an entry is added because finding none is no proof of a rate of zero.
+        double probedShare = (double) (scannedCount - unclusteredCount) / (entryCount - unclusteredCount);
         return best.size() == sampleCount
-                && foundCount <= MAX_RECENT_SHARE * sampleCount
-                && (foundCount + 0.5) * remainingRatio <= CONVERGED_SHARE * sampleCount;
+                && foundCount + PRIOR <= SHARE * StrictMath.pow(probedShare, POW) * sampleCount;
     }
 
     Shortlist createShortlist(boolean allListsScanned) {
@@ -136,6 +149,28 @@ final class CandidateCollector {
         }
         return new Shortlist(
                 Arrays.copyOf(entryIds, size), estimates, query.getStandardError(), complete, scannedCount);
+    }
+
+    /** Returns the ordinal of the first entry of {@code list}, which must not be empty. */
+    private int registerList(CodeList list) {
+        if (distances.length < list.getSize()) {
+            distances = new long[Kernels.roundUpToGroup(Math.max(list.getSize(), 2 * distances.length))];
+        }
+        firstOrdinals.add(scannedCount);
+        scannedLists.add(list);
+        scannedCount += list.getSize();
+        return firstOrdinals.topInt();
+    }
+
+    private void addCandidate(long distance, int ordinal) {
+        if (distance < maxContenderDistance) {
+            contenders.add(distance << Integer.SIZE | ordinal);
+            if (contenders.size() >= 2 * sampleCount) {
+                mergeContenders();
+            }
+        } else if (distance <= maxReserveDistance) {
+            reserve.add(distance << Integer.SIZE | ordinal);
+        }
     }
 
     private void mergeContenders() {

@@ -5,12 +5,12 @@ import java.util.List;
 
 /** The lists and centroids of an inverted file as searches see them, by cluster ID. An unused ID has an empty list. */
 final class Clusters {
-    static final int SPLIT_SIZE = 512;
+    static final int SPLIT_SIZE = Integer.getInteger("max", 2048);
 
     /** A cluster with fewer members is dissolved. */
     static final int MIN_SIZE = SPLIT_SIZE / 12;
 
-    private final List<CodeList> lists = new ArrayList<>();
+    private final List<Cluster> lists = new ArrayList<>();
     private final CentroidCodes centroids;
     private final int wordCount;
 
@@ -23,7 +23,7 @@ final class Clusters {
         return lists.size();
     }
 
-    CodeList getMembers(int clusterId) {
+    Cluster getCluster(int clusterId) {
         return lists.get(clusterId);
     }
 
@@ -34,7 +34,7 @@ final class Clusters {
     /** {@code clusterId} is an existing ID or the next one. */
     void setCentroid(int clusterId, byte[] centroid) {
         if (clusterId == lists.size()) {
-            lists.add(new CodeList(wordCount));
+            lists.add(new Cluster(wordCount));
         }
         centroids.setCode(clusterId, centroid);
     }

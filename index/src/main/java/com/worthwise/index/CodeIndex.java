@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 
 /**
@@ -43,6 +44,9 @@ public final class CodeIndex {
 
     /** The clusters to refine first, because they are full or depleted. */
     private final BitSet priorityClusterIds = new BitSet(0);
+
+    /** The clusters whose slices are due to be rebuilt. */
+    private final BitSet staleClusterIds = new BitSet(0);
 
     /** The entries that were removed since the last plan was created. Their IDs may have been reused. */
     private final BitSet removedEntryIds = new BitSet(0);
@@ -84,7 +88,7 @@ public final class CodeIndex {
         detachEntry(entryId);
         freeEntryIds.add(entryId);
         removedEntryIds.set(entryId);
-        if (listIndex >= 0 && clusters.getMembers(listIndex).getSize() < Clusters.MIN_SIZE) {
+        if (listIndex >= 0 && clusters.getCluster(listIndex).getSize() < Clusters.MIN_SIZE) {
             priorityClusterIds.set(listIndex);
         }
     }
@@ -92,6 +96,7 @@ public final class CodeIndex {
     /** Returns true if {@link #planMaintenance} has work to do. */
     public boolean needsMaintenance() {
         return !priorityClusterIds.isEmpty()
+                || !staleClusterIds.isEmpty()
                 || ((unclusteredCount >= MIN_PLAN_SIZE || isRefinementDue()) && getEntryCount() >= clusteringThreshold);
     }
 
@@ -128,6 +133,13 @@ public final class CodeIndex {
                 plannedCount += refinedCount;
             }
         }
+        for (int clusterId = staleClusterIds.nextSetBit(0);
+                clusterId >= 0 && plannedCount < planSize;
+                clusterId = staleClusterIds.nextSetBit(clusterId + 1)) {
+            plan.slicings.add(new MaintenancePlan.Slicing(
+                    clusterId, clusters.getCluster(clusterId).getMembers().copyList()));
+            plannedCount += plan.slicings.getLast().getCost();
+        }
         return plan;
     }
 
@@ -149,6 +161,11 @@ public final class CodeIndex {
                 applyMove(assignment, position);
             }
         }
+        for (MaintenancePlan.Slicing slicing : plan.slicings) {
+            clusters.getCluster(slicing.clusterId)
+                    .setSlices(Objects.requireNonNull(slicing.slices), slicing.members, removedEntryIds);
+            updateStaleness(slicing.clusterId);
+        }
     }
 
     /**
@@ -164,11 +181,11 @@ public final class CodeIndex {
         unclusteredLists.forEach(collector::scanList);
         ProbeOrder order = new ProbeOrder(query, clusters);
         int probeCount = 0;
-        for (int limit = order.getMinProbeCount(); probeCount < clusters.getIdCount(); limit += limit / 4) {
+        for (int limit = order.getMinProbeCount(); probeCount < clusters.getIdCount(); limit += limit / 8 + 1) {
             for (; probeCount < Math.min(limit, clusters.getIdCount()); probeCount++) {
-                collector.scanList(order.getCluster(probeCount));
+                collector.scanCluster(order.getCluster(probeCount));
             }
-            if (collector.hasConverged(probeCount / 2, order.computeRemainingRatio(probeCount, probeCount / 2))) {
+            if (collector.hasConverged(unclusteredCount, getEntryCount())) {
                 break;
             }
         }
@@ -195,17 +212,18 @@ public final class CodeIndex {
         return signCode;
     }
 
-    private CodeList getList(int listIndex) {
-        return listIndex >= 0 ? clusters.getMembers(listIndex) : unclusteredLists.get(~listIndex);
+    private void updateStaleness(int clusterId) {
+        staleClusterIds.set(clusterId, clusters.getCluster(clusterId).needsSlicing());
     }
 
     private void detachEntry(int entryId) {
         int listIndex = listIndexes.set(entryId, NO_LIST);
-        CodeList list = getList(listIndex);
         if (listIndex >= 0) {
-            list.removeEntry(list.findEntry(entryId));
+            clusters.getCluster(listIndex).removeEntry(entryId);
+            updateStaleness(listIndex);
             return;
         }
+        CodeList list = unclusteredLists.get(~listIndex);
         // The last entry fills the gap, so that all unclustered lists but the last stay full.
         CodeList last = unclusteredLists.getLast();
         int lastEntryId = last.getEntryId(last.getSize() - 1);
@@ -227,7 +245,7 @@ public final class CodeIndex {
 
     /** Plans one step of Lloyd's algorithm for one cluster, and returns its size. */
     private int planRefinement(int clusterId, MaintenancePlan plan) {
-        CodeList members = clusters.getMembers(clusterId).copyList();
+        CodeList members = clusters.getCluster(clusterId).getMembers().copyList();
         plan.refinements.add(new MaintenancePlan.Refinement(clusterId, members));
         return members.getSize();
     }
@@ -240,7 +258,7 @@ public final class CodeIndex {
             return;
         }
         if (assignment.clusterId() != NO_CLUSTER
-                && clusters.getMembers(targetId).getSize() >= 2 * Clusters.SPLIT_SIZE) {
+                && clusters.getCluster(targetId).getSize() >= 2 * Clusters.SPLIT_SIZE) {
             // Otherwise near-duplicates would gather in one cluster again after each split.
             targetId = assignment.clusterId();
         }
@@ -250,9 +268,10 @@ public final class CodeIndex {
             addUnclusteredEntry(entryId, signCode);
             return;
         }
-        CodeList target = clusters.getMembers(targetId);
+        Cluster target = clusters.getCluster(targetId);
         target.addEntry(entryId, signCode);
         listIndexes.set(entryId, targetId);
+        updateStaleness(targetId);
         // Only a new entry causes further work, so maintenance terminates.
         if (sourceIndex < 0) {
             refinementCredit = Math.min(refinementCredit + 1, getEntryCount());

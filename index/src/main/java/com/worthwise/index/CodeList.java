@@ -3,17 +3,35 @@ package com.worthwise.index;
 import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
 
-/** Sign codes with their entry IDs, in no particular order, interleaved as {@link Kernels} reads them. */
+/** Sign codes with their entry IDs, in no particular order, interleaved for a scan or contiguous for random access. */
 final class CodeList {
     private static final int MAX_BYTE_COUNT = 255;
 
     private final int wordCount;
+
+    /** The distance between two words of one code, which is also the number of codes in a group. */
+    private final int wordStride;
+
     private long[] codes = {};
     private int[] entryIds = {};
     private int size;
 
+    /** Creates a list that is interleaved in groups of {@link Kernels#GROUP_SIZE}. */
     CodeList(int wordCount) {
+        this(wordCount, Kernels.GROUP_SIZE);
+    }
+
+    private CodeList(int wordCount, int wordStride) {
         this.wordCount = wordCount;
+        this.wordStride = wordStride;
+    }
+
+    static CodeList createContiguous(int wordCount) {
+        return new CodeList(wordCount, 1);
+    }
+
+    int getWordCount() {
+        return wordCount;
     }
 
     int getSize() {
@@ -33,27 +51,26 @@ final class CodeList {
             resizeArrays();
         }
         entryIds[size] = entryId;
-        writeCode(size++, signCode);
+        int offset = getOffset(size++);
+        for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
+            codes[offset + wordIndex * wordStride] = signCode[wordIndex];
+        }
     }
 
-    void writeCode(int position, long[] signCode) {
-        int offset = Kernels.getWordOffset(position, wordCount);
-        for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
-            codes[offset + wordIndex * Kernels.GROUP_SIZE] = signCode[wordIndex];
-        }
+    long getWord(int position, int wordIndex) {
+        return codes[getOffset(position) + wordIndex * wordStride];
     }
 
     long[] readCode(int position) {
         long[] signCode = new long[wordCount];
-        int offset = Kernels.getWordOffset(position, wordCount);
         for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
-            signCode[wordIndex] = codes[offset + wordIndex * Kernels.GROUP_SIZE];
+            signCode[wordIndex] = getWord(position, wordIndex);
         }
         return signCode;
     }
 
     CodeList copyList() {
-        CodeList copy = new CodeList(wordCount);
+        CodeList copy = new CodeList(wordCount, wordStride);
         copy.codes = codes.clone();
         copy.entryIds = entryIds.clone();
         copy.size = size;
@@ -64,7 +81,7 @@ final class CodeList {
         return copyEntries(endPosition - startPosition, index -> startPosition + index);
     }
 
-    /** Returns a list of {@code count} entries. {@code getPosition} maps each of its positions to one of this list. */
+    /** Returns an interleaved list of {@code count} entries. {@code getPosition} maps each of its positions to one of this list. */
     CodeList copyEntries(int count, IntUnaryOperator getPosition) {
         CodeList copy = new CodeList(wordCount);
         copy.size = count;
@@ -126,11 +143,14 @@ final class CodeList {
 
     private void copyEntry(CodeList source, int sourcePosition, int position) {
         entryIds[position] = source.entryIds[sourcePosition];
-        int sourceOffset = Kernels.getWordOffset(sourcePosition, wordCount);
-        int offset = Kernels.getWordOffset(position, wordCount);
-        for (int index = 0; index < wordCount * Kernels.GROUP_SIZE; index += Kernels.GROUP_SIZE) {
-            codes[offset + index] = source.codes[sourceOffset + index];
+        int offset = getOffset(position);
+        for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
+            codes[offset + wordIndex * wordStride] = source.getWord(sourcePosition, wordIndex);
         }
+    }
+
+    private int getOffset(int position) {
+        return wordStride == 1 ? position * wordCount : Kernels.getWordOffset(position, wordCount);
     }
 
     private void resizeArrays() {

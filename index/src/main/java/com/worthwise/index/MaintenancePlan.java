@@ -18,6 +18,7 @@ public final class MaintenancePlan {
 
     final List<Refinement> refinements = new ArrayList<>();
     final List<Assignment> assignments = new ArrayList<>();
+    final List<Slicing> slicings = new ArrayList<>();
 
     private final CentroidRouter router;
     private boolean refinementStarted;
@@ -42,7 +43,11 @@ public final class MaintenancePlan {
         assignmentStarted = true;
         refinements.forEach(this::registerParts);
         router.updateGroups();
-        return createTasks(assignments, assignment -> assignment.entries.getSize(), this::computeTargets);
+        List<Runnable> tasks =
+                createTasks(assignments, assignment -> assignment.entries.getSize(), this::computeTargets);
+        tasks.addAll(createTasks(
+                slicings, Slicing::getCost, slicing -> slicing.slices = BitSlices.transposeList(slicing.members)));
+        return tasks;
     }
 
     /** Runs all tasks on the calling thread. */
@@ -102,6 +107,27 @@ public final class MaintenancePlan {
     record Refinement(int clusterId, CodeList members, List<Part> parts) {
         Refinement(int clusterId, CodeList members) {
             this(clusterId, members, new ArrayList<>());
+        }
+    }
+
+    /** A copy of a cluster, and then its slices. */
+    static final class Slicing {
+        /** Slicing an entry is about this many times cheaper than finding its cluster. */
+        private static final int COST_DIVISOR = 8;
+
+        final int clusterId;
+        final CodeList members;
+
+        @Nullable
+        BitSlices slices;
+
+        Slicing(int clusterId, CodeList members) {
+            this.clusterId = clusterId;
+            this.members = members;
+        }
+
+        int getCost() {
+            return members.getSize() / COST_DIVISOR;
         }
     }
 

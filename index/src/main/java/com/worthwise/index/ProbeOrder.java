@@ -4,42 +4,30 @@ import java.util.Arrays;
 
 /** The clusters in descending order of their centroids' scores for one query. */
 final class ProbeOrder {
-    private static final int MIN_PROBE_COUNT = 16;
-    private static final int MIN_PROBE_DIVISOR = 64;
-
-    /** The density of results is assumed to fall by a factor of e for each such decrease of the centroid's score. */
-    private static final double SCORE_DECAY = 0.04;
+    private static final int MIN_PROBE_COUNT = Integer.getInteger("mp", 8);
 
     private final Clusters clusters;
     private final long[] order;
-
-    /** For each rank, the relative number of results expected in the clusters from that rank on. */
-    private final double[] remainingWeights;
-
     private final int tiedCount;
 
     ProbeOrder(QueryVector query, Clusters clusters) {
         this.clusters = clusters;
         float[] scores = new float[clusters.getIdCount()];
         order = new long[scores.length];
-        for (int clusterIndex = 0; clusterIndex < scores.length; clusterIndex++) {
-            scores[clusterIndex] = clusters.scoreCentroid(clusterIndex, query);
-            order[clusterIndex] = Ranking.packRanked(-scores[clusterIndex], clusterIndex);
+        for (int clusterId = 0; clusterId < scores.length; clusterId++) {
+            scores[clusterId] = clusters.scoreCentroid(clusterId, query);
+            order[clusterId] = Ranking.packRanked(-scores[clusterId], clusterId);
         }
         Arrays.sort(order);
-        remainingWeights = new double[order.length + 1];
-        int nearBestCount = 0;
-        for (int rank = order.length - 1; rank >= 0; rank--) {
-            float deficit = scores[(int) order[0]] - scores[(int) order[rank]];
-            remainingWeights[rank] =
-                    remainingWeights[rank + 1] + getCluster(rank).getSize() * Math.exp(-deficit / SCORE_DECAY);
-            nearBestCount += deficit < query.getStandardError() ? 1 : 0;
+        int rank = 0;
+        while (rank < order.length && scores[(int) order[0]] - scores[(int) order[rank]] < query.getStandardError()) {
+            rank++;
         }
-        tiedCount = nearBestCount;
+        tiedCount = rank;
     }
 
-    CodeList getCluster(int rank) {
-        return clusters.getMembers((int) order[rank]);
+    Cluster getCluster(int rank) {
+        return clusters.getCluster((int) order[rank]);
     }
 
     /**
@@ -47,12 +35,6 @@ final class ProbeOrder {
      * on top: near-duplicates fill many clusters with one centroid, and must not use up the probes.
      */
     int getMinProbeCount() {
-        return tiedCount + Math.max(MIN_PROBE_COUNT, order.length / MIN_PROBE_DIVISOR);
-    }
-
-    /** Returns the results expected after {@code probeCount} clusters, relative to the last {@code recentCount} of them. */
-    double computeRemainingRatio(int probeCount, int recentCount) {
-        double remaining = remainingWeights[probeCount];
-        return remaining / (remainingWeights[probeCount - recentCount] - remaining);
+        return tiedCount + MIN_PROBE_COUNT;
     }
 }

@@ -2,18 +2,21 @@ package com.worthwise.index;
 
 /** A query, prepared once for scoring full codes and sign codes. Immutable. */
 public final class QueryVector {
+    private final float[] rotated;
     private final VectorCodec.CodeScorer scorer;
     private final BitPlanes coarsePlanes;
     private final long maxCoarseProduct;
     private final float signScale;
     private final float standardError;
 
-    QueryVector(VectorCodec.CodeScorer scorer, BitPlanes coarsePlanes) {
+    QueryVector(float[] rotated, VectorCodec.CodeScorer scorer, BitPlanes coarsePlanes) {
+        this.rotated = rotated;
         this.scorer = scorer;
         this.coarsePlanes = coarsePlanes;
         maxCoarseProduct = coarsePlanes.getMaxInnerProduct(1);
         int dimensions = coarsePlanes.getWordsPerPlane() * Long.SIZE;
-        signScale = coarsePlanes.scale() / computeSignProduct(dimensions);
+        // After the rotation, the inner product of a unit vector with its own signs is close to sqrt(2 * d / pi).
+        signScale = coarsePlanes.scale() / (float) Math.sqrt(2 * dimensions / Math.PI);
         standardError = (float) Math.sqrt((Math.PI / 2 - 1) / dimensions);
     }
 
@@ -22,9 +25,8 @@ public final class QueryVector {
         return Math.clamp(scorer.scoreCode(code, offset), -1f, 1f);
     }
 
-    /** Returns the typical inner product of a rotated unit vector with its own signs. */
-    static float computeSignProduct(int dimensions) {
-        return (float) Math.sqrt(2 * dimensions / Math.PI);
+    SliceQuery createSliceQuery() {
+        return SliceQuery.selectCoordinates(rotated);
     }
 
     VectorCodec.CodeScorer getScorer() {
