@@ -57,13 +57,18 @@ record BitPlanes(long[] words, int planeCount, float scale) {
         return new BitPlanes(packLevels(levels, planeCount), planeCount, scale);
     }
 
-    /** Converts the index of a coordinate to the index of its bit in a plane, or back. */
-    static int swapBitOrder(int index) {
-        return (index & -Long.SIZE) | (index & 7) << 3 | (index >> 3 & 7);
-    }
-
     int getWordsPerPlane() {
         return words.length / planeCount;
+    }
+
+    /** Returns the words from {@code startIndex} to before {@code endIndex} of each plane. */
+    long[] copyWords(int startIndex, int endIndex) {
+        int count = endIndex - startIndex;
+        long[] copy = new long[planeCount * count];
+        for (int plane = 0; plane < planeCount; plane++) {
+            System.arraycopy(words, plane * getWordsPerPlane() + startIndex, copy, plane * count, count);
+        }
+        return copy;
     }
 
     /** Returns the inner product of the integer coordinates with an identical sign pattern of {@code otherPlaneCount}. */

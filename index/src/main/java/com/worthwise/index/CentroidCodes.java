@@ -13,6 +13,10 @@ final class CentroidCodes {
         codeBytes = codec.getCodeBytes();
     }
 
+    VectorCodec getCodec() {
+        return codec;
+    }
+
     void setCode(int clusterId, byte[] code) {
         if (codes.length <= clusterId * codeBytes) {
             codes = Arrays.copyOf(codes, (clusterId + clusterId / 8 + 1) * codeBytes);

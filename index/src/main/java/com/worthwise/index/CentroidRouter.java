@@ -29,6 +29,9 @@ final class CentroidRouter {
     /** How many of the centroids nearest by Hamming distance are compared by their full codes. */
     private static final int RESCORED_COUNT = 6;
 
+    /** The share of an entry's projection on its primary centroid that its residual leaves out. */
+    private static final float PROJECTION_WEIGHT = 0.9f;
+
     private final VectorCodec codec;
     private final CentroidCodes centroids;
 
@@ -144,8 +147,7 @@ final class CentroidRouter {
 
     private void leaveGroups(int clusterId) {
         for (int groupIndex : getGroupIndexes(clusterId)) {
-            CodeList group = groups.get(groupIndex);
-            group.removeEntry(group.findEntry(clusterId));
+            groups.get(groupIndex).removeEntry(clusterId);
         }
         groupIndexesByClusterId.set(clusterId, null);
     }
@@ -158,6 +160,9 @@ final class CentroidRouter {
     final class Lookup {
         private final NearestCodes nearestGroups = new NearestCodes(PROBED_GROUP_COUNT);
         private final NearestCodes nearestClusters = new NearestCodes(RESCORED_COUNT);
+
+        /** Two, because one may be the primary cluster. */
+        private final NearestCodes secondaryClusters = new NearestCodes(2);
 
         /** Returns {@code currentClusterId}, which may be NO_CLUSTER, unless it finds a nearer cluster. */
         int findNearestCluster(long[] signCode, int currentClusterId) {
@@ -183,6 +188,38 @@ final class CentroidRouter {
                 }
             }
             return bestId;
+        }
+
+        /**
+         * Returns the cluster nearest to the part of {@code signCode} that the centroid of {@code primaryId} lacks, or
+         * NO_CLUSTER. The queries that match an entry but not its primary centroid are those that match that residual.
+         *
+         * @param choices the sign codes of the centroids to choose from, or null for all
+         */
+        int findSecondaryCluster(long[] signCode, int primaryId, @Nullable CodeList choices) {
+            long[] primarySigns = centroids.readSignCode(primaryId);
+            int distance = 0;
+            for (int wordIndex = 0; wordIndex < signCode.length; wordIndex++) {
+                distance += Long.bitCount(signCode[wordIndex] ^ primarySigns[wordIndex]);
+            }
+            float weight = PROJECTION_WEIGHT * (1 - 2f * (float) distance / (float) (signCode.length * Long.SIZE));
+            secondaryClusters.clearEntries();
+            if (choices == null) {
+                nearestGroups.clearEntries();
+                nearestGroups.scanListForResidual(groupCenters, signCode, primarySigns, weight);
+                for (int rank = 0; rank < nearestGroups.getSize(); rank++) {
+                    CodeList group = groups.get(nearestGroups.getEntryId(rank));
+                    secondaryClusters.scanListForResidual(group, signCode, primarySigns, weight);
+                }
+            } else {
+                secondaryClusters.scanListForResidual(choices, signCode, primarySigns, weight);
+            }
+            for (int rank = 0; rank < secondaryClusters.getSize(); rank++) {
+                if (secondaryClusters.getEntryId(rank) != primaryId) {
+                    return secondaryClusters.getEntryId(rank);
+                }
+            }
+            return NO_CLUSTER;
         }
     }
 }

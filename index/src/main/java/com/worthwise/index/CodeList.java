@@ -3,35 +3,22 @@ package com.worthwise.index;
 import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
 
-/** Sign codes with their entry IDs, in no particular order, interleaved for a scan or contiguous for random access. */
+/** Sign codes with their entry IDs, in no particular order, interleaved as {@link Kernels} reads them. */
 final class CodeList {
     private static final int MAX_BYTE_COUNT = 255;
 
     private final int wordCount;
-
-    /** The distance between two words of one code, which is also the number of codes in a group. */
-    private final int wordStride;
-
     private long[] codes = {};
     private int[] entryIds = {};
     private int size;
 
-    /** Creates a list that is interleaved in groups of {@link Kernels#GROUP_SIZE}. */
     CodeList(int wordCount) {
-        this(wordCount, Kernels.GROUP_SIZE);
-    }
-
-    private CodeList(int wordCount, int wordStride) {
         this.wordCount = wordCount;
-        this.wordStride = wordStride;
     }
 
-    static CodeList createContiguous(int wordCount) {
-        return new CodeList(wordCount, 1);
-    }
-
-    int getWordCount() {
-        return wordCount;
+    CodeList(int wordCount, int capacity) {
+        this(wordCount);
+        resizeArrays(capacity);
     }
 
     int getSize() {
@@ -42,50 +29,47 @@ final class CodeList {
         return codes;
     }
 
+    int[] getEntryIds() {
+        return entryIds;
+    }
+
     int getEntryId(int position) {
         return entryIds[position];
     }
 
+    /** Stores as many leading words of {@code signCode} as the codes of this list have. */
     void addEntry(int entryId, long[] signCode) {
         if (size == entryIds.length) {
-            resizeArrays();
+            resizeArrays(size + size / 12 + 1);
         }
         entryIds[size] = entryId;
-        int offset = getOffset(size++);
-        for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
-            codes[offset + wordIndex * wordStride] = signCode[wordIndex];
-        }
+        writeCode(size++, signCode);
     }
 
-    long getWord(int position, int wordIndex) {
-        return codes[getOffset(position) + wordIndex * wordStride];
+    private void writeCode(int position, long[] signCode) {
+        int offset = Kernels.getWordOffset(position, wordCount);
+        for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
+            codes[offset + wordIndex * Kernels.GROUP_SIZE] = signCode[wordIndex];
+        }
     }
 
     long[] readCode(int position) {
         long[] signCode = new long[wordCount];
+        int offset = Kernels.getWordOffset(position, wordCount);
         for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
-            signCode[wordIndex] = getWord(position, wordIndex);
+            signCode[wordIndex] = codes[offset + wordIndex * Kernels.GROUP_SIZE];
         }
         return signCode;
-    }
-
-    CodeList copyList() {
-        CodeList copy = new CodeList(wordCount, wordStride);
-        copy.codes = codes.clone();
-        copy.entryIds = entryIds.clone();
-        copy.size = size;
-        return copy;
     }
 
     CodeList copyRange(int startPosition, int endPosition) {
         return copyEntries(endPosition - startPosition, index -> startPosition + index);
     }
 
-    /** Returns an interleaved list of {@code count} entries. {@code getPosition} maps each of its positions to one of this list. */
+    /** Returns a list of {@code count} entries. {@code getPosition} maps each of its positions to one of this list. */
     CodeList copyEntries(int count, IntUnaryOperator getPosition) {
-        CodeList copy = new CodeList(wordCount);
+        CodeList copy = new CodeList(wordCount, count);
         copy.size = count;
-        copy.resizeArrays();
         for (int index = 0; index < count; index++) {
             copy.copyEntry(this, getPosition.applyAsInt(index), index);
         }
@@ -109,21 +93,16 @@ final class CodeList {
         return sums;
     }
 
-    /** Returns the position of {@code entryId}, which must be in this list. */
-    int findEntry(int entryId) {
+    /** Moves the last entry to the position of {@code entryId}, which must be in this list. It searches from the end. */
+    void removeEntry(int entryId) {
         int position = size - 1;
         while (entryIds[position] != entryId) {
             position--;
         }
-        return position;
-    }
-
-    /** Moves the last entry to {@code position}. */
-    void removeEntry(int position) {
         size--;
         copyEntry(this, size, position);
         if (entryIds.length > size + size / 8 + 2 * Kernels.GROUP_SIZE) {
-            resizeArrays();
+            resizeArrays(size + size / 12 + 1);
         }
     }
 
@@ -143,18 +122,15 @@ final class CodeList {
 
     private void copyEntry(CodeList source, int sourcePosition, int position) {
         entryIds[position] = source.entryIds[sourcePosition];
-        int offset = getOffset(position);
-        for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
-            codes[offset + wordIndex * wordStride] = source.getWord(sourcePosition, wordIndex);
+        int sourceOffset = Kernels.getWordOffset(sourcePosition, wordCount);
+        int offset = Kernels.getWordOffset(position, wordCount);
+        for (int index = 0; index < wordCount * Kernels.GROUP_SIZE; index += Kernels.GROUP_SIZE) {
+            codes[offset + index] = source.codes[sourceOffset + index];
         }
     }
 
-    private int getOffset(int position) {
-        return wordStride == 1 ? position * wordCount : Kernels.getWordOffset(position, wordCount);
-    }
-
-    private void resizeArrays() {
-        int capacity = Kernels.roundUpToGroup(size + size / 12 + 1);
+    private void resizeArrays(int minCapacity) {
+        int capacity = Kernels.roundUpToGroup(minCapacity);
         entryIds = Arrays.copyOf(entryIds, capacity);
         codes = Arrays.copyOf(codes, capacity * wordCount);
     }

@@ -28,8 +28,6 @@ public final class KernelSelection {
     private static volatile Kernels codeKernels = SCALAR;
     private static volatile Kernels queryKernels = SCALAR;
     private static volatile Kernels hammingKernels = SCALAR;
-    private static volatile Kernels selectedKernels = SCALAR;
-    private static volatile Kernels sliceKernels = SCALAR;
     private static volatile Kernels transformKernels = SCALAR;
 
     private KernelSelection() {}
@@ -51,12 +49,8 @@ public final class KernelSelection {
                 random.longs((long) Kernels.COARSE_PLANE_COUNT * wordCount).toArray();
         long[] signCode = random.longs(wordCount).toArray();
         long[] distances = new long[MAX_CODE_COUNT];
-        int[] positions = random.ints(MAX_CODE_COUNT, 0, MAX_CODE_COUNT).toArray();
-        long[] sliceWords =
-                random.longs((wordCount + 1L) * Long.SIZE * MAX_CODE_COUNT).toArray();
         float[] values = new float[wordCount * Long.SIZE];
         int segmentLength = Rotation.computeSegmentLength(values.length);
-        SliceQuery sliceQuery = SliceQuery.selectCoordinates(values);
         // The calls vary as real ones do, since a path that the profile has not seen would discard the compiled code.
         Comparison comparison = new Comparison(nanoClock, deadlineNanos, new ArrayList<>());
         codeKernels = comparison.findFaster(
@@ -72,17 +66,6 @@ public final class KernelSelection {
                 kernels -> kernels.computeHammingDistances(codes, random.nextInt(MAX_CODE_COUNT), signCode, distances));
         transformKernels =
                 comparison.findFaster("transform", kernels -> kernels.transformSegments(values, segmentLength));
-        sliceKernels = comparison.findFaster(
-                "slice",
-                kernels -> kernels.findSliceMatches(
-                        new BitSlices(sliceWords, 1 + random.nextInt(MAX_CODE_COUNT / 2)),
-                        sliceQuery,
-                        random.nextInt(MAX_CODE_COUNT),
-                        distances));
-        selectedKernels = comparison.findFaster(
-                "selected",
-                kernels -> kernels.computeSelectedDistances(
-                        codes, positions, random.nextInt(MAX_CODE_COUNT), coarseQuery, distances));
         return comparison.simdNames;
     }
 
@@ -96,14 +79,6 @@ public final class KernelSelection {
 
     static Kernels getHammingKernels() {
         return hammingKernels;
-    }
-
-    static Kernels getSelectedKernels() {
-        return selectedKernels;
-    }
-
-    static Kernels getSliceKernels() {
-        return sliceKernels;
     }
 
     static Kernels getTransformKernels() {

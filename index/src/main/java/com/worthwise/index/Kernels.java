@@ -22,15 +22,6 @@ interface Kernels {
     /** Writes the Hamming distance from {@code signCode} to each of {@code count} interleaved codes. */
     void computeHammingDistances(long[] codes, int count, long[] signCode, long[] distances);
 
-    /** Like {@link #computeQueryDistances}, for the first {@code count} of {@code positions} in contiguous codes. */
-    void computeSelectedDistances(long[] codes, int[] positions, int count, long[] query, long[] distances);
-
-    /**
-     * Writes one bit for each position of {@code slices}: whether at most {@code maxMismatchCount}, which is below 256,
-     * of its signs differ from those of {@code query}. It may write arbitrary words up to a multiple of GROUP_SIZE.
-     */
-    void findSliceMatches(BitSlices slices, SliceQuery query, int maxMismatchCount, long[] matches);
-
     /** Applies an unnormalized Walsh-Hadamard transform across segments of {@code segmentLength}, a multiple of 8. */
     void transformSegments(float[] values, int segmentLength);
 

@@ -2,11 +2,12 @@ package com.worthwise.index;
 
 import static com.worthwise.index.CentroidRouter.NO_CLUSTER;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.function.Consumer;
-import java.util.function.ToIntFunction;
-import org.jspecify.annotations.Nullable;
+import java.util.Map;
 
 /**
  * One round of maintenance of a {@link CodeIndex}: it splits clusters and recomputes their centroids, and then finds
@@ -14,11 +15,11 @@ import org.jspecify.annotations.Nullable;
  * searches, additions and removals. Its result does not depend on the order or the threads of its tasks.
  */
 public final class MaintenancePlan {
-    private static final int ENTRIES_PER_TASK = 1024;
+    private static final int MOVES_PER_TASK = 512;
 
     final List<Refinement> refinements = new ArrayList<>();
-    final List<Assignment> assignments = new ArrayList<>();
-    final List<Slicing> slicings = new ArrayList<>();
+    final Int2ObjectMap<Move> movesByEntryId = new Int2ObjectLinkedOpenHashMap<>();
+    final Map<Integer, byte[]> centroidsByClusterId = new LinkedHashMap<>();
 
     private final CentroidRouter router;
     private boolean refinementStarted;
@@ -29,13 +30,15 @@ public final class MaintenancePlan {
     }
 
     /**
-     * Returns the tasks of the next stage, or none if the plan is ready to be applied. They take a few milliseconds
+     * Returns the tasks of the next stage, or none if the plan is ready to be applied. They take at most a few ms
      * each and may run in parallel. Their completion must happen before the next call.
      */
     public List<Runnable> createNextTasks() {
         if (!refinementStarted && !refinements.isEmpty()) {
             refinementStarted = true;
-            return createTasks(refinements, refinement -> refinement.members.getSize(), this::computeParts);
+            return refinements.stream()
+                    .<Runnable>map(refinement -> () -> computeParts(refinement))
+                    .toList();
         }
         if (assignmentStarted) {
             return List.of();
@@ -43,10 +46,12 @@ public final class MaintenancePlan {
         assignmentStarted = true;
         refinements.forEach(this::registerParts);
         router.updateGroups();
-        List<Runnable> tasks =
-                createTasks(assignments, assignment -> assignment.entries.getSize(), this::computeTargets);
-        tasks.addAll(createTasks(
-                slicings, Slicing::getCost, slicing -> slicing.slices = BitSlices.transposeList(slicing.members)));
+        List<Move> moves = List.copyOf(movesByEntryId.values());
+        List<Runnable> tasks = new ArrayList<>();
+        for (int start = 0; start < moves.size(); start += MOVES_PER_TASK) {
+            List<Move> batch = moves.subList(start, Math.min(moves.size(), start + MOVES_PER_TASK));
+            tasks.add(() -> computeTargets(batch));
+        }
         return tasks;
     }
 
@@ -58,18 +63,21 @@ public final class MaintenancePlan {
     }
 
     private void computeParts(Refinement refinement) {
-        if (refinement.clusterId == NO_CLUSTER || refinement.members.getSize() >= Clusters.MIN_SIZE) {
-            for (CodeList part : ClusterSplitter.splitMembers(refinement.members, Clusters.SPLIT_SIZE)) {
-                refinement.parts.add(new Part(part, router.getCodec().encodeRotatedVector(part.sumSigns())));
-            }
+        if (refinement.clusterId != NO_CLUSTER && refinement.members.size() < Clustering.MIN_SIZE) {
+            return;
+        }
+        CodeList members = new CodeList(router.getCodec().getWordsPerPlane(), refinement.members.size());
+        refinement.members.forEach(move -> members.addEntry(members.getSize(), move.signCode));
+        for (CodeList part : ClusterSplitter.splitMembers(members, Clustering.SPLIT_SIZE)) {
+            refinement.parts.add(new Part(part, router.getCodec().encodeRotatedVector(part.sumSigns())));
         }
     }
 
     private void registerParts(Refinement refinement) {
         if (refinement.parts.isEmpty()) {
             router.removeCentroid(refinement.clusterId);
-            assignments.add(new Assignment(refinement.members, NO_CLUSTER, null));
         }
+        CodeList partSignCodes = new CodeList(router.getCodec().getWordsPerPlane());
         int clusterId = refinement.clusterId;
         for (Part part : refinement.parts) {
             if (clusterId == NO_CLUSTER) {
@@ -77,70 +85,45 @@ public final class MaintenancePlan {
             } else {
                 router.replaceCentroid(clusterId, part.centroid);
             }
-            assignments.add(new Assignment(part.members, clusterId, part.centroid));
+            centroidsByClusterId.put(clusterId, part.centroid);
+            partSignCodes.addEntry(clusterId, router.getCodec().readSignCode(part.centroid, 0));
+            for (int position = 0; position < part.members.getSize(); position++) {
+                refinement.members.get(part.members.getEntryId(position)).primaryId = clusterId;
+            }
             clusterId = NO_CLUSTER;
         }
+        refinement.secondaryMembers.forEach(move -> move.secondaryChoices = partSignCodes);
     }
 
-    private void computeTargets(Assignment assignment) {
+    private void computeTargets(List<Move> batch) {
         CentroidRouter.Lookup lookup = router.new Lookup();
-        for (int position = 0; position < assignment.targetIds.length; position++) {
-            assignment.targetIds[position] =
-                    lookup.findNearestCluster(assignment.entries.readCode(position), assignment.clusterId);
-        }
-    }
-
-    private static <T> List<Runnable> createTasks(List<T> items, ToIntFunction<T> getEntryCount, Consumer<T> action) {
-        List<Runnable> tasks = new ArrayList<>();
-        for (int end = 0; end < items.size(); ) {
-            int start = end;
-            for (int entryCount = 0; end < items.size() && entryCount < ENTRIES_PER_TASK; end++) {
-                entryCount += getEntryCount.applyAsInt(items.get(end));
+        for (Move move : batch) {
+            if (move.primaryId != NO_CLUSTER && !router.hasCentroid(move.primaryId)) {
+                move.primaryId = NO_CLUSTER;
             }
-            List<T> batch = items.subList(start, end);
-            tasks.add(() -> batch.forEach(action));
-        }
-        return tasks;
-    }
-
-    /** A copy of a cluster, or with NO_CLUSTER of the entries that seed an index. Without parts it is dissolved. */
-    record Refinement(int clusterId, CodeList members, List<Part> parts) {
-        Refinement(int clusterId, CodeList members) {
-            this(clusterId, members, new ArrayList<>());
-        }
-    }
-
-    /** A copy of a cluster, and then its slices. */
-    static final class Slicing {
-        /** Slicing an entry is about this many times cheaper than finding its cluster. */
-        private static final int COST_DIVISOR = 8;
-
-        final int clusterId;
-        final CodeList members;
-
-        @Nullable
-        BitSlices slices;
-
-        Slicing(int clusterId, CodeList members) {
-            this.clusterId = clusterId;
-            this.members = members;
-        }
-
-        int getCost() {
-            return members.getSize() / COST_DIVISOR;
+            move.fallbackId = move.primaryId;
+            if (move.lookupDue) {
+                move.primaryId = lookup.findNearestCluster(move.signCode, move.primaryId);
+                move.secondaryId = move.primaryId == NO_CLUSTER
+                        ? NO_CLUSTER
+                        : lookup.findSecondaryCluster(move.signCode, move.primaryId, null);
+            } else if (move.secondaryChoices != null) {
+                move.secondaryId = lookup.findSecondaryCluster(move.signCode, move.primaryId, move.secondaryChoices);
+            }
         }
     }
-
-    record Part(CodeList members, byte[] centroid) {}
 
     /**
-     * Entries and, by position, their nearest clusters.
-     *
-     * @param clusterId the cluster whose new {@code centroid} is the mean of the entries, or NO_CLUSTER
+     * @param members the primary entries of {@code clusterId}, or with NO_CLUSTER those that seed the index
+     * @param secondaryMembers empty unless the cluster is split or dissolved
+     * @param parts the result, which is empty if the cluster is dissolved
      */
-    record Assignment(CodeList entries, int clusterId, byte @Nullable [] centroid, int[] targetIds) {
-        Assignment(CodeList entries, int clusterId, byte @Nullable [] centroid) {
-            this(entries, clusterId, centroid, new int[entries.getSize()]);
+    record Refinement(int clusterId, List<Move> members, List<Move> secondaryMembers, List<Part> parts) {
+        Refinement(int clusterId, List<Move> members, List<Move> secondaryMembers) {
+            this(clusterId, members, secondaryMembers, new ArrayList<>());
         }
     }
+
+    /** The entry IDs of {@code members} are indexes of the refinement's members. */
+    record Part(CodeList members, byte[] centroid) {}
 }

@@ -4,10 +4,13 @@ import java.util.Arrays;
 
 /** Selects the few distinct entries of some lists that are nearest to a sign code by Hamming distance. Reusable. */
 final class NearestCodes {
+    private static final int WEIGHT_SCALE = 32;
+
     /** Each element is a distance above an entry ID, in ascending order. */
     private final long[] nearest;
 
     private long[] distances = {};
+    private long[] baseDistances = {};
     private int size;
 
     NearestCodes(int capacity) {
@@ -21,11 +24,33 @@ final class NearestCodes {
     }
 
     void scanList(CodeList list, long[] signCode) {
-        int count = list.getSize();
-        if (distances.length < count) {
-            distances = new long[Kernels.roundUpToGroup(2 * count)];
+        distances = computeDistances(list, signCode, distances);
+        selectNearest(list);
+    }
+
+    /** Selects by the distance to {@code signCode} minus {@code weight}, from -2 to 2, times that to {@code base}. */
+    void scanListForResidual(CodeList list, long[] signCode, long[] base, float weight) {
+        distances = computeDistances(list, signCode, distances);
+        baseDistances = computeDistances(list, base, baseDistances);
+        long scaledWeight = (long) (weight * WEIGHT_SCALE);
+        // The offset keeps the results positive.
+        long offset = 2L * WEIGHT_SCALE * Long.SIZE * base.length;
+        for (int position = 0; position < list.getSize(); position++) {
+            distances[position] = offset + distances[position] * WEIGHT_SCALE - scaledWeight * baseDistances[position];
         }
-        KernelSelection.getHammingKernels().computeHammingDistances(list.getCodes(), count, signCode, distances);
+        selectNearest(list);
+    }
+
+    /** Returns {@code buffer}, or a larger array, with the distances. */
+    private static long[] computeDistances(CodeList list, long[] signCode, long[] buffer) {
+        int count = list.getSize();
+        long[] result = buffer.length < count ? new long[Kernels.roundUpToGroup(2 * count)] : buffer;
+        KernelSelection.getHammingKernels().computeHammingDistances(list.getCodes(), count, signCode, result);
+        return result;
+    }
+
+    private void selectNearest(CodeList list) {
+        int count = list.getSize();
         long limit = nearest[nearest.length - 1] >>> Integer.SIZE;
         for (int position = 0; position < count; position++) {
             if (distances[position] < limit) {

@@ -1,33 +1,39 @@
 package com.worthwise.index;
 
-import java.util.Arrays;
-
 /** The clusters in descending order of their centroids' scores for one query. */
 final class ProbeOrder {
-    private static final int MIN_PROBE_COUNT = Integer.getInteger("mp", 8);
+    private static final int MIN_PROBE_COUNT = Integer.getInteger("mp", 16);
 
-    private final Clusters clusters;
-    private final long[] order;
+    /** Scores are rounded to this many steps per unit, far finer than their error, for a counting sort. */
+    private static final int STEPS_PER_UNIT = 1024;
+
+    private final int[] clusterIds;
     private final int tiedCount;
 
-    ProbeOrder(QueryVector query, Clusters clusters) {
-        this.clusters = clusters;
-        float[] scores = new float[clusters.getIdCount()];
-        order = new long[scores.length];
-        for (int clusterId = 0; clusterId < scores.length; clusterId++) {
-            scores[clusterId] = clusters.scoreCentroid(clusterId, query);
-            order[clusterId] = Ranking.packRanked(-scores[clusterId], clusterId);
+    ProbeOrder(QueryVector query, CentroidCodes centroids, int clusterCount) {
+        VectorCodec.CodeScorer scorer = centroids.getCodec().createScorer(query.getCoarsePlanes());
+        int[] steps = new int[clusterCount];
+        int[] nextRanks = new int[2 * STEPS_PER_UNIT + 2];
+        for (int clusterId = 0; clusterId < clusterCount; clusterId++) {
+            int step = (int) ((1 - centroids.scoreCentroid(clusterId, scorer)) * STEPS_PER_UNIT);
+            steps[clusterId] = Math.clamp(step, 0, 2 * STEPS_PER_UNIT);
         }
-        Arrays.sort(order);
-        int rank = 0;
-        while (rank < order.length && scores[(int) order[0]] - scores[(int) order[rank]] < query.getStandardError()) {
-            rank++;
+        for (int step : steps) {
+            nextRanks[step + 1]++;
         }
-        tiedCount = rank;
+        for (int step = 1; step < nextRanks.length; step++) {
+            nextRanks[step] += nextRanks[step - 1];
+        }
+        clusterIds = new int[clusterCount];
+        for (int clusterId = 0; clusterId < clusterCount; clusterId++) {
+            clusterIds[nextRanks[steps[clusterId]]++] = clusterId;
+        }
+        int lastTiedStep = steps[clusterIds[0]] + (int) (query.getStandardError() * STEPS_PER_UNIT);
+        tiedCount = nextRanks[Math.min(lastTiedStep, 2 * STEPS_PER_UNIT)];
     }
 
-    Cluster getCluster(int rank) {
-        return clusters.getCluster((int) order[rank]);
+    int getClusterId(int rank) {
+        return clusterIds[rank];
     }
 
     /**

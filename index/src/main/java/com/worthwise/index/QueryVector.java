@@ -2,17 +2,20 @@ package com.worthwise.index;
 
 /** A query, prepared once for scoring full codes and sign codes. Immutable. */
 public final class QueryVector {
-    private final float[] rotated;
     private final VectorCodec.CodeScorer scorer;
     private final BitPlanes coarsePlanes;
+    private final long[] prefixWords;
+    private final long[] suffixWords;
     private final long maxCoarseProduct;
     private final float signScale;
     private final float standardError;
 
-    QueryVector(float[] rotated, VectorCodec.CodeScorer scorer, BitPlanes coarsePlanes) {
-        this.rotated = rotated;
+    QueryVector(VectorCodec.CodeScorer scorer, BitPlanes coarsePlanes) {
         this.scorer = scorer;
         this.coarsePlanes = coarsePlanes;
+        int prefixWordCount = CodeSuffixes.computePrefixWordCount(coarsePlanes.getWordsPerPlane());
+        prefixWords = coarsePlanes.copyWords(0, prefixWordCount);
+        suffixWords = coarsePlanes.copyWords(prefixWordCount, coarsePlanes.getWordsPerPlane());
         maxCoarseProduct = coarsePlanes.getMaxInnerProduct(1);
         int dimensions = coarsePlanes.getWordsPerPlane() * Long.SIZE;
         // After the rotation, the inner product of a unit vector with its own signs is close to sqrt(2 * d / pi).
@@ -25,16 +28,21 @@ public final class QueryVector {
         return Math.clamp(scorer.scoreCode(code, offset), -1f, 1f);
     }
 
-    SliceQuery createSliceQuery() {
-        return SliceQuery.selectCoordinates(rotated);
+    BitPlanes getCoarsePlanes() {
+        return coarsePlanes;
     }
 
-    VectorCodec.CodeScorer getScorer() {
-        return scorer;
+    long[] getPrefixWords() {
+        return prefixWords;
     }
 
-    long[] getCoarseWords() {
-        return coarsePlanes.words();
+    long[] getSuffixWords() {
+        return suffixWords;
+    }
+
+    /** Returns the part of the {@code distance} of a sign code that its prefix contributes on average. */
+    long estimatePrefixDistance(long distance) {
+        return distance * prefixWords.length / coarsePlanes.words().length;
     }
 
     /** Returns the cosine similarity that a result of {@link Kernels#computeQueryDistances} suggests. */

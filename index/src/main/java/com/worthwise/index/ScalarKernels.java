@@ -16,11 +16,11 @@ final class ScalarKernels implements Kernels {
         return distance;
     }
 
-    /** Returns the weighted distance of the code at {@code offset}, for its words from {@code firstWordIndex} on. */
-    static int computeQueryDistance(long[] codes, int offset, int wordStride, int firstWordIndex, long[] query) {
+    /** Returns the weighted distance from the four planes of {@code query} to the code at {@code offset}. */
+    static int computeQueryDistance(long[] codes, int offset, int wordStride, long[] query) {
         int wordCount = query.length / COARSE_PLANE_COUNT;
         int distance = 0;
-        for (int wordIndex = firstWordIndex; wordIndex < wordCount; wordIndex++) {
+        for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
             long word = codes[offset + wordIndex * wordStride];
             distance += 8 * Long.bitCount(word ^ query[wordIndex])
                     + 4 * Long.bitCount(word ^ query[wordCount + wordIndex])
@@ -40,7 +40,7 @@ final class ScalarKernels implements Kernels {
         int wordCount = query.length / COARSE_PLANE_COUNT;
         for (int position = 0; position < count; position++) {
             distances[position] =
-                    computeQueryDistance(codes, Kernels.getWordOffset(position, wordCount), GROUP_SIZE, 0, query);
+                    computeQueryDistance(codes, Kernels.getWordOffset(position, wordCount), GROUP_SIZE, query);
         }
     }
 
@@ -53,53 +53,6 @@ final class ScalarKernels implements Kernels {
                 distance += Long.bitCount(codes[start + wordIndex * GROUP_SIZE] ^ signCode[wordIndex]);
             }
             distances[position] = distance;
-        }
-    }
-
-    @Override
-    public void computeSelectedDistances(long[] codes, int[] positions, int count, long[] query, long[] distances) {
-        for (int index = 0; index < count; index++) {
-            distances[index] =
-                    computeQueryDistance(codes, positions[index] * (query.length / COARSE_PLANE_COUNT), 1, 0, query);
-        }
-    }
-
-    /**
-     * Counts in bit-sliced 8-bit counters that start at {@code 255 - maxMismatchCount}, so a position matches unless its
-     * counter overflows. Carry-save adders reduce eight rows to one carry into the upper five bits.
-     */
-    @Override
-    public void findSliceMatches(BitSlices slices, SliceQuery query, int maxMismatchCount, long[] matches) {
-        long[] words = slices.words();
-        int[] rows = query.rows();
-        long[] counter = new long[Byte.SIZE];
-        long[] carries = new long[Byte.SIZE];
-        for (int column = 0; column < slices.wordsPerRow(); column++) {
-            for (int bit = 0; bit < counter.length; bit++) {
-                counter[bit] = (maxMismatchCount >> bit & 1) - 1L;
-            }
-            long overflow = 0;
-            for (int start = 0; start < rows.length; start += carries.length) {
-                for (int index = 0; index < carries.length; index++) {
-                    carries[index] =
-                            words[rows[start + index] * slices.wordsPerRow() + column] ^ query.signs()[start + index];
-                }
-                int bit = 0;
-                for (int pairCount = carries.length / 2; pairCount > 0; pairCount /= 2, bit++) {
-                    for (int pair = 0; pair < pairCount; pair++) {
-                        long parity = carries[2 * pair] ^ carries[2 * pair + 1];
-                        carries[pair] = (carries[2 * pair] & ~parity) | (counter[bit] & parity);
-                        counter[bit] ^= parity;
-                    }
-                }
-                long carry = carries[0];
-                for (; bit < counter.length; bit++) {
-                    counter[bit] ^= carry;
-                    carry &= ~counter[bit];
-                }
-                overflow |= carry;
-            }
-            matches[column] = ~overflow;
         }
     }
 

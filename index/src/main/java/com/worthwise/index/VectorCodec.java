@@ -64,7 +64,6 @@ public final class VectorCodec {
     public QueryVector prepareQuery(float[] vector) {
         float[] rotated = rotateVector(vector);
         return new QueryVector(
-                rotated,
                 createScorer(BitPlanes.quantizeVector(rotated, QUERY_PLANE_COUNT)),
                 BitPlanes.quantizeVector(rotated, Kernels.COARSE_PLANE_COUNT));
     }
