@@ -36,7 +36,7 @@ public final class GatewayMetrics {
         UNRESOLVED_CANDIDATE(
                 "search.unresolved.candidates", "Candidates dropped because a text or metadata shard lagged or failed"),
         PARTIAL_SEARCH("search.partial", "Search responses with partial set"),
-        REFILL("search.refills", "Additional scans of a vector shard to replace dropped candidates"),
+        REFILL("search.refills", "Additional scans of a vector shard for more candidates"),
         REPLAN("search.replans", "Searches restarted because a shard's epoch changed"),
         HEDGED_READ("hedged.reads", "Shard reads also sent to another replica because the first was slow or silent");
 

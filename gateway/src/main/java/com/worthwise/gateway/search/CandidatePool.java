@@ -60,6 +60,16 @@ final class CandidatePool {
         return best;
     }
 
+    /** Returns the shards whose unread candidates can be among the next {@code count}. */
+    List<OpenShard> listLimitingShards(int count) {
+        float minScore = unusedCandidates.size() < count
+                ? Float.NEGATIVE_INFINITY
+                : unusedCandidates.get(count - 1).getScore();
+        List<OpenShard> limiting = new ArrayList<>(openShardsById.values());
+        limiting.removeIf(open -> open.lowestScore() <= minScore);
+        return limiting;
+    }
+
     /** Removes and returns at most {@code maxCount} candidates that no unread candidate can outscore. */
     List<Candidate> takeCandidates(int maxCount) {
         OpenShard open = findBestOpenShard();

@@ -57,7 +57,9 @@ final class SearchExecution {
     }
 
     CompletableFuture<SearchResult> start() {
-        int candidateCount = query.getTopK() + 4 + query.getTopK() / 8;
+        int candidateCount = template.getExact()
+                ? CandidateCounts.computeFullCount(query.getTopK())
+                : CandidateCounts.computeFirstCount(query.getTopK(), vectorShards.size());
         // With several shards, a quarter of the time is kept for joining what the responsive ones returned.
         long scanDeadlineMillis = vectorShards.size() == 1 || query.getMinVersion() > 0
                 ? deadlineMillis
@@ -69,6 +71,25 @@ final class SearchExecution {
         return Futures.collectResults(reads).thenCompose(answers -> {
             requireAnyResponse(answers);
             answers.forEach(answer -> addScan(answer, candidateCount));
+            return completeShortScans(scanDeadlineMillis);
+        });
+    }
+
+    /** Asks again, in parallel, each shard that has more of the best {@code top_k} than its first scan returned. */
+    private CompletableFuture<SearchResult> completeShortScans(long scanDeadlineMillis) {
+        int fullCount = CandidateCounts.computeFullCount(query.getTopK());
+        List<CompletableFuture<ShardAnswer<SearchVectorsResponse>>> reads = new ArrayList<>();
+        for (CandidatePool.OpenShard open : pool.listLimitingShards(query.getTopK())) {
+            if (open.requestedCount() < fullCount) {
+                context.metrics().countEvent(GatewayMetrics.Event.REFILL);
+                reads.add(scanShard(open.shard(), fullCount, scanDeadlineMillis));
+            }
+        }
+        if (reads.isEmpty()) {
+            return continueSearch();
+        }
+        return Futures.collectResults(reads).thenCompose(answers -> {
+            answers.forEach(answer -> addScan(answer, fullCount));
             return continueSearch();
         });
     }

@@ -7,6 +7,7 @@ import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.LogMethods;
 import com.worthwise.protocol.StoreMethods;
 import com.worthwise.protocol.message.FetchChangesResponse;
+import com.worthwise.protocol.message.SearchVectorsRequest;
 import com.worthwise.protocol.message.SearchVectorsResponse;
 import com.worthwise.runtime.rpc.RpcMethod;
 import java.time.Duration;
@@ -208,6 +209,41 @@ class SearchSimulationTest {
             workspace.searchDocuments("{'query': 'apple', 'timeout_ms': 700}").requireProblem(503, "unavailable");
             assertThat(api.getNowMillis() - startMillis).isLessThan(750);
         }
+    }
+
+    @Test
+    void shardThatHoldsAllResultsIsScannedAgainForMoreThanItsShare() {
+        workspace.writeOperations(
+                200, index -> workspace.createOperation("put", "d" + index, "text", "apple number" + index));
+        StringBuilder page = new StringBuilder();
+        for (int index = 0; index < 12; index++) {
+            page.append("apple banana ".repeat(55)).append("part").append(index).append("\n\n");
+        }
+        workspace.putText("page", page.toString());
+        api.waitUntilSettled();
+        for (int count = 0; count < 4; count++) {
+            api.splitShard("vector");
+        }
+        api.waitUntilSettled();
+        double previousRefillCount = api.readCounter("search.refills");
+        List<Integer> requestedCounts = new ArrayList<>();
+        api.simulation.getNetwork().setInterceptor((message, deliver) -> {
+            if (message.payload() instanceof SearchVectorsRequest request) {
+                requestedCounts.add(request.getCandidateCount());
+            }
+            deliver.accept(message.payload());
+        });
+
+        Reply reply = workspace.searchDocuments("{'query': 'apple banana'}");
+        assertThat(reply.listHitValues("document_id")).hasSize(10).containsOnly("page");
+        assertThat(reply.isPartial()).isFalse();
+        assertThat(requestedCounts).containsExactly(7, 7, 7, 7, 7, 15);
+        assertThat(api.readCounter("search.refills")).isEqualTo(previousRefillCount + 1);
+
+        api.dropMessages(message ->
+                message.payload() instanceof SearchVectorsRequest request && request.getCandidateCount() == 15);
+        assertThat(workspace.searchDocuments("{'query': 'apple banana'}").isPartial())
+                .isTrue();
     }
 
     private void checkSearchesWithin(long maxMillis) {
