@@ -61,16 +61,6 @@ record BitPlanes(long[] words, int planeCount, float scale) {
         return words.length / planeCount;
     }
 
-    /** Returns the words from {@code startIndex} to before {@code endIndex} of each plane. */
-    long[] copyWords(int startIndex, int endIndex) {
-        int count = endIndex - startIndex;
-        long[] copy = new long[planeCount * count];
-        for (int plane = 0; plane < planeCount; plane++) {
-            System.arraycopy(words, plane * getWordsPerPlane() + startIndex, copy, plane * count, count);
-        }
-        return copy;
-    }
-
     /** Returns the inner product of the integer coordinates with an identical sign pattern of {@code otherPlaneCount}. */
     long getMaxInnerProduct(int otherPlaneCount) {
         return (long) Long.SIZE * getWordsPerPlane() * ((1 << planeCount) - 1) * ((1 << otherPlaneCount) - 1);

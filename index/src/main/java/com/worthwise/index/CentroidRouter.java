@@ -84,6 +84,14 @@ final class CentroidRouter {
         freeClusterIds.add(clusterId);
     }
 
+    /** Returns by how much {@code secondaryId} fits the residual of an entry better than {@code primaryId} fits it. */
+    float scoreSecondary(long[] signCode, int primaryId, int secondaryId) {
+        long[] primarySigns = centroids.readSignCode(primaryId);
+        long[] secondarySigns = centroids.readSignCode(secondaryId);
+        float weight = PROJECTION_WEIGHT * computeCosine(signCode, primarySigns);
+        return computeCosine(signCode, secondarySigns) - weight * computeCosine(primarySigns, secondarySigns) - weight;
+    }
+
     /** Recomputes the groups if enough centroids have changed. Call it between changes and lookups. */
     void updateGroups() {
         if (changesUntilRegroup > 0) {
@@ -152,6 +160,14 @@ final class CentroidRouter {
         groupIndexesByClusterId.set(clusterId, null);
     }
 
+    private static float computeCosine(long[] leftSigns, long[] rightSigns) {
+        int distance = 0;
+        for (int wordIndex = 0; wordIndex < leftSigns.length; wordIndex++) {
+            distance += Long.bitCount(leftSigns[wordIndex] ^ rightSigns[wordIndex]);
+        }
+        return 1 - 2f * (float) distance / (float) (leftSigns.length * Long.SIZE);
+    }
+
     private int[] getGroupIndexes(int clusterId) {
         return Objects.requireNonNull(groupIndexesByClusterId.get(clusterId));
     }
@@ -198,11 +214,7 @@ final class CentroidRouter {
          */
         int findSecondaryCluster(long[] signCode, int primaryId, @Nullable CodeList choices) {
             long[] primarySigns = centroids.readSignCode(primaryId);
-            int distance = 0;
-            for (int wordIndex = 0; wordIndex < signCode.length; wordIndex++) {
-                distance += Long.bitCount(signCode[wordIndex] ^ primarySigns[wordIndex]);
-            }
-            float weight = PROJECTION_WEIGHT * (1 - 2f * (float) distance / (float) (signCode.length * Long.SIZE));
+            float weight = PROJECTION_WEIGHT * computeCosine(signCode, primarySigns);
             secondaryClusters.clearEntries();
             if (choices == null) {
                 nearestGroups.clearEntries();

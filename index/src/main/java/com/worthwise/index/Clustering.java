@@ -5,6 +5,7 @@ import static com.worthwise.index.CentroidRouter.NO_CLUSTER;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Selects the work of each {@link MaintenancePlan} and applies its results: it moves unclustered entries to clusters,
@@ -17,15 +18,17 @@ final class Clustering {
     /** A cluster with fewer primary entries is dissolved. */
     static final int MIN_SIZE = SPLIT_SIZE / 16;
 
+    /** The share of entries that have a secondary cluster. Each takes the memory of a second sign code. */
+    static final int SECONDARY_PERCENT = 65;
+
     /** A list of this size takes no further secondary entries. Near-duplicates would all choose the same one. */
-    private static final int MAX_SECONDARY_LIST_SIZE = 4 * SPLIT_SIZE;
+    private static final int MAX_SECONDARY_LIST_SIZE = 2 * SPLIT_SIZE;
 
     private static final int CENTROID_BITS = 4;
     private static final int MIN_PLAN_SIZE = 64;
     private static final int MAX_PLAN_SIZE = 16_384;
 
     private final PostingLists lists;
-    private final CodeSuffixes suffixes;
     private final CentroidRouter router;
 
     /** The centroids as of the last applied plan, for searches. */
@@ -42,9 +45,8 @@ final class Clustering {
 
     private int lastRefinedClusterId;
 
-    Clustering(VectorCodec codec, PostingLists lists, CodeSuffixes suffixes) {
+    Clustering(VectorCodec codec, PostingLists lists) {
         this.lists = lists;
-        this.suffixes = suffixes;
         VectorCodec centroidCodec = new VectorCodec(codec.getDimensions(), CENTROID_BITS);
         router = new CentroidRouter(centroidCodec);
         centroids = new CentroidCodes(centroidCodec);
@@ -58,7 +60,7 @@ final class Clustering {
     void recordRemoval(int entryId) {
         removedEntryIds.set(entryId);
         int clusterId = lists.getPrimaryId(entryId);
-        if (clusterId != NO_CLUSTER && lists.getPrimaryCount(clusterId) <= MIN_SIZE) {
+        if (clusterId != NO_CLUSTER && lists.getPrimaryList(clusterId).getSize() <= MIN_SIZE) {
             priorityClusterIds.set(clusterId);
         }
     }
@@ -73,7 +75,7 @@ final class Clustering {
         removedEntryIds.clear();
         MaintenancePlan plan = new MaintenancePlan(router);
         // Small relative to the index, because the plan does not see the splits that it causes.
-        int remainingCount = Math.clamp(lists.getClusteredPostingCount() / 8, MIN_PLAN_SIZE, MAX_PLAN_SIZE);
+        int remainingCount = Math.clamp(lists.getClusteredCount() / 4, MIN_PLAN_SIZE, MAX_PLAN_SIZE);
         for (int clusterId = priorityClusterIds.nextSetBit(0);
                 clusterId >= 0 && remainingCount > 0;
                 clusterId = priorityClusterIds.nextSetBit(clusterId + 1)) {
@@ -81,13 +83,8 @@ final class Clustering {
         }
         List<CodeList> unclustered = aboveThreshold ? lists.getUnclusteredLists() : List.of();
         for (int index = unclustered.size() - 1; index >= 0 && remainingCount > 0; index--) {
-            CodeList list = unclustered.get(index);
-            long[][] signCodes = suffixes.readSignCodes(list);
-            List<Move> moves = new ArrayList<>();
-            for (int position = list.getSize() - 1; position >= 0; position--) {
-                moves.add(planMove(list.getEntryId(position), signCodes[position], true, plan));
-            }
-            if (lists.getClusteredPostingCount() == 0) {
+            List<Move> moves = planMoves(unclustered.get(index), true, plan);
+            if (lists.getClusteredCount() == 0) {
                 plan.refinements.add(new MaintenancePlan.Refinement(NO_CLUSTER, moves, List.of()));
             }
             remainingCount -= moves.size();
@@ -121,7 +118,7 @@ final class Clustering {
     }
 
     private boolean isRefinementDue() {
-        return refinementCredit >= SPLIT_SIZE && lists.getClusteredPostingCount() > 0;
+        return refinementCredit >= SPLIT_SIZE && lists.getClusteredCount() > 0;
     }
 
     /**
@@ -129,50 +126,49 @@ final class Clustering {
      * Returns the number of entries in it.
      */
     private int planRefinement(int clusterId, MaintenancePlan plan) {
-        boolean full = lists.getPrimaryCount(clusterId) >= SPLIT_SIZE;
-        boolean depleted = lists.getPrimaryCount(clusterId) < MIN_SIZE;
-        CodeList list = lists.getClusterList(clusterId);
-        long[][] signCodes = suffixes.readSignCodes(list);
+        boolean full = lists.getPrimaryList(clusterId).getSize() >= SPLIT_SIZE;
+        boolean depleted = lists.getPrimaryList(clusterId).getSize() < MIN_SIZE;
+        List<Move> members = planMoves(lists.getPrimaryList(clusterId), !full, plan);
+        List<Move> secondaryMembers =
+                full || depleted ? planMoves(lists.getSecondaryList(clusterId), depleted, plan) : List.of();
+        plan.refinements.add(new MaintenancePlan.Refinement(clusterId, members, secondaryMembers));
+        return members.size() + secondaryMembers.size();
+    }
+
+    private List<Move> planMoves(CodeList list, boolean lookupDue, MaintenancePlan plan) {
         // In a loop of their own, so that the cache misses overlap.
         int[] primaryIds = new int[list.getSize()];
         for (int position = 0; position < primaryIds.length; position++) {
             primaryIds[position] = lists.getPrimaryId(list.getEntryId(position));
         }
-        List<Move> members = new ArrayList<>();
-        List<Move> secondaryMembers = new ArrayList<>();
+        List<Move> moves = new ArrayList<>(list.getSize());
+        // Backwards, because a list finds and removes its last entry fastest.
         for (int position = list.getSize() - 1; position >= 0; position--) {
-            if (primaryIds[position] == clusterId) {
-                members.add(planMove(list.getEntryId(position), signCodes[position], !full, plan));
-            } else if (full || depleted) {
-                secondaryMembers.add(planMove(list.getEntryId(position), signCodes[position], depleted, plan));
-            }
+            int entryId = list.getEntryId(position);
+            Move created =
+                    new Move(entryId, list.readCode(position), primaryIds[position], lists.getSecondaryId(entryId));
+            Move move = Objects.requireNonNullElse(plan.movesByEntryId.putIfAbsent(entryId, created), created);
+            move.lookupDue |= lookupDue;
+            moves.add(move);
         }
-        plan.refinements.add(new MaintenancePlan.Refinement(clusterId, members, secondaryMembers));
-        return members.size() + secondaryMembers.size();
-    }
-
-    private Move planMove(int entryId, long[] signCode, boolean lookupDue, MaintenancePlan plan) {
-        Move move = plan.movesByEntryId.computeIfAbsent(
-                entryId, _ -> new Move(entryId, signCode, lists.getPrimaryId(entryId), lists.getSecondaryId(entryId)));
-        move.lookupDue |= lookupDue;
-        return move;
+        return moves;
     }
 
     private void applyMove(Move move) {
         boolean isNew = lists.getPrimaryId(move.entryId) == NO_CLUSTER;
         int primaryId = move.primaryId;
-        if (move.fallbackId != NO_CLUSTER && lists.getPrimaryCount(primaryId) >= 2 * SPLIT_SIZE) {
+        if (move.fallbackId != NO_CLUSTER && lists.getPrimaryList(primaryId).getSize() >= 2 * SPLIT_SIZE) {
             // Otherwise near-duplicates would gather in one cluster again after each split.
             primaryId = move.fallbackId;
         }
         boolean hasSecondary = move.secondaryId != NO_CLUSTER
                 && move.secondaryId != primaryId
-                && lists.getClusterList(move.secondaryId).getSize() < MAX_SECONDARY_LIST_SIZE;
+                && lists.getSecondaryList(move.secondaryId).getSize() < MAX_SECONDARY_LIST_SIZE;
         lists.moveEntry(move.entryId, move.signCode, primaryId, hasSecondary ? move.secondaryId : NO_CLUSTER);
         // Only a new entry causes further work, so maintenance terminates.
         if (isNew && primaryId != NO_CLUSTER) {
-            refinementCredit = Math.min(refinementCredit + 1, lists.getClusteredPostingCount() / 2);
-            if (lists.getPrimaryCount(primaryId) >= SPLIT_SIZE) {
+            refinementCredit = Math.min(refinementCredit + 1, lists.getClusteredCount());
+            if (lists.getPrimaryList(primaryId).getSize() >= SPLIT_SIZE) {
                 priorityClusterIds.set(primaryId);
             }
         }

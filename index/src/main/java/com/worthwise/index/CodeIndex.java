@@ -12,13 +12,14 @@ import org.jspecify.annotations.Nullable;
  * index is searchable at every stage of its construction, and follows the data without retraining.
  */
 public final class CodeIndex {
-    /** An entry's ID in a list, and the reference to that list. */
-    private static final int POSTING_OVERHEAD_BYTES = 10;
+    /** Only this fraction of the clusters, the nearest, have their secondary lists scanned. The others add no recall. */
+    private static final int SECONDARY_PROBE_DIVISOR = 25;
+
+    private static final int LOCATION_BYTES = 10;
 
     private final VectorCodec codec;
     private final int clusteringThreshold;
     private final PostingLists lists;
-    private final CodeSuffixes suffixes;
     private final IntArrayList freeEntryIds = new IntArrayList();
     private int entryCount;
 
@@ -29,19 +30,22 @@ public final class CodeIndex {
     public CodeIndex(VectorCodec codec, int clusteringThreshold) {
         this.codec = codec;
         this.clusteringThreshold = clusteringThreshold;
-        lists = new PostingLists(CodeSuffixes.computePrefixWordCount(codec.getWordsPerPlane()));
-        suffixes = new CodeSuffixes(codec.getWordsPerPlane());
+        lists = new PostingLists(codec.getWordsPerPlane());
     }
 
     /** Returns the approximate heap bytes of one entry, unused capacity and its share of a centroid included. */
     public static int estimateEntryBytes(VectorCodec codec, boolean clustered) {
-        int wordCount = codec.getWordsPerPlane();
-        int storedWordCount = wordCount + (clustered ? CodeSuffixes.computePrefixWordCount(wordCount) : 0);
-        return storedWordCount * Long.BYTES * 17 / 16 + (clustered ? 2 : 1) * POSTING_OVERHEAD_BYTES;
+        int postingBytes = (codec.getWordsPerPlane() * Long.BYTES + Integer.BYTES) * 9 / 8;
+        return LOCATION_BYTES + postingBytes + (clustered ? postingBytes * Clustering.SECONDARY_PERCENT / 100 : 0);
     }
 
     public int getEntryCount() {
         return entryCount;
+    }
+
+    /** Returns true if the index has reached the clustering threshold at some time. */
+    public boolean isClustered() {
+        return clustering != null;
     }
 
     /** Returns the number of entries that every search scans. */
@@ -52,10 +56,9 @@ public final class CodeIndex {
     /** Adds a result of {@link VectorCodec#readSignCode} and returns its ID. IDs are dense, and reused after removal. */
     public int addEntry(long[] signCode) {
         int entryId = freeEntryIds.isEmpty() ? entryCount : freeEntryIds.popInt();
-        suffixes.setSuffix(entryId, signCode);
         lists.addEntry(entryId, signCode);
         if (++entryCount >= clusteringThreshold && clustering == null) {
-            clustering = new Clustering(codec, lists, suffixes);
+            clustering = new Clustering(codec, lists);
         }
         return entryId;
     }
@@ -94,10 +97,10 @@ public final class CodeIndex {
     /** Returns the entries that pass {@code filter} and may be among the {@code resultCount} nearest to {@code query}. */
     public Shortlist findCandidates(QueryVector query, int resultCount, IntPredicate filter) {
         int sampleCount = clustering == null ? resultCount : Math.max(resultCount, StopRule.MIN_SAMPLE_COUNT);
-        CandidateCollector collector = new CandidateCollector(query, suffixes, resultCount, sampleCount, filter);
+        CandidateCollector collector = new CandidateCollector(query, resultCount, sampleCount, filter);
         // The clusters come first: unclustered entries in the sample would hide that it has not converged.
         boolean allListsScanned = clustering == null
-                || lists.getClusteredPostingCount() == 0
+                || lists.getClusteredCount() == 0
                 || probeClusters(
                         new ProbeOrder(query, clustering.getCentroids(), lists.getClusterIdCount()),
                         collector,
@@ -110,19 +113,22 @@ public final class CodeIndex {
     private boolean probeClusters(ProbeOrder order, CandidateCollector collector, int sampleCount) {
         StopRule stopRule = new StopRule();
         int checkedProbeCount = order.getMinProbeCount() / 2;
-        double postingCount = 0;
+        double probedEntryCount = 0;
         for (int rank = 0; rank < lists.getClusterIdCount(); rank++) {
             if (rank == checkedProbeCount) {
                 long[] sample = collector.collectSample();
-                if (stopRule.checkConvergence(sample, postingCount / lists.getClusteredPostingCount())
+                if (stopRule.checkConvergence(sample, probedEntryCount / lists.getClusteredCount())
                         && sample.length == sampleCount) {
                     return false;
                 }
                 checkedProbeCount = StopRule.computeNextProbeCount(rank);
             }
-            CodeList list = lists.getClusterList(order.getClusterId(rank));
+            CodeList list = lists.getPrimaryList(order.getClusterId(rank));
             collector.scanList(list);
-            postingCount += list.getSize();
+            if (rank <= lists.getClusterIdCount() / SECONDARY_PROBE_DIVISOR) {
+                collector.scanList(lists.getSecondaryList(order.getClusterId(rank)));
+            }
+            probedEntryCount += list.getSize();
         }
         return true;
     }

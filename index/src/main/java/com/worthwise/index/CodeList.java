@@ -1,5 +1,6 @@
 package com.worthwise.index;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
 
@@ -29,15 +30,10 @@ final class CodeList {
         return codes;
     }
 
-    int[] getEntryIds() {
-        return entryIds;
-    }
-
     int getEntryId(int position) {
         return entryIds[position];
     }
 
-    /** Stores as many leading words of {@code signCode} as the codes of this list have. */
     void addEntry(int entryId, long[] signCode) {
         if (size == entryIds.length) {
             resizeArrays(size + size / 12 + 1);
@@ -60,6 +56,16 @@ final class CodeList {
             signCode[wordIndex] = codes[offset + wordIndex * Kernels.GROUP_SIZE];
         }
         return signCode;
+    }
+
+    /** Returns a hash whose upper bits depend on every word of the code at {@code position}. */
+    long hashSignCode(int position) {
+        long sum = 0;
+        int offset = Kernels.getWordOffset(position, wordCount);
+        for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
+            sum += codes[offset + wordIndex * Kernels.GROUP_SIZE];
+        }
+        return HashCommon.mix(sum);
     }
 
     CodeList copyRange(int startPosition, int endPosition) {

@@ -5,6 +5,7 @@ import static com.worthwise.index.CentroidRouter.NO_CLUSTER;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +31,7 @@ public final class MaintenancePlan {
     }
 
     /**
-     * Returns the tasks of the next stage, or none if the plan is ready to be applied. They take at most a few ms
+     * Returns the tasks of the next stage, or none if the plan is ready to be applied. They take a few milliseconds
      * each and may run in parallel. Their completion must happen before the next call.
      */
     public List<Runnable> createNextTasks() {
@@ -110,6 +111,22 @@ public final class MaintenancePlan {
             } else if (move.secondaryChoices != null) {
                 move.secondaryId = lookup.findSecondaryCluster(move.signCode, move.primaryId, move.secondaryChoices);
             }
+        }
+        dropWeakSecondaries(batch.stream()
+                .filter(move -> move.lookupDue && move.secondaryId != NO_CLUSTER)
+                .toList());
+    }
+
+    private void dropWeakSecondaries(List<Move> moves) {
+        long[] order = new long[moves.size()];
+        for (int index = 0; index < order.length; index++) {
+            Move move = moves.get(index);
+            order[index] =
+                    Ranking.packRanked(-router.scoreSecondary(move.signCode, move.primaryId, move.secondaryId), index);
+        }
+        Arrays.sort(order);
+        for (int rank = order.length * Clustering.SECONDARY_PERCENT / 100; rank < order.length; rank++) {
+            moves.get((int) order[rank]).secondaryId = NO_CLUSTER;
         }
     }
 

@@ -7,8 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The lists of prefixes that a search scans. An entry is either in an unclustered list, or in the list of its primary
- * cluster and usually in that of one secondary cluster too.
+ * The lists of sign codes that a search scans. An entry is either in an unclustered list, or in the primary list
+ * of one cluster and possibly in the secondary list of another.
  */
 final class PostingLists {
     private static final int UNCLUSTERED_LIST_SIZE = 512;
@@ -16,10 +16,9 @@ final class PostingLists {
     private final int wordCount;
     private final List<CodeList> unclusteredLists = new ArrayList<>();
 
-    /** By cluster ID. An unused ID has an empty list. */
-    private final List<CodeList> clusterLists = new ArrayList<>();
-
-    private final IntArrayList primaryCounts = new IntArrayList();
+    // By cluster ID. An unused ID has empty lists.
+    private final List<CodeList> primaryLists = new ArrayList<>();
+    private final List<CodeList> secondaryLists = new ArrayList<>();
 
     /**
      * Two elements for each entry ID, which share a cache line: the ID of its primary cluster or the bitwise complement
@@ -28,10 +27,10 @@ final class PostingLists {
     private final IntArrayList locations = new IntArrayList();
 
     private int unclusteredCount;
-    private int clusteredPostingCount;
+    private int clusteredCount;
 
-    PostingLists(int prefixWordCount) {
-        wordCount = prefixWordCount;
+    PostingLists(int wordCount) {
+        this.wordCount = wordCount;
     }
 
     List<CodeList> getUnclusteredLists() {
@@ -42,21 +41,20 @@ final class PostingLists {
         return unclusteredCount;
     }
 
-    /** Returns the total size of the clusters' lists. */
-    int getClusteredPostingCount() {
-        return clusteredPostingCount;
+    int getClusteredCount() {
+        return clusteredCount;
     }
 
     int getClusterIdCount() {
-        return clusterLists.size();
+        return primaryLists.size();
     }
 
-    CodeList getClusterList(int clusterId) {
-        return clusterLists.get(clusterId);
+    CodeList getPrimaryList(int clusterId) {
+        return primaryLists.get(clusterId);
     }
 
-    int getPrimaryCount(int clusterId) {
-        return primaryCounts.getInt(clusterId);
+    CodeList getSecondaryList(int clusterId) {
+        return secondaryLists.get(clusterId);
     }
 
     /** Returns NO_CLUSTER for an unclustered entry. */
@@ -69,9 +67,9 @@ final class PostingLists {
     }
 
     void ensureCluster(int clusterId) {
-        while (clusterLists.size() <= clusterId) {
-            clusterLists.add(new CodeList(wordCount));
-            primaryCounts.add(0);
+        while (primaryLists.size() <= clusterId) {
+            primaryLists.add(new CodeList(wordCount));
+            secondaryLists.add(new CodeList(wordCount));
         }
     }
 
@@ -89,14 +87,13 @@ final class PostingLists {
     }
 
     void removeEntry(int entryId) {
-        int primaryId = getPrimaryId(entryId);
-        if (primaryId == NO_CLUSTER) {
+        if (getPrimaryId(entryId) == NO_CLUSTER) {
             removeUnclusteredEntry(entryId);
-            return;
+        } else {
+            removePosting(primaryLists, 2 * entryId);
+            removePosting(secondaryLists, 2 * entryId + 1);
+            clusteredCount--;
         }
-        addToPrimaryCount(primaryId, -1);
-        removePosting(primaryId, entryId);
-        removePosting(locations.set(2 * entryId + 1, NO_CLUSTER), entryId);
     }
 
     /** Moves an entry to two different clusters. {@code secondaryId}, or both, may be NO_CLUSTER. */
@@ -106,36 +103,28 @@ final class PostingLists {
             addEntry(entryId, signCode);
             return;
         }
-        int oldPrimaryId = getPrimaryId(entryId);
-        if (oldPrimaryId == NO_CLUSTER) {
+        if (getPrimaryId(entryId) == NO_CLUSTER) {
             removeUnclusteredEntry(entryId);
-        } else {
-            addToPrimaryCount(oldPrimaryId, -1);
+            clusteredCount++;
         }
-        addToPrimaryCount(primaryId, 1);
-        locations.set(2 * entryId, primaryId);
-        int oldSecondaryId = locations.set(2 * entryId + 1, secondaryId);
-        for (int clusterId : new int[] {oldPrimaryId, oldSecondaryId}) {
-            if (clusterId != primaryId && clusterId != secondaryId) {
-                removePosting(clusterId, entryId);
-            }
-        }
-        for (int clusterId : new int[] {primaryId, secondaryId}) {
-            if (clusterId != NO_CLUSTER && clusterId != oldPrimaryId && clusterId != oldSecondaryId) {
-                clusterLists.get(clusterId).addEntry(entryId, signCode);
-                clusteredPostingCount++;
+        movePosting(primaryLists, 2 * entryId, primaryId, signCode);
+        movePosting(secondaryLists, 2 * entryId + 1, secondaryId, signCode);
+    }
+
+    private void movePosting(List<CodeList> lists, int locationIndex, int clusterId, long[] signCode) {
+        if (locations.getInt(locationIndex) != clusterId) {
+            removePosting(lists, locationIndex);
+            if (clusterId != NO_CLUSTER) {
+                locations.set(locationIndex, clusterId);
+                lists.get(clusterId).addEntry(locationIndex / 2, signCode);
             }
         }
     }
 
-    private void addToPrimaryCount(int clusterId, int change) {
-        primaryCounts.set(clusterId, primaryCounts.getInt(clusterId) + change);
-    }
-
-    private void removePosting(int clusterId, int entryId) {
-        if (clusterId != NO_CLUSTER) {
-            clusterLists.get(clusterId).removeEntry(entryId);
-            clusteredPostingCount--;
+    private void removePosting(List<CodeList> lists, int locationIndex) {
+        int clusterId = locations.set(locationIndex, NO_CLUSTER);
+        if (clusterId >= 0) {
+            lists.get(clusterId).removeEntry(locationIndex / 2);
         }
     }
 

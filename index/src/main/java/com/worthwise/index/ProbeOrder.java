@@ -2,7 +2,7 @@ package com.worthwise.index;
 
 /** The clusters in descending order of their centroids' scores for one query. */
 final class ProbeOrder {
-    private static final int MIN_PROBE_COUNT = Integer.getInteger("mp", 16);
+    private static final int MIN_PROBE_COUNT = 16;
 
     /** Scores are rounded to this many steps per unit, far finer than their error, for a counting sort. */
     private static final int STEPS_PER_UNIT = 1024;

@@ -4,8 +4,6 @@ package com.worthwise.index;
 public final class QueryVector {
     private final VectorCodec.CodeScorer scorer;
     private final BitPlanes coarsePlanes;
-    private final long[] prefixWords;
-    private final long[] suffixWords;
     private final long maxCoarseProduct;
     private final float signScale;
     private final float standardError;
@@ -13,9 +11,6 @@ public final class QueryVector {
     QueryVector(VectorCodec.CodeScorer scorer, BitPlanes coarsePlanes) {
         this.scorer = scorer;
         this.coarsePlanes = coarsePlanes;
-        int prefixWordCount = CodeSuffixes.computePrefixWordCount(coarsePlanes.getWordsPerPlane());
-        prefixWords = coarsePlanes.copyWords(0, prefixWordCount);
-        suffixWords = coarsePlanes.copyWords(prefixWordCount, coarsePlanes.getWordsPerPlane());
         maxCoarseProduct = coarsePlanes.getMaxInnerProduct(1);
         int dimensions = coarsePlanes.getWordsPerPlane() * Long.SIZE;
         // After the rotation, the inner product of a unit vector with its own signs is close to sqrt(2 * d / pi).
@@ -30,19 +25,6 @@ public final class QueryVector {
 
     BitPlanes getCoarsePlanes() {
         return coarsePlanes;
-    }
-
-    long[] getPrefixWords() {
-        return prefixWords;
-    }
-
-    long[] getSuffixWords() {
-        return suffixWords;
-    }
-
-    /** Returns the part of the {@code distance} of a sign code that its prefix contributes on average. */
-    long estimatePrefixDistance(long distance) {
-        return distance * prefixWords.length / coarsePlanes.words().length;
     }
 
     /** Returns the cosine similarity that a result of {@link Kernels#computeQueryDistances} suggests. */

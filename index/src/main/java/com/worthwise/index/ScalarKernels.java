@@ -16,20 +16,6 @@ final class ScalarKernels implements Kernels {
         return distance;
     }
 
-    /** Returns the weighted distance from the four planes of {@code query} to the code at {@code offset}. */
-    static int computeQueryDistance(long[] codes, int offset, int wordStride, long[] query) {
-        int wordCount = query.length / COARSE_PLANE_COUNT;
-        int distance = 0;
-        for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
-            long word = codes[offset + wordIndex * wordStride];
-            distance += 8 * Long.bitCount(word ^ query[wordIndex])
-                    + 4 * Long.bitCount(word ^ query[wordCount + wordIndex])
-                    + 2 * Long.bitCount(word ^ query[2 * wordCount + wordIndex])
-                    + Long.bitCount(word ^ query[3 * wordCount + wordIndex]);
-        }
-        return distance;
-    }
-
     @Override
     public long computeCodeDistance(byte[] code, int offset, long[] shifts, long[] queryWords) {
         return computeDistanceFrom(0, code, offset, shifts, queryWords);
@@ -39,8 +25,16 @@ final class ScalarKernels implements Kernels {
     public void computeQueryDistances(long[] codes, int count, long[] query, long[] distances) {
         int wordCount = query.length / COARSE_PLANE_COUNT;
         for (int position = 0; position < count; position++) {
-            distances[position] =
-                    computeQueryDistance(codes, Kernels.getWordOffset(position, wordCount), GROUP_SIZE, query);
+            int start = Kernels.getWordOffset(position, wordCount);
+            int distance = 0;
+            for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
+                long word = codes[start + wordIndex * GROUP_SIZE];
+                distance += 8 * Long.bitCount(word ^ query[wordIndex])
+                        + 4 * Long.bitCount(word ^ query[wordCount + wordIndex])
+                        + 2 * Long.bitCount(word ^ query[2 * wordCount + wordIndex])
+                        + Long.bitCount(word ^ query[3 * wordCount + wordIndex]);
+            }
+            distances[position] = distance;
         }
     }
 

@@ -1,7 +1,6 @@
 package com.worthwise.index;
 
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Queue;
 
 /**
@@ -11,12 +10,13 @@ import java.util.Queue;
  */
 final class StopRule {
     /** The fewest best entries by which convergence is judged, since a handful would be too small a sample. */
-    static int MIN_SAMPLE_COUNT = 256;
+    static final int MIN_SAMPLE_COUNT = 256;
 
     /** The share of the best entries that the second half of the probes may have added, near the end of the index. */
-    static double MAX_RECENT_SHARE = 0.17;
+    private static final double MAX_RECENT_SHARE = 0.13;
 
-    static double POW = 0.7, PRIOR = 0.5;
+    /** The limit falls with this power of the probed share. */
+    private static final double PROBED_SHARE_EXPONENT = 0.7;
 
     /** The probes grow by this fraction between checks, so they double in CHECKS_PER_DOUBLING. */
     private static final int GROWTH_DIVISOR = 8;
@@ -37,10 +37,17 @@ final class StopRule {
         }
         long[] earlier = earlierSamples.remove();
         int recentCount = 0;
+        int earlierIndex = 0;
+        // An earlier candidate leaves the sample only from its end.
         for (long candidate : sample) {
-            recentCount += Arrays.binarySearch(earlier, candidate) < 0 ? 1 : 0;
+            if (earlierIndex < earlier.length && earlier[earlierIndex] == candidate) {
+                earlierIndex++;
+            } else {
+                recentCount++;
+            }
         }
         // Half an entry is added because finding none is no proof of a rate of zero.
-        return recentCount + PRIOR <= MAX_RECENT_SHARE * Math.pow(probedShare, POW) * sample.length;
+        return recentCount + 0.5
+                <= MAX_RECENT_SHARE * StrictMath.pow(probedShare, PROBED_SHARE_EXPONENT) * sample.length;
     }
 }

@@ -131,6 +131,51 @@ class CodeIndexTest {
         }
     }
 
+    @Test
+    void parallelTasksBuildTheSameIndex() {
+        addEntries(ENTRY_COUNT, () -> generator.createTopical(0, 100));
+        CodeIndex parallelIndex = new CodeIndex(codec, 2000);
+        entries.values().forEach(entry -> parallelIndex.addEntry(codec.readSignCode(entry.code, 0)));
+        finishMaintenance();
+        int maxTaskCount = 0;
+        while (parallelIndex.needsMaintenance()) {
+            MaintenancePlan plan = parallelIndex.planMaintenance();
+            for (List<Runnable> tasks = plan.createNextTasks(); !tasks.isEmpty(); tasks = plan.createNextTasks()) {
+                maxTaskCount = Math.max(maxTaskCount, tasks.size());
+                tasks.parallelStream().forEach(Runnable::run);
+            }
+            parallelIndex.applyMaintenance(plan);
+        }
+        assertThat(maxTaskCount).isGreaterThan(8);
+        for (int queryIndex = 0; queryIndex < QUERY_COUNT; queryIndex++) {
+            QueryVector query = codec.prepareQuery(generator.createTopical(0, 100));
+            Shortlist expected = index.findCandidates(query, 10, _ -> true);
+            Shortlist actual = parallelIndex.findCandidates(query, 10, _ -> true);
+            assertThat(actual.entryIds()).isEqualTo(expected.entryIds()).doesNotHaveDuplicates();
+            assertThat(actual.scannedCount()).isEqualTo(expected.scannedCount());
+        }
+    }
+
+    @Test
+    void indexThatIsEmptiedDuringAPlanClustersNewEntries() {
+        for (int round = 0; round < 3; round++) {
+            int firstTopic = 50 * round;
+            addEntries(10_000, () -> generator.createTopical(firstTopic, 50));
+            finishMaintenance();
+            assertThat(index.getUnclusteredCount()).isLessThan(64);
+            assertThat(measureRecall(10, () -> generator.createTopical(firstTopic, 50), _ -> true))
+                    .isGreaterThan(0.95);
+            addEntries(3000, () -> generator.createTopical(firstTopic, 50));
+            MaintenancePlan outdatedPlan = computePlan();
+            List.copyOf(entries.keySet()).forEach(this::removeEntry);
+            index.applyMaintenance(outdatedPlan);
+            if (round == 0) {
+                finishMaintenance();
+            }
+            assertThat(findNearest(generator.createIsotropic(), 10, _ -> true)).isEmpty();
+        }
+    }
+
     private void addEntries(int count, Supplier<float[]> vectors) {
         for (int added = 0; added < count; added++) {
             addEntry(vectors.get());

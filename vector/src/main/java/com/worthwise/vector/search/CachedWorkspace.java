@@ -1,7 +1,6 @@
 package com.worthwise.vector.search;
 
 import com.google.protobuf.ByteString;
-import com.worthwise.index.VectorCodec;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.store.ReplicaHandle;
 import com.worthwise.vector.rows.VectorRows;
@@ -57,8 +56,9 @@ final class CachedWorkspace {
     }
 
     /** Returns the size of a workspace with its full codes. */
-    static long estimateTotalBytes(VectorCodec codec, long chunkCount) {
-        return estimateSignBytes(codec, chunkCount) + WorkspaceIndex.estimateFullCodeBytes(codec, chunkCount);
+    static long estimateTotalBytes(SearchContext context, long chunkCount) {
+        return estimateSignBytes(context, chunkCount)
+                + WorkspaceIndex.estimateFullCodeBytes(context.codec(), chunkCount);
     }
 
     WorkspaceIndex getIndex() {
@@ -83,7 +83,7 @@ final class CachedWorkspace {
         if (withFullCodes) {
             index.startKeepingFullCodes();
         }
-        reserveMemory(chunkCount, estimateSignBytes(context.codec(), chunkCount));
+        reserveMemory(chunkCount, estimateSignBytes(context, chunkCount));
         loadNextDocuments(onCompletion);
     }
 
@@ -212,7 +212,11 @@ final class CachedWorkspace {
         }
     }
 
-    private static long estimateSignBytes(VectorCodec codec, long chunkCount) {
-        return WorkspaceIndex.estimateSignBytes(codec, chunkCount, chunkCount / TYPICAL_CHUNKS_PER_DOCUMENT);
+    private static long estimateSignBytes(SearchContext context, long chunkCount) {
+        return WorkspaceIndex.estimateSignBytes(
+                context.codec(),
+                chunkCount,
+                chunkCount / TYPICAL_CHUNKS_PER_DOCUMENT,
+                chunkCount >= context.clusteringThreshold());
     }
 }

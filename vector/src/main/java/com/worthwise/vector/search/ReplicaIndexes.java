@@ -138,9 +138,7 @@ public final class ReplicaIndexes {
     void recordScan(ByteString workspaceKey, long vectorCount) {
         boolean small = vectorCount < context.cacheThreshold();
         if (vectorCount == 0
-                || (small
-                        && !context.cache()
-                                .admitMiss(CachedWorkspace.estimateTotalBytes(context.codec(), vectorCount)))) {
+                || (small && !context.cache().admitMiss(CachedWorkspace.estimateTotalBytes(context, vectorCount)))) {
             return;
         }
         ByteString key = UnsafeByteOperations.unsafeWrap(workspaceKey.toByteArray());
@@ -153,7 +151,7 @@ public final class ReplicaIndexes {
     }
 
     private boolean hasMemoryForFullCodes(long chunkCount) {
-        return context.cache().hasFreeMemory(CachedWorkspace.estimateTotalBytes(context.codec(), chunkCount));
+        return context.cache().hasFreeMemory(CachedWorkspace.estimateTotalBytes(context, chunkCount));
     }
 
     private boolean isLoadable(ByteString workspaceKey) {

@@ -82,8 +82,10 @@ final class WorkspaceIndex {
         codes = new CodeIndex(codec, clusteringThreshold);
     }
 
-    static long estimateSignBytes(VectorCodec codec, long chunkCount, long documentCount) {
-        return FIXED_BYTES + chunkCount * CodeIndex.estimateEntryBytes(codec) + documentCount * DOCUMENT_BYTES;
+    static long estimateSignBytes(VectorCodec codec, long chunkCount, long documentCount, boolean clustered) {
+        return FIXED_BYTES
+                + chunkCount * CodeIndex.estimateEntryBytes(codec, clustered)
+                + documentCount * DOCUMENT_BYTES;
     }
 
     static long estimateFullCodeBytes(VectorCodec codec, long chunkCount) {
@@ -350,7 +352,8 @@ final class WorkspaceIndex {
     }
 
     private void publishStatistics() {
-        long signBytes = estimateSignBytes(codec, codes.getEntryCount(), documentsByKey.size()) + accessBytes;
+        long signBytes = estimateSignBytes(codec, codes.getEntryCount(), documentsByKey.size(), codes.isClustered())
+                + accessBytes;
         statistics =
                 new Statistics(codes.getEntryCount(), codes.getUnclusteredCount(), signBytes, codes.needsMaintenance());
     }
