@@ -4,11 +4,12 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The compressed text of one document. Reading a chunk decompresses at most two blocks, and the last block is cached,
+ * The compressed text of one document. Reading a chunk decompresses at most two blocks, and a thread caches its last one,
  * so read chunks in text order. For use by one thread.
  *
  * <pre>
@@ -22,15 +23,28 @@ public final class PageText {
     /** A match table of 16 KiB fits the first-level cache, and costs 0.2% in size. */
     private static final int HASH_LOG = 12;
 
-    private static final ThreadLocal<ZstdCompressCtx> COMPRESSOR = ThreadLocal.withInitial(
-            () -> new ZstdCompressCtx().setLevel(1).setHashLog(HASH_LOG).setContentSize(false));
-    private static final ThreadLocal<ZstdDecompressCtx> DECOMPRESSOR = ThreadLocal.withInitial(ZstdDecompressCtx::new);
+    private static final int MAX_FRAME_BYTES = (int) Zstd.compressBound(BLOCK_BYTES);
+    private static final ThreadLocal<ThreadState> THREAD_STATE = ThreadLocal.withInitial(ThreadState::new);
 
     private final ByteString page;
     private final ByteBuffer offsets;
     private final int textLength;
-    private int cachedBlockIndex = -1;
-    private byte[] cachedBlock = {};
+    /** Identifies this page in a {@link ThreadState}, without keeping its bytes reachable. */
+    private final Object cacheKey = new Object();
+
+    /** Reused buffers stay in the processor's cache, whereas new ones evict other data from it. */
+    private static final class ThreadState {
+        final ZstdCompressCtx compressor =
+                new ZstdCompressCtx().setLevel(1).setHashLog(HASH_LOG).setContentSize(false);
+        final ZstdDecompressCtx decompressor = new ZstdDecompressCtx();
+        final byte[] frames = new byte[4 * MAX_FRAME_BYTES];
+        final byte[] block = new byte[BLOCK_BYTES];
+
+        @Nullable
+        Object blockCacheKey;
+
+        int blockIndex;
+    }
 
     public PageText(ByteString page) {
         this.page = page;
@@ -42,16 +56,17 @@ public final class PageText {
     public static ByteString compressText(byte[] text) {
         int blockCount = Math.ceilDiv(text.length, BLOCK_BYTES);
         int blocksStart = Integer.BYTES * (1 + blockCount);
-        byte[] page = new byte[blocksStart + blockCount * (int) Zstd.compressBound(Math.min(text.length, BLOCK_BYTES))];
+        ThreadState state = THREAD_STATE.get();
+        int maxPageBytes = blocksStart + blockCount * MAX_FRAME_BYTES;
+        byte[] page = maxPageBytes <= state.frames.length ? state.frames : new byte[maxPageBytes];
         ByteBuffer header = ByteBuffer.wrap(page).putInt(text.length);
-        ZstdCompressCtx compressor = COMPRESSOR.get();
         int end = blocksStart;
         for (int start = 0; start < text.length; start += BLOCK_BYTES) {
             int length = Math.min(BLOCK_BYTES, text.length - start);
-            end += compressor.compressByteArray(page, end, page.length - end, text, start, length);
+            end += state.compressor.compressByteArray(page, end, page.length - end, text, start, length);
             header.putInt(end - blocksStart);
         }
-        return UnsafeByteOperations.unsafeWrap(page, 0, end);
+        return ByteString.copyFrom(page, 0, end);
     }
 
     public byte[] readText() {
@@ -63,6 +78,7 @@ public final class PageText {
     }
 
     private byte[] readRange(int startByte, int lengthBytes) {
+        Objects.checkFromIndexSize(startByte, lengthBytes, textLength);
         byte[] result = new byte[lengthBytes];
         for (int copied = 0; copied < lengthBytes; ) {
             int position = startByte + copied;
@@ -75,16 +91,23 @@ public final class PageText {
     }
 
     private byte[] loadBlock(int blockIndex) {
-        if (blockIndex != cachedBlockIndex) {
+        ThreadState state = THREAD_STATE.get();
+        if (!cacheKey.equals(state.blockCacheKey) || blockIndex != state.blockIndex) {
             int blocksStart = Integer.BYTES * (1 + Math.ceilDiv(textLength, BLOCK_BYTES));
             int start = blockIndex == 0 ? 0 : offsets.getInt(Integer.BYTES * blockIndex);
             int end = offsets.getInt(Integer.BYTES * (blockIndex + 1));
-            byte[] frame =
-                    page.substring(blocksStart + start, blocksStart + end).toByteArray();
-            cachedBlock =
-                    DECOMPRESSOR.get().decompress(frame, Math.min(BLOCK_BYTES, textLength - blockIndex * BLOCK_BYTES));
-            cachedBlockIndex = blockIndex;
+            page.substring(blocksStart + start, blocksStart + end).copyTo(state.frames, 0);
+            state.blockCacheKey = null;
+            int length =
+                    state.decompressor.decompressByteArray(state.block, 0, BLOCK_BYTES, state.frames, 0, end - start);
+            // The rest of the buffer holds the text of other pages.
+            if (length != Math.min(BLOCK_BYTES, textLength - blockIndex * BLOCK_BYTES)) {
+                throw new IllegalStateException(
+                        "block " + blockIndex + " has " + length + " bytes: textLength=" + textLength);
+            }
+            state.blockCacheKey = cacheKey;
+            state.blockIndex = blockIndex;
         }
-        return cachedBlock;
+        return state.block;
     }
 }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.StreamWriteFeature;
 import com.fasterxml.jackson.core.json.JsonWriteFeature;
+import com.fasterxml.jackson.core.util.BufferRecycler;
 import com.fasterxml.jackson.core.util.ByteArrayBuilder;
 import com.google.protobuf.ByteString;
 import com.worthwise.runtime.http.HttpResponse;
@@ -18,6 +19,7 @@ public final class JsonOutput {
             .enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER)
             .enable(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8)
             .build();
+    private static final ThreadLocal<BufferRecycler> BUFFERS = ThreadLocal.withInitial(BufferRecycler::new);
 
     /** Writes the fields of one object. */
     @FunctionalInterface
@@ -47,7 +49,7 @@ public final class JsonOutput {
     }
 
     public static byte[] encodeObject(FieldWriter writer) {
-        ByteArrayBuilder output = new ByteArrayBuilder(256);
+        ByteArrayBuilder output = new ByteArrayBuilder(BUFFERS.get());
         try (JsonGenerator json = FACTORY.createGenerator(output)) {
             json.writeStartObject();
             writer.writeFields(json);
@@ -55,7 +57,7 @@ public final class JsonOutput {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return output.toByteArray();
+        return output.getClearAndRelease();
     }
 
     public static <T> void writeObjectsField(JsonGenerator json, String name, List<T> elements, ElementWriter<T> writer)
