@@ -37,30 +37,49 @@ final class SimdKernels implements Kernels {
         return total.reduceLanes(ADD) + ScalarKernels.computeDistanceFrom(wordIndex, code, offset, shifts, queryWords);
     }
 
+    /** Reads both halves of the list at once, since two streams get more memory bandwidth. They may overlap by a step. */
     @Override
     public void computeQueryDistances(long[] codes, int count, long[] query, long[] distances) {
         int wordCount = query.length / COARSE_PLANE_COUNT;
-        for (int position = 0; position < count; position += LONGS.length()) {
-            int start = Kernels.getWordOffset(position, wordCount);
-            LongVector sum0 = LongVector.zero(LONGS);
-            LongVector sum1 = sum0;
-            LongVector sum2 = sum0;
-            LongVector sum3 = sum0;
+        int halfCount = Math.ceilDiv(count, LONGS.length()) / 2 * LONGS.length();
+        for (int position = 0; position < count - halfCount; position += LONGS.length()) {
+            int lowStart = Kernels.getWordOffset(position, wordCount);
+            int highStart = Kernels.getWordOffset(position + halfCount, wordCount);
+            LongVector zero = LongVector.zero(LONGS);
+            LongVector lowSum0 = zero;
+            LongVector lowSum1 = zero;
+            LongVector lowSum2 = zero;
+            LongVector lowSum3 = zero;
+            LongVector highSum0 = zero;
+            LongVector highSum1 = zero;
+            LongVector highSum2 = zero;
+            LongVector highSum3 = zero;
             for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
-                LongVector words = LongVector.fromArray(LONGS, codes, start + wordIndex * GROUP_SIZE);
-                sum0 = sum0.add(words.lanewise(XOR, query[wordIndex]).lanewise(BIT_COUNT));
-                sum1 = sum1.add(
-                        words.lanewise(XOR, query[wordCount + wordIndex]).lanewise(BIT_COUNT));
-                sum2 = sum2.add(
-                        words.lanewise(XOR, query[2 * wordCount + wordIndex]).lanewise(BIT_COUNT));
-                sum3 = sum3.add(
-                        words.lanewise(XOR, query[3 * wordCount + wordIndex]).lanewise(BIT_COUNT));
+                LongVector low = LongVector.fromArray(LONGS, codes, lowStart + wordIndex * GROUP_SIZE);
+                LongVector high = LongVector.fromArray(LONGS, codes, highStart + wordIndex * GROUP_SIZE);
+                LongVector plane0 = LongVector.broadcast(LONGS, query[wordIndex]);
+                lowSum0 = lowSum0.add(low.lanewise(XOR, plane0).lanewise(BIT_COUNT));
+                highSum0 = highSum0.add(high.lanewise(XOR, plane0).lanewise(BIT_COUNT));
+                LongVector plane1 = LongVector.broadcast(LONGS, query[wordCount + wordIndex]);
+                lowSum1 = lowSum1.add(low.lanewise(XOR, plane1).lanewise(BIT_COUNT));
+                highSum1 = highSum1.add(high.lanewise(XOR, plane1).lanewise(BIT_COUNT));
+                LongVector plane2 = LongVector.broadcast(LONGS, query[2 * wordCount + wordIndex]);
+                lowSum2 = lowSum2.add(low.lanewise(XOR, plane2).lanewise(BIT_COUNT));
+                highSum2 = highSum2.add(high.lanewise(XOR, plane2).lanewise(BIT_COUNT));
+                LongVector plane3 = LongVector.broadcast(LONGS, query[3 * wordCount + wordIndex]);
+                lowSum3 = lowSum3.add(low.lanewise(XOR, plane3).lanewise(BIT_COUNT));
+                highSum3 = highSum3.add(high.lanewise(XOR, plane3).lanewise(BIT_COUNT));
             }
-            sum0.lanewise(LSHL, 3)
-                    .add(sum1.lanewise(LSHL, 2))
-                    .add(sum2.lanewise(LSHL, 1))
-                    .add(sum3)
+            lowSum0.lanewise(LSHL, 3)
+                    .add(lowSum1.lanewise(LSHL, 2))
+                    .add(lowSum2.lanewise(LSHL, 1))
+                    .add(lowSum3)
                     .intoArray(distances, position);
+            highSum0.lanewise(LSHL, 3)
+                    .add(highSum1.lanewise(LSHL, 2))
+                    .add(highSum2.lanewise(LSHL, 1))
+                    .add(highSum3)
+                    .intoArray(distances, position + halfCount);
         }
     }
 
