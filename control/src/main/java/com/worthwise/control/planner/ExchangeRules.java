@@ -100,8 +100,13 @@ final class ExchangeRules {
     private static Predicate<NodeLoad> createDataOutlierFilter(NodePool pool) {
         double meanChunkCount = pool.computeMean(node -> node.chunkCount);
         double meanBytes = pool.computeMean(node -> node.sizeBytes);
-        return node -> Math.abs((double) node.chunkCount - meanChunkCount) > DATA_TOLERANCE * meanChunkCount
-                || Math.abs((double) node.sizeBytes - meanBytes) > DATA_TOLERANCE * meanBytes;
+        return node -> {
+            double chunkDeviation = Math.abs((double) node.chunkCount - meanChunkCount);
+            // Bytes count only if the chunks deviate too, and not just the state of compaction.
+            return chunkDeviation > DATA_TOLERANCE * meanChunkCount
+                    || (chunkDeviation > DATA_TOLERANCE / 2 * meanChunkCount
+                            && Math.abs((double) node.sizeBytes - meanBytes) > DATA_TOLERANCE * meanBytes);
+        };
     }
 
     private void relieveOutliers(Measure measure, Predicate<NodeLoad> outlierFilter, double minGain) {

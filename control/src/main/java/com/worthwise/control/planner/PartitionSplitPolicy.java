@@ -49,9 +49,17 @@ final class PartitionSplitPolicy {
         // An import adds several chunks with each write, and edits add a fraction of one.
         double importChunksPerSecond = Math.max(MIN_IMPORT_CHUNKS_PER_SECOND, partition.writesPerSecond());
         return partition.descriptor().getTransitionsCount() > 0
+                // The replicas of a recent cut-over have no averages yet.
+                || partition.descriptorAgeMillis() < 2 * round.limits.loadWindowMillis()
                 || round.hasStepInPartition(partition.getPartitionId())
-                || (double) partition.measurePartition(ReplicaView::getAddedChunksPerSecond) > importChunksPerSecond
+                || (double) partition.measurePartition(PartitionSplitPolicy::getPeakGrowth) > importChunksPerSecond
                 || partition.replicas().values().stream().anyMatch(replica -> isOverloaded(replica, round.limits));
+    }
+
+    /** The higher average outlasts the write rate at the end of an import. */
+    private static long getPeakGrowth(ReplicaView replica) {
+        return Math.max(
+                replica.rates().addedChunksPerSecond(), replica.recentRates().addedChunksPerSecond());
     }
 
     private static boolean isOverloaded(ReplicaView replica, PlannerLimits limits) {

@@ -14,6 +14,9 @@ final class ShardSplitPolicy {
     /** The same for the first split of a workspace, which copies far less than any later round of splits. */
     private static final long FIRST_PROJECTION_SECONDS = 600;
 
+    /** Above the net growth from the edits that one loop can apply. */
+    private static final long MIN_IMPORT_CHUNKS_PER_SECOND = 4000;
+
     private static final double MIN_EARLY_SPLIT_FILL = 0.125;
     /** Below 1, so that the idle workspaces of a shard are divided too. */
     private static final double LOAD_SPLIT_WORK_SHARE = 0.9;
@@ -56,7 +59,7 @@ final class ShardSplitPolicy {
                     chunkCount + " chunks and " + addedChunksPerSecond
                             + " more a second will exceed shard.max_chunks"));
         }
-        boolean importing = addedCount > partChunkCount
+        boolean importing = addedCount > (double) (MIN_IMPORT_CHUNKS_PER_SECOND * projectionSeconds)
                 || measureSet(set, ReplicaView::pendingCount) > SplitRules.MIN_IMPORT_BACKLOG_CHUNKS;
         return measured ? proposeSplitByLoad(set, partCount, importing) : Optional.empty();
     }
@@ -93,12 +96,16 @@ final class ShardSplitPolicy {
 
     /**
      * If most loops are about as busy, the machines are the limit, and if only one replica is, its node is slow. More
-     * loops then gain nothing. An import saturates any cluster, so it must be concentrated on this shard.
+     * loops then gain nothing. An import saturates any cluster, which lengthens all wall times. So it must be
+     * concentrated on this shard, and not yet have two loops on each of the shard's nodes.
      */
     private boolean isLoopSaturated(ReplicaSet set, long loopMicrosPerSecond, boolean importing) {
         long limit = limits.maxBusyMicrosPerSecond();
         return loopMicrosPerSecond > Math.max(limit, (importing ? 4 : 2) * medianLoopMicrosPerSecond)
-                && set.allReplicasMatch(replica -> replica.getLoopMicrosPerSecond() > limit / 3);
+                && set.allReplicasMatch(replica -> replica.getLoopMicrosPerSecond() > limit / 3)
+                && (!importing
+                        || set.addresses().stream()
+                                .anyMatch(address -> pool.getLoad(address).getSiblingCount(set.load()) < 2));
     }
 
     private static long measureSet(ReplicaSet set, ToLongFunction<ReplicaView> measure) {

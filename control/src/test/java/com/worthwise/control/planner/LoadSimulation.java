@@ -222,7 +222,10 @@ final class LoadSimulation {
                         group.members(),
                         workload.computeBytes(Role.LOG, range)),
                 view.replicas(),
-                0,
+                view.replicas().values().stream()
+                        .mapToLong(ReplicaView::stateMillis)
+                        .min()
+                        .orElse(0),
                 workload.measureRange(
                         range,
                         population -> population == workload.large

@@ -165,7 +165,7 @@ class PlannerTest {
         PlannerHarness harness = PlannerHarness.createCluster(3, 6);
         harness.runUntilQuiet();
         harness.viewFilter = view ->
-                new PartitionView(view.descriptor(), view.group(), view.replicas(), 0, 3000, WORKSPACE_KEY, 3000);
+                new PartitionView(view.descriptor(), view.group(), view.replicas(), 60_000, 3000, WORKSPACE_KEY, 3000);
         assertThat(harness.planSteps())
                 .singleElement()
                 .isInstanceOfSatisfying(
@@ -186,7 +186,8 @@ class PlannerTest {
             view.replicas()
                     .replaceAll((_, replica) -> new ReplicaView(
                             replica.state(), 0, 500_000, 0, ReplicaRates.IDLE, ReplicaRates.IDLE, 0, 0));
-            return new PartitionView(view.descriptor(), view.group(), view.replicas(), 0, 3000, WORKSPACE_KEY, 3000);
+            return new PartitionView(
+                    view.descriptor(), view.group(), view.replicas(), 60_000, 3000, WORKSPACE_KEY, 3000);
         };
         assertThat(harness.planSteps()).isEmpty();
     }
@@ -243,6 +244,29 @@ class PlannerTest {
             };
             assertThat(harness.planSteps()).noneMatch(Step.StartSplit.class::isInstance);
         }
+    }
+
+    @Test
+    void stopsSplittingForAnImportOnceEachNodeHasTwoOfItsLoops() {
+        PlannerHarness harness = PlannerHarness.createCluster(4, 8);
+        IntStream.range(0, 3)
+                .forEach(index ->
+                        harness.requestSplit(Role.VECTOR, Keys.createDocumentKey(WORKSPACE_KEY, "page-" + index)));
+        harness.runUntilQuiet();
+        ReplicaRates rates = new ReplicaRates(800_000, 0, 7000);
+        harness.viewFilter = view -> {
+            view.descriptor().getShardsList().stream()
+                    .filter(shard -> KeyRanges.isOverlapping(shard.getRange(), Keys.getPrefixRange(WORKSPACE_KEY)))
+                    .flatMap(shard -> shard.getReplicasList().stream())
+                    .forEach(replica -> view.replicas()
+                            .compute(
+                                    replica.getReplicaId(),
+                                    (_, old) -> new ReplicaView(old.state(), 250_000, 0, 0, rates, rates, 20_000, 0)));
+            return view;
+        };
+        assertThat(harness.planSteps())
+                .extracting(step -> ((Step.StartSplit) step).store())
+                .containsExactlyInAnyOrder(Role.TEXT, Role.METADATA);
     }
 
     @Test
