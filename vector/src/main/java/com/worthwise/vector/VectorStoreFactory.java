@@ -43,7 +43,7 @@ import org.slf4j.LoggerFactory;
 /** The vector store of one node. Its replicas share one embedding scheduler and one index cache. Thread-safe. */
 public final class VectorStoreFactory implements StoreFactory {
     private static final double DEFAULT_HEAP_SHARE = 0.4;
-    private static final double CLUSTERING_CORE_SHARE = 0.25;
+    private static final double CLUSTERING_CORE_SHARE = 0.125;
     private static final int MAX_CANDIDATE_COUNT = 1 << 17;
 
     private final NodeEnvironment environment;
