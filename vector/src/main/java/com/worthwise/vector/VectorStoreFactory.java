@@ -43,6 +43,7 @@ import org.slf4j.LoggerFactory;
 /** The vector store of one node. Its replicas share one embedding scheduler and one index cache. Thread-safe. */
 public final class VectorStoreFactory implements StoreFactory {
     private static final double DEFAULT_HEAP_SHARE = 0.4;
+    private static final double MAX_ESSENTIAL_HEAP_SHARE = 0.6;
     private static final double CLUSTERING_CORE_SHARE = 0.125;
     private static final int MAX_CANDIDATE_COUNT = 1 << 17;
 
@@ -68,11 +69,16 @@ public final class VectorStoreFactory implements StoreFactory {
                 settings.get(VectorSettings.OWNER_TIMEOUT),
                 metrics);
         long cacheBytes = settings.get(VectorSettings.INDEX_CACHE_SIZE);
-        long defaultCacheBytes =
-                (long) (DEFAULT_HEAP_SHARE * (double) Runtime.getRuntime().maxMemory());
+        double heapBytes = (double) Runtime.getRuntime().maxMemory();
+        IndexCache cache = cacheBytes > 0
+                ? new IndexCache(cacheBytes, cacheBytes, metrics)
+                : new IndexCache(
+                        (long) (DEFAULT_HEAP_SHARE * heapBytes),
+                        (long) (MAX_ESSENTIAL_HEAP_SHARE * heapBytes),
+                        metrics);
         search = new SearchContext(
                 codec,
-                new IndexCache(cacheBytes > 0 ? cacheBytes : defaultCacheBytes, metrics),
+                cache,
                 settings.get(VectorSettings.CACHE_THRESHOLD),
                 settings.get(VectorSettings.CLUSTERING_THRESHOLD),
                 environment.createWorkerPool(CLUSTERING_CORE_SHARE),

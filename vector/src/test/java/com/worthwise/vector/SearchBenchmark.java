@@ -100,7 +100,7 @@ public final class SearchBenchmark {
             }
             SearchContext context = new SearchContext(
                     codec,
-                    new IndexCache(cacheBytes, metrics),
+                    new IndexCache(cacheBytes, cacheBytes, metrics),
                     method.equals("scan") ? Integer.MAX_VALUE : 1,
                     Settings.DEFAULTS.get(VectorSettings.CLUSTERING_THRESHOLD),
                     loop,

@@ -34,6 +34,7 @@ public final class IndexCache {
     }
 
     private final long capacityBytes;
+    private final long maxEssentialBytes;
     private final VectorMetrics metrics;
 
     /** By tier, the least recently used first. */
@@ -45,7 +46,9 @@ public final class IndexCache {
     private long missCount;
     private long useCount;
 
-    public IndexCache(long capacityBytes, VectorMetrics metrics) {
+    /** Essential sign codes alone may exceed {@code capacityBytes}, up to {@code maxEssentialBytes}. */
+    public IndexCache(long capacityBytes, long maxEssentialBytes, VectorMetrics metrics) {
+        this.maxEssentialBytes = maxEssentialBytes;
         this.capacityBytes = capacityBytes;
         this.metrics = metrics;
     }
@@ -85,7 +88,7 @@ public final class IndexCache {
         if (!canReserve(tier, sizeBytes)) {
             return false;
         }
-        for (SequencedSet<Reservation> victims : reservations) {
+        for (SequencedSet<Reservation> victims : reservations.subList(0, Tier.ESSENTIAL_SIGN_CODES.ordinal())) {
             while (!hasFreeMemory(sizeBytes) && !victims.isEmpty()) {
                 Reservation victim = victims.getFirst();
                 releaseMemory(victim);
@@ -117,7 +120,8 @@ public final class IndexCache {
     }
 
     synchronized boolean canReserve(Tier tier, long sizeBytes) {
-        long availableBytes = capacityBytes - usedBytesByTier[Tier.ESSENTIAL_SIGN_CODES.ordinal()];
+        long limitBytes = tier == Tier.ESSENTIAL_SIGN_CODES ? maxEssentialBytes : capacityBytes;
+        long availableBytes = limitBytes - usedBytesByTier[Tier.ESSENTIAL_SIGN_CODES.ordinal()];
         return sizeBytes <= availableBytes - (tier == Tier.FULL_CODES ? usedBytesByTier[Tier.SIGN_CODES.ordinal()] : 0);
     }
 
