@@ -106,6 +106,11 @@ public record ClusterView(
             return Math.min(rates.addedChunksPerSecond(), getRecentAddedChunksPerSecond());
         }
 
+        /** Returns the higher average, which outlasts the writes and the busy time at the end of an import. */
+        public long getPeakAddedChunksPerSecond() {
+            return Math.max(rates.addedChunksPerSecond(), recentRates.addedChunksPerSecond());
+        }
+
         /** Returns 0 unless the replica serves, because a copy or a catch-up is no growth of the shard. */
         public long getRecentAddedChunksPerSecond() {
             return state == StoreReplicaStatus.State.SERVING ? recentRates.addedChunksPerSecond() : 0;

@@ -52,14 +52,8 @@ final class PartitionSplitPolicy {
                 // The replicas of a recent cut-over have no averages yet.
                 || partition.descriptorAgeMillis() < 2 * round.limits.loadWindowMillis()
                 || round.hasStepInPartition(partition.getPartitionId())
-                || (double) partition.measurePartition(PartitionSplitPolicy::getPeakGrowth) > importChunksPerSecond
+                || (double) partition.measurePartition(ReplicaView::getPeakAddedChunksPerSecond) > importChunksPerSecond
                 || partition.replicas().values().stream().anyMatch(replica -> isOverloaded(replica, round.limits));
-    }
-
-    /** The higher average outlasts the write rate at the end of an import. */
-    private static long getPeakGrowth(ReplicaView replica) {
-        return Math.max(
-                replica.rates().addedChunksPerSecond(), replica.recentRates().addedChunksPerSecond());
     }
 
     private static boolean isOverloaded(ReplicaView replica, PlannerLimits limits) {

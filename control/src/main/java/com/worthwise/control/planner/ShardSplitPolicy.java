@@ -59,7 +59,7 @@ final class ShardSplitPolicy {
                     chunkCount + " chunks and " + addedChunksPerSecond
                             + " more a second will exceed shard.max_chunks"));
         }
-        boolean importing = addedCount > (double) (MIN_IMPORT_CHUNKS_PER_SECOND * projectionSeconds)
+        boolean importing = measureSet(set, ReplicaView::getPeakAddedChunksPerSecond) > MIN_IMPORT_CHUNKS_PER_SECOND
                 || measureSet(set, ReplicaView::pendingCount) > SplitRules.MIN_IMPORT_BACKLOG_CHUNKS;
         return measured ? proposeSplitByLoad(set, partCount, importing) : Optional.empty();
     }
