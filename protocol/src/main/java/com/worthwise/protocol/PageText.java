@@ -4,13 +4,14 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.google.protobuf.ByteString;
+import java.lang.ref.Cleaner;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The compressed text of one document. Reading a chunk decompresses at most two blocks, and a thread caches its last one,
- * so read chunks in text order. For use by one thread.
+ * so read chunks in text order. Thread-safe.
  *
  * <pre>
  * page = text length (4 bytes) | end offset of each block within the blocks (4 bytes each) | blocks
@@ -24,6 +25,7 @@ public final class PageText {
     private static final int HASH_LOG = 12;
 
     private static final int MAX_FRAME_BYTES = (int) Zstd.compressBound(BLOCK_BYTES);
+    private static final Cleaner CLEANER = Cleaner.create();
     private static final ThreadLocal<ThreadState> THREAD_STATE = ThreadLocal.withInitial(ThreadState::new);
 
     private final ByteString page;
@@ -44,6 +46,12 @@ public final class PageText {
         Object blockCacheKey;
 
         int blockIndex;
+
+        /** The contexts hold native memory, which must be freed when an idle worker thread ends. */
+        ThreadState() {
+            CLEANER.register(this, compressor::close);
+            CLEANER.register(this, decompressor::close);
+        }
     }
 
     public PageText(ByteString page) {
