@@ -41,8 +41,8 @@ or slow searches from 26% to about 11% (20 s after the gateways restarted, withi
 A shard of 2 million chunks scans about 19% of its sign codes and takes about 7 ms, mostly in `computeQueryDistances`.
 The 15.7-million-chunk workspace therefore has 8% of the searches and takes about three quarters of the vector
 machines' CPU. This failed the first peak run, and `hot-split` at full size. Each shard searches until its own best 64
-entries have converged, although it contributes only one or two of the best 10. A smaller sample for each shard, or a
-score threshold from the gateway, was not tried.
+entries have converged, although it contributes only one or two of the best 10. Later work nearly halved this cost:
+see [vector-scan-cost.md](vector-scan-cost.md).
 
 ### Splits and placement ignore the cost of searches
 

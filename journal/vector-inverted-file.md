@@ -1,7 +1,7 @@
 # When to stop probing
 
 Reference text, a million chunks, 768 dimensions, queries of 4 to 30 words. Recall and counts are exact; times are from
-a busy machine.
+a busy machine. [vector-scan-cost.md](vector-scan-cost.md) continues this entry, and replaces its stop rule.
 
 ## Wrong guess
 
