@@ -38,6 +38,21 @@ class FollowerBacklogTest {
     }
 
     @Test
+    void keepsUpWithAnOwnerThatFallsFurtherBehindAnImport() {
+        owner.feedPaused = true;
+        owner.handle.getLoop().scheduleRepeatedly(Duration.ofMillis(5), owner::applyOneChange);
+        for (int round = 0; round < 60; round++) {
+            importSmallWorkspaces("round" + round + "-", 200);
+            cluster.runFor(100);
+        }
+        assertThat(owner.getMeter("chunks.embedded")).isGreaterThan(9000);
+        assertThat(follower.getMeter("chunks.pulled")).isGreaterThan(0.8 * owner.getMeter("chunks.embedded"));
+        // The substitute also has to embed the workspaces that wait for the owner's feed.
+        owner.node.kill();
+        cluster.assertConverged();
+    }
+
+    @Test
     void pullsEveryVectorOfAnOwnerWhoseEmbedderIsStalled() {
         follower.feedPaused = true;
         cluster.importDocuments("large", 5000, 8);

@@ -137,6 +137,9 @@ final class VectorPuller {
         private final int requestedCount;
         private boolean ownerActive;
 
+        /** The highest applied version among the answering peers that embed, or -1. */
+        private long ownerVersion = -1;
+
         Pull(PullQueue origin, List<PendingChunk> chunks) {
             this.origin = origin;
             this.chunks = chunks;
@@ -170,6 +173,9 @@ final class VectorPuller {
                 if (response != null) {
                     answeredPeers.add(peer);
                     ownerActive |= peer.recordProgress(response, firstVersion);
+                    if (response.getEmbedding()) {
+                        ownerVersion = Math.max(ownerVersion, response.getAppliedVersion());
+                    }
                     storeResponse(response);
                 }
                 askNextSource();
@@ -223,7 +229,6 @@ final class VectorPuller {
                 }
             }
             if (!quarantinedChunks.isEmpty()) {
-                pendingSet.finishCommit();
                 replica.getLoop().schedule(QUARANTINE_RETRY_DELAY, () -> router.accept(quarantinedChunks));
             }
             if (origin.blocked) {
@@ -231,7 +236,11 @@ final class VectorPuller {
                 origin.pullLimit =
                         Math.max(MAX_UNPRODUCTIVE_PULL_COUNT, MAX_PULL_COUNT * resolvedCount / requestedCount);
             }
+            if (!answeredPeers.isEmpty()) {
+                pendingSet.setOwnerVersion(ownerVersion < 0 || peers.isEmbedding() ? Long.MAX_VALUE : ownerVersion);
+            }
             blockWorkspaces(retriedChunks);
+            pendingSet.finishCommit();
             if (retriedChunks.isEmpty() || getNowMillis() - startMillis >= RETRY_DELAY.toMillis()) {
                 releasePull(retriedChunks);
             } else {
@@ -247,7 +256,7 @@ final class VectorPuller {
             long nowMillis = getNowMillis();
             workspaceKeys.forEach(workspaceKey -> pendingSet.blockWorkspace(workspaceKey, nowMillis));
             // A first miss is common just ahead of the owner's progress, so only a repeated one evicts.
-            if (origin.blocked && ownerActive) {
+            if (origin.blocked && ownerVersion >= 0 && !peers.isEmbedding()) {
                 pendingSet.evictWorkspaces(workspaceKeys, nowMillis);
             }
         }

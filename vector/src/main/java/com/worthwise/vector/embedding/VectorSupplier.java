@@ -114,6 +114,7 @@ public final class VectorSupplier {
         List<PendingChunk> withdrawnChunks = new ArrayList<>();
         if (taskGeneration != peers.getGeneration()) {
             taskGeneration = peers.getGeneration();
+            pendingSet.setOwnerVersion(Long.MAX_VALUE);
             // A task in flight stays submitted, which makes a new owner wait for its vector.
             submittedTasks
                     .values()

@@ -64,8 +64,7 @@ public final class PendingSet {
     private final VectorMetrics metrics;
     private final Map<ByteString, WorkspaceBacklog> backlogs = new ConcurrentHashMap<>();
     private final Set<WorkspaceBacklog> changedBacklogs = new LinkedHashSet<>();
-    private final LinkedHashSet<WorkspaceBacklog> refillQueue = new LinkedHashSet<>();
-    private final LinkedHashSet<WorkspaceBacklog> blockedRefillQueue = new LinkedHashSet<>();
+    private final RefillQueue refillQueue;
     private final Map<ByteString, Integer> untrackedAdditions = new LinkedHashMap<>();
     private List<PendingChunk> admittedChunks = new ArrayList<>();
     private long pendingCount;
@@ -82,6 +81,7 @@ public final class PendingSet {
         this.listener = listener;
         this.metrics = metrics;
         budget = new ResidentBudget(capacity);
+        refillQueue = new RefillQueue(budget);
     }
 
     /** Rebuilds the spilled table and the memory state from the pending table. */
@@ -179,7 +179,7 @@ public final class PendingSet {
         if (previousSpilledRow != null) {
             removeSpilledRow(backlog, previousSpilledRow, mutations);
         }
-        if (backlog != null && (resident || (backlog.spilledCount == 0 && budget.hasCapacity(backlog)))) {
+        if (backlog != null && (resident || mayAdmitDocument(backlog, document))) {
             admitChunks(backlog, document, resident ? addedCount : document.chunks.size());
             if (addedCount > 0 && change.change().hasPageText()) {
                 document.extractTexts(change.change());
@@ -188,6 +188,9 @@ public final class PendingSet {
             spillDocument(backlog, document, mutations);
             if (backlog == null) {
                 untrackedAdditions.merge(workspaceKey, addedCount, Integer::sum);
+            } else if (backlog.spilledCount == document.chunks.size()) {
+                refillQueue.deferWorkspace(
+                        backlog, previousSpilledRow == null ? document.version : document.age.version());
             }
         }
     }
@@ -227,7 +230,15 @@ public final class PendingSet {
     public void blockWorkspace(ByteString workspaceKey, long nowMillis) {
         WorkspaceBacklog backlog = getBacklog(workspaceKey);
         budget.blockWorkspace(backlog, nowMillis);
-        queueRefill(backlog);
+        refillQueue.updateWorkspace(backlog);
+    }
+
+    /**
+     * Records the applied version of the replica that embeds for this one, or {@link Long#MAX_VALUE} if there is none.
+     * The next {@link #finishCommit} refills the workspaces that waited for it.
+     */
+    public void setOwnerVersion(long version) {
+        refillQueue.setOwnerVersion(version);
     }
 
     public boolean isWorkspaceBlocked(ByteString workspaceKey) {
@@ -248,7 +259,9 @@ public final class PendingSet {
             if (nowMillis < backlog.evictableSinceMillis) {
                 continue;
             }
+            long minVersion = Long.MAX_VALUE;
             for (PendingDocument document : List.copyOf(backlog.residentDocuments.values())) {
+                minVersion = Math.min(minVersion, document.version);
                 if (document.chunks.stream().noneMatch(chunk -> chunk.quarantined || listener.isSubmitted(chunk))) {
                     cancelChunks(backlog, document);
                     metrics.evictedChunks.increment(document.chunks.size());
@@ -257,6 +270,7 @@ public final class PendingSet {
                 }
             }
             budget.recordEviction(backlog);
+            refillQueue.deferWorkspace(backlog, minVersion);
             changedBacklogs.add(backlog);
         }
         database.write(mutations);
@@ -412,23 +426,12 @@ public final class PendingSet {
     private void publishChanges() {
         for (WorkspaceBacklog backlog : changedBacklogs) {
             backlog.publishAge();
-            queueRefill(backlog);
+            refillQueue.updateWorkspace(backlog);
             if (backlog.pendingCount == 0) {
                 backlogs.remove(backlog.key);
             }
         }
         changedBacklogs.clear();
-    }
-
-    /** Leaves {@code backlog} in the one refill queue that fits its state, or in none if nothing is spilled. */
-    private void queueRefill(WorkspaceBacklog backlog) {
-        if (backlog.spilledCount == 0) {
-            refillQueue.remove(backlog);
-            blockedRefillQueue.remove(backlog);
-        } else {
-            (backlog.blocked ? refillQueue : blockedRefillQueue).remove(backlog);
-            (backlog.blocked ? blockedRefillQueue : refillQueue).add(backlog);
-        }
     }
 
     /** Tracks the next untracked workspaces in key order, as far as there is capacity. */
@@ -458,11 +461,8 @@ public final class PendingSet {
     private void refillWorkspaces() {
         // One write for all workspaces, because a cursor that follows a write has to drain the write-back buffer.
         WriteBatch mutations = new WriteBatch();
-        while (!blockedRefillQueue.isEmpty() && !budget.isFull() && !budget.isBlockedShareFull()) {
-            refillWorkspace(blockedRefillQueue.removeFirst(), mutations);
-        }
-        while (!refillQueue.isEmpty() && !budget.isFull()) {
-            refillWorkspace(refillQueue.removeFirst(), mutations);
+        for (WorkspaceBacklog next = refillQueue.pollWorkspace(); next != null; next = refillQueue.pollWorkspace()) {
+            refillWorkspace(next, mutations);
         }
         if (!mutations.getMutations().isEmpty()) {
             database.write(mutations);
@@ -487,6 +487,12 @@ public final class PendingSet {
             }
         }
         backlog.publishAge();
+    }
+
+    private boolean mayAdmitDocument(WorkspaceBacklog backlog, PendingDocument document) {
+        return backlog.spilledCount == 0
+                && budget.hasCapacity(backlog)
+                && !(budget.isBlockedShareFull() && refillQueue.isAheadOfOwner(document.version));
     }
 
     private @Nullable PendingDocument readDocument(ByteString key) {

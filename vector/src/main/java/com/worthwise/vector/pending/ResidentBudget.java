@@ -56,6 +56,15 @@ final class ResidentBudget {
         backlog.maxShare = 1;
     }
 
+    void resetWorkspace(WorkspaceBacklog backlog) {
+        setBlocked(backlog, false);
+        backlog.maxShare = MAX_WORKSPACE_SHARE;
+    }
+
+    boolean isEmpty() {
+        return activeCount == 0;
+    }
+
     boolean isFull() {
         return activeCount >= capacity.getAsInt();
     }

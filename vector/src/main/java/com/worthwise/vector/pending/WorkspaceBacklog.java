@@ -24,6 +24,9 @@ final class WorkspaceBacklog {
     /** While {@link #blocked}: the monotonic time from which the workspace may be evicted. */
     long evictableSinceMillis;
 
+    /** The version that the owner has to apply before a refill, or 0. Only {@link RefillQueue} may change it. */
+    long awaitedVersion;
+
     long pendingCount;
     long spilledCount;
 
