@@ -77,6 +77,8 @@ so that tail cannot be dropped. Share of the best 10 within a fixed share of the
   from the database. There were 0.04 second scans for each search at `top_k` 10, and 0.22 at 50. We had also expected a
   much shorter scan. That was wrong: the best result is almost as often in a far cluster as the tenth (0.990 of either
   found at 16 and 18%), so the sample stays at 256.
+- **A sample of at least four times the candidates.** With a fixed 256, recall at `top_k` 200 fell to 0.962, and to 0.954
+  on fake-embedded real text. It is now 0.971 and 0.973, for 25 to 37% more codes (300 queries).
 - **Two streams in the scan kernel** take a code from memory in 10.8 instead of 12.3 ns. Only touching each cache line
   takes 7.5 to 9.1. Four streams took 10.0, but need more registers than AVX2 has. Three query planes took 10.8 and add
   error. Touching a list before scanning it gained nothing.

@@ -96,7 +96,7 @@ public final class CodeIndex {
 
     /** Returns the entries that pass {@code filter} and may be among the {@code resultCount} nearest to {@code query}. */
     public Shortlist findCandidates(QueryVector query, int resultCount, IntPredicate filter) {
-        int sampleCount = clustering == null ? resultCount : Math.max(resultCount, StopRule.MIN_SAMPLE_COUNT);
+        int sampleCount = clustering == null ? resultCount : StopRule.computeSampleCount(resultCount);
         CandidateCollector collector = new CandidateCollector(query, resultCount, sampleCount, filter);
         // The clusters come first: unclustered entries in the sample would hide that it has not converged.
         boolean allListsScanned = clustering == null

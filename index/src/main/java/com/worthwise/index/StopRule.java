@@ -10,7 +10,10 @@ import java.util.Queue;
  */
 final class StopRule {
     /** The fewest best entries by which convergence is judged, since a handful would be too small a sample. */
-    static final int MIN_SAMPLE_COUNT = 256;
+    private static final int MIN_SAMPLE_COUNT = 256;
+
+    /** The end of the sample converges last, so the results must lie well before it. */
+    private static final int SAMPLE_COUNT_PER_RESULT = 4;
 
     /** The share of the best entries that the second half of the probes may have added, near the end of the index. */
     private static final double MAX_RECENT_SHARE = 0.13;
@@ -24,6 +27,10 @@ final class StopRule {
     private static final int CHECKS_PER_DOUBLING = 6;
 
     private final Queue<long[]> earlierSamples = new ArrayDeque<>();
+
+    static int computeSampleCount(int resultCount) {
+        return Math.clamp((long) SAMPLE_COUNT_PER_RESULT * resultCount, MIN_SAMPLE_COUNT, Integer.MAX_VALUE);
+    }
 
     static int computeNextProbeCount(int probeCount) {
         return probeCount + Math.max(1, probeCount / GROWTH_DIVISOR);
