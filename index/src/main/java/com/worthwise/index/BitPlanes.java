@@ -31,12 +31,13 @@ record BitPlanes(long[] words, int planeCount, float scale) {
         int halfRange = 1 << (FIXED_POINT_BITS - 1);
         float stepsPerUnit =
                 maxMagnitudeBits == 0 ? 0 : 0.9999f * (float) halfRange / Float.intBitsToFloat(maxMagnitudeBits);
-        int[] steps = new int[values.length];
+        EncodingBuffers buffers = EncodingBuffers.getBuffers(values.length);
+        int[] steps = buffers.steps();
         for (int index = 0; index < steps.length; index++) {
             steps[index] = (int) (values[index] * stepsPerUnit + (float) halfRange);
         }
         int shift = FIXED_POINT_BITS - planeCount;
-        byte[] levels = new byte[steps.length];
+        byte[] levels = buffers.levels();
         for (int index = 0; index < steps.length; index++) {
             levels[index] = (byte) (steps[index] >> shift);
         }

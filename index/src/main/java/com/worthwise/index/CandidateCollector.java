@@ -26,6 +26,11 @@ final class CandidateCollector {
 
     private static final int DISTANCE_SHIFT = ID_BITS + FINGERPRINT_BITS;
 
+    // A thread has one collector at a time.
+    private static final ThreadLocal<LongArrayList> CONTENDER_BUFFER = ThreadLocal.withInitial(LongArrayList::new);
+    private static final ThreadLocal<LongArrayList> RESERVE_BUFFER = ThreadLocal.withInitial(LongArrayList::new);
+    private static final int MAX_REUSED_CAPACITY = 32_768;
+
     private final QueryVector query;
     private final int resultCount;
     private final int sampleCount;
@@ -37,10 +42,10 @@ final class CandidateCollector {
     private long[] best = {};
 
     /** Entries that may be better than the last of {@link #best}. The filter has not seen them. */
-    private final LongArrayList contenders = new LongArrayList();
+    private final LongArrayList contenders = reuseBuffer(CONTENDER_BUFFER);
 
     /** Entries that are worse than the last of {@link #best}, but were within the margin. */
-    private final LongArrayList reserve = new LongArrayList();
+    private final LongArrayList reserve = reuseBuffer(RESERVE_BUFFER);
 
     private long maxContenderDistance = Long.MAX_VALUE;
     private long maxReserveDistance = Long.MAX_VALUE;
@@ -151,6 +156,13 @@ final class CandidateCollector {
         if (best.length == sampleCount) {
             maxContenderDistance = getDistance(best[sampleCount - 1]);
         }
+    }
+
+    private static LongArrayList reuseBuffer(ThreadLocal<LongArrayList> holder) {
+        LongArrayList buffer = holder.get();
+        buffer.clear();
+        buffer.trim(MAX_REUSED_CAPACITY);
+        return buffer;
     }
 
     /** Moves the distinct {@code candidates} to the front in ascending order, and returns their number. */

@@ -47,10 +47,13 @@ final class Rotation {
         return dimensions / Integer.lowestOneBit(dimensions / SEGMENT_ALIGNMENT);
     }
 
-    /** Returns the rotation of {@code vector}, which is first padded with zeros. */
+    /** Returns the rotation of {@code vector} padded with zeros. The thread's next call overwrites the result. */
     float[] rotateVector(float[] vector) {
-        float[] source = Arrays.copyOf(vector, dimensions);
-        float[] target = new float[dimensions];
+        EncodingBuffers buffers = EncodingBuffers.getBuffers(dimensions);
+        float[] source = buffers.firstValues();
+        float[] target = buffers.secondValues();
+        System.arraycopy(vector, 0, source, 0, vector.length);
+        Arrays.fill(source, vector.length, dimensions, 0);
         for (int round = 0; round < permutations.length; round++) {
             int[] permutation = permutations[round];
             float[] multiplier = multipliers[round];
