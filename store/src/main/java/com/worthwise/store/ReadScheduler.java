@@ -34,10 +34,14 @@ final class ReadScheduler implements ReadAdmission {
     private final Map<ReadCost, ReadQueue> queuesByCost = new EnumMap<>(ReadCost.class);
     private final AtomicInteger readCount = new AtomicInteger();
 
+    /** A peer that catches up requests many thousands of rows at once, which must leave cores for searches. */
+    private final Executor peerReadExecutor;
+
     ReadScheduler(StoreContext context, ReplicaRegistry registry) {
         this.context = context;
         this.registry = registry;
         NodeEnvironment environment = context.environment();
+        peerReadExecutor = environment.createWorkerPool(0.375);
         maxReadCount = environment.getSettings().get(StoreSettings.MAX_QUEUED_READS);
         for (ReadCost cost : ReadCost.values()) {
             Executor executor = switch (cost) {
@@ -76,7 +80,7 @@ final class ReadScheduler implements ReadAdmission {
             StoreReplica replica = registry.getReplica(replicaId);
             S store = getStore(replica, storeClass);
             acquireSlot();
-            context.environment().getWorkerExecutor().execute(() -> runRead(replica, () -> read.apply(store), result));
+            peerReadExecutor.execute(() -> runRead(replica, () -> read.apply(store), result));
         } catch (RpcException e) {
             result.completeExceptionally(e);
         }
