@@ -30,9 +30,10 @@ final class ReplicaSelector {
     private static final long PROBE_INTERVAL_MILLIS = 500;
     private static final long AVOIDANCE_MILLIS = 60_000;
     private static final long SLOW_START_MILLIS = 20_000;
+    private static final long MIN_SLOW_START_OUTAGE_MILLIS = 1000;
 
-    /** A shorter silence, such as a garbage collection, needs no slow start. */
-    private static final long MIN_OUTAGE_MILLIS = 1000;
+    /** A shorter silence can be a garbage collection. */
+    private static final long MIN_OUTAGE_MILLIS = 500;
 
     /** Replicas and shards are replaced over time. The state is a hint, so a full map is simply cleared. */
     private static final int MAX_ENTRY_COUNT = 65_536;
@@ -53,6 +54,10 @@ final class ReplicaSelector {
         volatile long silenceStartMillis;
         volatile long slowStartEndMillis = Long.MIN_VALUE;
         private double readCredit;
+
+        boolean isSilentFor(long durationMillis, long nowMillis) {
+            return silent && nowMillis - silenceStartMillis >= durationMillis;
+        }
 
         /** Returns true for {@code share} of the calls. */
         synchronized boolean tryAcquireRead(double share) {
@@ -84,12 +89,15 @@ final class ReplicaSelector {
         long nowMillis = clock.getMonotonicMillis();
         List<Replica> ordered = new ArrayList<>(replicaCount);
         int healthyCount = 0;
+        int availableCount = 0;
         for (int offset = 0; offset < replicaCount; offset++) {
             Replica replica = shard.getReplicas(Math.floorMod(rotation + shard.getShardId() + offset, replicaCount));
             if (isReplicaAvoided(replica, nowMillis) || isNodeAvoided(replica, nowMillis, healthyCount == 0)) {
-                ordered.add(replica);
+                // A node that is silent for a garbage collection is still better than one that is down.
+                ordered.add(isInOutage(replica) ? ordered.size() : availableCount++, replica);
             } else {
                 ordered.add(healthyCount++, replica);
+                availableCount++;
             }
         }
         return ordered;
@@ -98,11 +106,15 @@ final class ReplicaSelector {
     void recordResponse(Replica replica) {
         NodeState node = getNode(replica.getAddress());
         long nowMillis = clock.getMonotonicMillis();
-        if (node.silent && nowMillis - node.silenceStartMillis >= MIN_OUTAGE_MILLIS) {
+        if (node.isSilentFor(MIN_SLOW_START_OUTAGE_MILLIS, nowMillis)) {
             node.slowStartEndMillis = nowMillis + SLOW_START_MILLIS;
         }
         node.lastResponseMillis = nowMillis;
         node.silent = false;
+    }
+
+    boolean isInOutage(Replica replica) {
+        return getNode(replica.getAddress()).isSilentFor(MIN_OUTAGE_MILLIS, clock.getMonotonicMillis());
     }
 
     boolean isInSlowStart(Replica replica) {

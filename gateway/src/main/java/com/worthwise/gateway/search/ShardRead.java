@@ -30,9 +30,6 @@ final class ShardRead<Q extends MessageLite, R extends MessageLite> {
     /** A responsive node gets this many hedge delays before a budgeted hedge, or one during its slow start. */
     private static final int SLOW_READ_DELAY_COUNT = 4;
 
-    /** A read from a node that has answered nothing for this long is hedged even without budget. */
-    private static final long MAX_SILENCE_MILLIS = 500;
-
     private static final long DESCRIPTOR_REFRESH_MILLIS = 250;
 
     private final ShardPlan plan;
@@ -258,19 +255,16 @@ final class ShardRead<Q extends MessageLite, R extends MessageLite> {
             return true;
         }
         boolean due = !responsive || (!request.longRunning() && nowMillis - startMillis >= delayCount * delayMillis);
-        boolean hedged = due && (selector.tryAcquireHedge(!responsive) || (!responsive && hasLongSilence(nowMillis)));
+        boolean hedged = due && (selector.tryAcquireHedge(!responsive) || (!responsive && isWaitingForOutage()));
         if (hedged) {
             context.metrics().countEvent(GatewayMetrics.Event.HEDGED_READ);
         }
         return hedged;
     }
 
-    private boolean hasLongSilence(long nowMillis) {
-        long sinceMillis = nowMillis - MAX_SILENCE_MILLIS;
-        return replicas.stream()
-                .anyMatch(attempts -> attempts.running
-                        && attempts.sentMillis <= sinceMillis
-                        && !selector.hasRespondedSince(attempts.replica, sinceMillis));
+    /** A read that waits for a node in an outage is hedged even without budget. */
+    private boolean isWaitingForOutage() {
+        return replicas.stream().anyMatch(attempts -> attempts.running && selector.isInOutage(attempts.replica));
     }
 
     private synchronized boolean hasResponse() {

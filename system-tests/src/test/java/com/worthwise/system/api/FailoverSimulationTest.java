@@ -74,6 +74,19 @@ class FailoverSimulationTest {
         assertThat(delayedResponseCount).isGreaterThan(SEARCHES_PER_SECOND / 4);
     }
 
+    /** The short pauses stand for garbage collections, whose hedges exhaust the budget. */
+    @Test
+    void shortPausesOfTheRemainingReplicaDegradeNoSearch() {
+        startCluster(1);
+        api.cluster.pauseNode("vector-1");
+        measureLatencies(1);
+        for (int startMillis = 0; startMillis < 5000; startMillis += 200) {
+            api.simulation.schedule(Duration.ofMillis(startMillis), () -> api.cluster.pauseNode("vector-2"));
+            api.simulation.schedule(Duration.ofMillis(startMillis + 120), () -> api.cluster.resumeNode("vector-2"));
+        }
+        assertThat(measureLatencies(5)).allMatch(millis -> millis <= 200);
+    }
+
     private void startCluster(long seed) {
         api = new SimulatedApi(seed, Map.of());
         workspaces = IntStream.range(0, 50)
