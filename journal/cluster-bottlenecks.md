@@ -53,7 +53,7 @@ see [vector-scan-cost.md](vector-scan-cost.md).
 - On 14 vector machines, three held two of its 16 replicas and shed searches, while one held none and was 90% idle.
   Adding machines and draining those three took two attempts, because the first put two on one machine again.
 
-Replicas should report the time that their reads take, and both rules should use it.
+[placement-by-load.md](placement-by-load.md) has the later fix, and that of the isolation and the status.
 
 ### A follower cannot keep up with a deep backlog
 
