@@ -34,6 +34,13 @@ At 25,000 edits/s, a machine that was the first choice for a shard used 4 to 6 c
 a workspace that spans shards now alternate. For the generator that owns the large workspace, this alone lowered failed
 or slow searches from 26% to about 11% (20 s after the gateways restarted, within one run).
 
+### A follower could not keep up with a deep backlog
+
+The first load of 105 million chunks put the large workspace and thousands of small ones into one vector shard. After 5
+minutes its split had not cut over, and the follower had 15 million pending chunks against the owner's 9 million. The load
+was stopped, and repeated after splitting the workspace in advance. [vector-follower-backlog.md](vector-follower-backlog.md)
+has the cause and the fix, which was measured on one machine.
+
 ## Open
 
 ### A search costs time in proportion to the workspace
@@ -54,15 +61,6 @@ see [vector-scan-cost.md](vector-scan-cost.md).
   Adding machines and draining those three took two attempts, because the first put two on one machine again.
 
 [placement-by-load.md](placement-by-load.md) has the later fix, and that of the isolation and the status.
-
-### A follower cannot keep up with a deep backlog
-
-The first load of 105 million chunks put the large workspace and thousands of small ones into one vector shard. The
-owner embedded 22,000 to 47,000 chunks a second, but the follower and the targets of the split pulled only 5,000 to
-9,000 each, with their loops 20% busy. After 5 minutes the split had not cut over, and the follower had 15 million
-pending chunks against the owner's 9 million. The load was stopped, and repeated after splitting the workspace in
-advance. The cause is not established. The profile shows many retried misses, and the owner's feed was behind the
-follower's, so requests for chunks that the owner had not seen may have filled the pull window.
 
 ### A split under an import takes minutes
 
