@@ -1,7 +1,7 @@
 # CPU of the vector write path
 
 The goals were 20,000 imported chunks a second for each core (50 µs a chunk), and under 25 µs of a replica's loop for each edit, so
-that one shard can take 20,000 edits a second. The second is met and the first is not.
+that one shard can take 20,000 edits a second. The first is not met. The second is met at 10,000 edits a second.
 
 Figures are single runs of `all=3` on 12 pinned cores of a shared machine, from async-profiler. "After" includes the changes to the
 write-back buffer and the page files that were made at the same time.
