@@ -1,5 +1,7 @@
 # Blob files, garbage and compaction
 
+RocksDB's blob files, which this entry tunes, were later replaced: see [storage-blob-files](storage-blob-files.md).
+
 ## Problem
 
 The target is 4,000 bytes of disk for each chunk. At 2 million chunks, after two minutes at 2,500 edits/s, a cluster had

@@ -49,12 +49,24 @@ does not invalidate it, and it helps when memory is plentiful. It gains nothing 
 The feed read the page of every patch from a blob file, for stores that already had it: 16 µs for an edit in the cluster.
 A store that is at its barrier now asks the log to omit it.
 
+## Logging only changed chunks
+
+A prototype (`352c085`) encoded three edits for each page of a 400,000-chunk reference corpus in three ways. It ran alone in
+one thread, alternating three times; it has no log and no stores.
+
+| Encoding | µs for an edit | Logged bytes for an edit | Stored bytes for a page |
+|---|---|---|---|
+| Whole pages | 30; 26; 26 | 2,090 | 2,519 |
+| Each chunk compressed by itself | 13; 14; 14 | 618 | 3,561 |
+| A whole page and one patch, with a new page once the patch holds 30% | 12; 13; 16 | 838 | 2,696 |
+
+Separate chunks would add 640 bytes of disk for each chunk and miss the target. A patch did better than we had guessed: we
+estimate that it would save 60 µs for an edit in the cluster and half of the disk writes. But the gateway does not know the
+previous version, so the leader would have to receive plain text and compress it, and a change would no longer be a whole
+document, on which the feed, the state copy and verification rely. It is the most promising step that is not built.
+
 ## Estimated, not built
 
-- **Logging and feeding only changed chunks.** An edit carries 2,058 bytes of compressed text, and its 1.06 new chunks
-  would be about 500. But the gateway does not know the previous version, so it would need a read before each write, or
-  the log would have to decompress. Chunks would be compressed one by one, and 1 KiB blocks reached only 0.57 with a
-  dictionary: about 800 more bytes of disk for each chunk over five copies.
 - **One feed call for each node and interval.** A replica polls 25 times a second. With 36 replicas that is 0.6 calls for
   an edit at 1,500 edits/s, but 0.04 at 25,000. Sending a request and handling the wait took about 23 µs for an edit at
   the lower rate, so little is left to gain at the peak. It would lower the fixed cost of a lightly loaded node.
