@@ -47,8 +47,20 @@ After the limits, some requests still took over 10 s. We guessed that Netty's 16
 number, which did not help. `/proc/net/tcp` still showed up to 3,443 connections in the accept queue. The epoll listener stops far
 earlier unless `respectMaybeMoreData` is off. `AcceptBurstTest` times out without that.
 
+## A thread for keepalives
+
+Keepalives shared the starved network threads, and leaders changed in both overloaded runs whose logs we read. They and the
+confirmations of reads now have their own connection and thread.
+
+Three nodes on 4 pinned cores of a shared machine, with `bench --size 100000 --rate 1500,12000,1500 --warmup 10s --duration 15s` on 8
+others. One run of each build; they differ only in two method IDs. At 12,000 edits/s and 2,880 searches/s offered:
+
+| Keepalives on | Leader changes | Edits/s | Searches/s | 429 | 503 | `partial` | 504 | Client timed out or had no free connection | Ack p99 |
+|---|---|---|---|---|---|---|---|---|---|
+| The shared threads | 3 | 2,602 | 1,364 | 125,999 | 5,315 | 2,492 | 1,055 | 31,428 | 8.0 s |
+| Their own thread | 0 | 3,522 | 1,497 | 132,775 | 170 | 1,406 | 56 | 16,119 | 2.7 s |
+
 ## Open
 
-- **Elections under overload.** Keepalives share the starved network threads, and leaders changed in the logs of both overloaded runs that we
-  read. That is the likely source of the 504s, 0.2% and 2% of the writes offered. A thread of their own for keepalives is the next step.
-- Between 7% and 14% of the searches offered ended as 503 or `partial` instead of 429, and ack p99 was 3.9 to 4.6 s.
+In that run, 3.6% of the searches offered still ended as 503 or `partial`, and 0.03% of the writes as 504, instead of 429. We did
+not find out why there were 504s without an election.
