@@ -30,7 +30,13 @@ final class ProcessCommands {
     ProcessCommands(Path directory, ClusterLayout layout) {
         this.directory = directory;
         this.layout = layout;
-        resources = NodeResources.measureMachine(layout.listActiveNodes().size());
+        List<ClusterLayout.Node> nodes = layout.listActiveNodes();
+        resources = NodeResources.measureMachine(nodes.size(), (int)
+                nodes.stream().filter(ProcessCommands::hasVectorRole).count());
+    }
+
+    private static boolean hasVectorRole(ClusterLayout.Node node) {
+        return node.roles().contains("vector");
     }
 
     static Path resolveDataDirectory(Path directory, String name) {
@@ -50,11 +56,10 @@ final class ProcessCommands {
 
     /** Returns the command of the named process, after writing its configuration file. */
     Command prepareCommand(String name) {
-        List<String> javaOptions = resources.computeJavaOptions();
         if (name.equals(LocalCluster.EMBEDDER_NAME)) {
             // One embedder serves every node, so it gets more than a node's share.
             return new Command(
-                    NodeResources.measureMachine(4).computeJavaOptions(),
+                    NodeResources.measureMachine(4).computeJavaOptions(false),
                     EMBEDDER_MAIN_CLASS,
                     List.of(
                             "--listen",
@@ -64,6 +69,8 @@ final class ProcessCommands {
                                     .getOrDefault("embedder.dimensions", "768")
                                     .strip()));
         }
+        ClusterLayout.Node node = layout.findNode(name);
+        List<String> javaOptions = resources.computeJavaOptions(hasVectorRole(node));
         javaOptions.addAll(layout.javaOptions());
         Arrays.stream(Objects.requireNonNullElse(System.getenv("WORTHWISE_JAVA_OPTIONS"), "")
                         .split("\\s+"))
@@ -72,7 +79,6 @@ final class ProcessCommands {
         // Settings can hold keys, which a command line would show to every user of the machine.
         Path configFile = directory.resolve("config").resolve(name + ".properties");
         StateFiles.writeText(configFile, formatSettings());
-        ClusterLayout.Node node = layout.findNode(name);
         List<String> arguments = new ArrayList<>(List.of("node", "--name", name, "--failure-domain", name));
         arguments.addAll(List.of("--roles", String.join(",", node.roles())));
         arguments.addAll(

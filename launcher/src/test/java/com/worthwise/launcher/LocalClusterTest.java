@@ -50,10 +50,17 @@ final class LocalClusterTest {
 
     @Test
     void dividesMemoryAmongNodes() {
-        NodeResources resources = new NodeResources(100_000L << 20, 32, 100);
-        assertThat(resources.computeJavaOptions())
+        NodeResources resources = new NodeResources(100_000L << 20, 32, 100, 30);
+        assertThat(resources.computeJavaOptions(true))
                 .contains("-Xmx300m", "-XX:ActiveProcessorCount=2", "--add-modules=jdk.incubator.vector");
         assertThat(resources.computeStorageMemory()).isEqualTo("200MiB");
+    }
+
+    @Test
+    void givesVectorNodesTheHeapThatOtherRolesDoNotNeed() {
+        NodeResources resources = new NodeResources(100_000L << 20, 32, 10, 2);
+        assertThat(resources.computeJavaOptions(false)).contains("-Xmx2048m");
+        assertThat(resources.computeJavaOptions(true)).contains("-Xmx" + (30_000 - 8 * 2048) / 2 + "m");
     }
 
     @Test
