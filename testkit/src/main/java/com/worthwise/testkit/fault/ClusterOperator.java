@@ -5,6 +5,7 @@ import com.worthwise.client.model.Operation;
 import com.worthwise.testkit.history.ApiConnection;
 import com.worthwise.testkit.history.ApiConnection.Reply;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -32,7 +33,7 @@ public final class ClusterOperator {
     public ClusterOperator(TestCluster cluster) {
         this.cluster = cluster;
         gateways = cluster.createConnection();
-        embedders = cluster.createEmbedderConnections();
+        embedders = new ArrayList<>(cluster.createEmbedderConnections());
     }
 
     public Reply sendRequest(String method, String uri, @Nullable Object body) {
@@ -106,6 +107,14 @@ public final class ClusterOperator {
     /** Sets fields of the configuration of each fake embedder's document pool. */
     public void configureEmbedder(Map<String, ?> fields) {
         callEmbedders("PUT", "/config", Map.of("documents", fields));
+    }
+
+    /** Stops calling the fake embedders that do not answer now, because they were lost with their machines. */
+    public void removeLostEmbedders() {
+        embedders.removeIf(embedder ->
+                cluster.runOnLoop(embedder.getLoop(), () -> embedder.sendRequest("GET", "/stats", null))
+                                .status()
+                        != 200);
     }
 
     public long getEmbeddedChunkCount() {

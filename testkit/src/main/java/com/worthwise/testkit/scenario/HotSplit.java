@@ -134,6 +134,9 @@ final class HotSplit implements Scenario {
     /** Under load the count has a margin for reordered edits, so one more split, without writes, checks it exactly. */
     private static void checkEmbeddedChunks(
             ScenarioRun run, String workspaceId, long bulkChunkCount, long editedChunkCount) {
+        if (run.options.externalFaults) {
+            run.operator.removeLostEmbedders();
+        }
         long embeddedCount = run.operator.getEmbeddedChunkCount();
         run.recordFigure("written_chunk_count", bulkChunkCount + editedChunkCount);
         run.recordFigure("embedded_chunk_count", embeddedCount);
