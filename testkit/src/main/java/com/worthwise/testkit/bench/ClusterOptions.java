@@ -51,6 +51,12 @@ public final class ClusterOptions {
             description = "A setting of the temporary cluster.")
     private Map<String, String> settings = new LinkedHashMap<>();
 
+    @Option(
+            names = "--pre-touch",
+            description =
+                    "Commit the heaps of the temporary cluster, and 4 GiB of this process, at start. It shortens garbage collections in virtual machines.")
+    private boolean preTouch;
+
     @Option(names = "--dimensions", paramLabel = "N", description = "Dimensions of the cluster's vectors.")
     int dimensions = BenchmarkSetup.REFERENCE_DIMENSIONS;
 
@@ -94,6 +100,8 @@ public final class ClusterOptions {
                     "give --dimensions instead of --set " + EmbedderSettings.DIMENSIONS.key());
         }
         return ClusterSpec.parseNodes(Objects.requireNonNullElse(nodes, defaultNodes))
+                // Off by default, because it takes 30% of the memory at once. See journal/hot-split-latency.md.
+                .withJavaOptions(preTouch ? List.of("-XX:InitialRAMPercentage=100", "-XX:+AlwaysPreTouch") : List.of())
                 .withSettings(defaultSettings)
                 .withSettings(settings)
                 .withSetting(EmbedderSettings.DIMENSIONS.key(), Integer.toString(dimensions));
