@@ -69,7 +69,4 @@ with 1,800 edits/s and 435 searches/s, from 35 s after its import, one run each 
 waited for the lock: a search with `min_version` queued for the write lock behind the planner's read lock, and all others
 behind it. The planner now copies its entries and computes without a lock, and such a search waits only if the queue
 holds its version. One run then had 394 ms, at a load average of 66, which is still above the limit of 200 ms. The cause
-of the rest is unknown.
-
-Planning uses one thread. Several would shorten the time after an import or a restart in which searches scan
-unclustered codes.
+of the rest is in [hot-split-latency.md](hot-split-latency.md).
