@@ -67,7 +67,7 @@ by what the present test can detect.
 | `hot-split --external-faults` | Skips embedders that no longer answer | As strict, unless a live embedder misses that one request. It still fails if none is left |
 | `PlannerTest`, hot shard and isolation | Loop time replaces requests; descriptors are 60 s old | As strict. Without that age, the test that expects no isolation could pass for the wrong reason |
 | `PlannerLoadTest`, doubling | Checks the balance of log data only from 3 nodes to 6 | Weaker, and not restored. A workspace's log is indivisible, so the bound cannot hold on 8 or 12 nodes, but nothing else checks the log's balance there |
-| `splitsAShardIntoSeveralPartsWithOneCopy` | Allows a repair between two attempts | Right when the owner is killed. But it also allowed further attempts without a fault |
+| `splitsAShardIntoSeveralPartsWithOneCopy` | Allows a repair between two attempts | Right when the owner is killed. But it also allowed further attempts without a fault, and now requires exactly one there |
 
 ## Gaps left open
 

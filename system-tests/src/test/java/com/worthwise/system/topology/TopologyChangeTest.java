@@ -175,6 +175,9 @@ class TopologyChangeTest {
                                 .noneMatch(shard -> shard.shardId().equals(source.shardId())));
         // The loss of a target aborts the split, and a repair of the source precedes the second attempt.
         assertThat(List.of(targetCounts.getFirst(), targetCounts.getLast())).allMatch(count -> count >= 4);
+        if (!killsOwner) {
+            assertThat(targetCounts).hasSize(1);
+        }
         loaded.checkPromises();
     }
 
