@@ -50,9 +50,10 @@ final class BlobCollector {
 
     /**
      * Packs files until the garbage is at most {@code maxGarbageRatio} of the live bytes. The rows that {@code files}
-     * were marked from must be durable, or a crash would bring back references to discarded values.
+     * were marked from must be durable, or a crash would bring back references to discarded values. Returns the
+     * live bytes of the files that it rewrote for their garbage.
      */
-    void sweepFiles(List<LiveBlobs> files, double maxGarbageRatio) {
+    long sweepFiles(List<LiveBlobs> files, double maxGarbageRatio) {
         Set<LiveBlobs> selectedFiles = selectFiles(files, maxGarbageRatio);
         long targetBytes = log.getTargetFileBytes();
         List<LiveBlobs> group = new ArrayList<>();
@@ -66,6 +67,7 @@ final class BlobCollector {
             }
         }
         packGroup(group, selectedFiles);
+        return selectedFiles.stream().mapToLong(LiveBlobs::getLiveBytes).sum();
     }
 
     /** Prefers old files at equal cost, because the values of a recent one are likely to be replaced soon. */

@@ -7,7 +7,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -20,22 +19,18 @@ import org.jspecify.annotations.Nullable;
  * the references, and repeats both if the set was replaced meanwhile. The monitor serializes writes.
  */
 final class BlobDatabase implements Database {
-    private static final double MAX_GARBAGE_RATIO = 0.15;
     private static final double MAX_GARBAGE_RATIO_AFTER_COMPACTION = 0.02;
     /** A collection is due after writes of this share of the files' size. A flush starts it a quarter earlier. */
     private static final double COLLECTION_INTERVAL_RATIO = 0.16;
     /** The size that a deleted value is assumed to have. */
     private static final int TYPICAL_VALUE_BYTES = 2048;
-    /** All replicas of a log node flush at once, and their collections would saturate the disk together. */
-    private static final int MAX_RUNNING_COLLECTION_COUNT = 2;
-
-    private static final AtomicInteger RUNNING_COLLECTION_COUNT = new AtomicInteger();
 
     private final Database delegate;
     private final Path root;
     private final BlobLog log;
     private final BlobCollector collector;
     private final Executor executor;
+    private final CollectionBudget budget;
     private final long minCollectionIntervalBytes;
     private final Semaphore collectionPermit = new Semaphore(1);
     private final AtomicLong changedBytes = new AtomicLong();
@@ -49,11 +44,13 @@ final class BlobDatabase implements Database {
             Path root,
             BlobLog log,
             Executor executor,
+            CollectionBudget budget,
             long minCollectionIntervalBytes) {
         this.delegate = delegate;
         this.root = root;
         this.log = log;
         this.executor = executor;
+        this.budget = budget;
         this.minCollectionIntervalBytes = minCollectionIntervalBytes;
         collector = new BlobCollector(
                 log, tables.stream().filter(BlobReader::hasBlobs).toList());
@@ -123,14 +120,14 @@ final class BlobDatabase implements Database {
                         : replaceValues(batch, log.appendValues(values).iterator()));
         changedBytes.addAndGet(byteCount);
         if (byteCount > 0 && tryReserveCollection(1)) {
-            runInBackground(() -> beginCollection(MAX_GARBAGE_RATIO).run());
+            runInBackground(() -> beginCollection(budget.getGarbageRatio()).run());
         }
     }
 
     @Override
     public void flush() {
         if (tryReserveCollection(0.75)) {
-            runInBackground(beginCollection(MAX_GARBAGE_RATIO));
+            runInBackground(beginCollection(budget.getGarbageRatio()));
         } else {
             delegate.flush();
         }
@@ -147,7 +144,7 @@ final class BlobDatabase implements Database {
     public void compactRange(Table table, byte[] startKey, byte[] endKey) {
         if (BlobReader.hasBlobs(table)) {
             collectionPermit.acquireUninterruptibly();
-            RUNNING_COLLECTION_COUNT.incrementAndGet();
+            budget.beginCollection();
             beginCollection(MAX_GARBAGE_RATIO_AFTER_COMPACTION).run();
         }
         delegate.compactRange(table, startKey, endKey);
@@ -221,16 +218,15 @@ final class BlobDatabase implements Database {
 
     /** Takes the permit if a collection is due. While enough others are running, it must be overdue. */
     private boolean tryReserveCollection(double intervalShare) {
-        boolean busy = RUNNING_COLLECTION_COUNT.get() >= MAX_RUNNING_COLLECTION_COUNT;
-        if (!isCollectionDue(busy ? 2 : intervalShare) || !collectionPermit.tryAcquire()) {
+        if (!isCollectionDue(budget.isBusy() ? 2 : intervalShare) || !collectionPermit.tryAcquire()) {
             return false;
         }
-        RUNNING_COLLECTION_COUNT.incrementAndGet();
+        budget.beginCollection();
         return true;
     }
 
-    private void endCollection() {
-        RUNNING_COLLECTION_COUNT.decrementAndGet();
+    private void endCollection(long copiedBytes) {
+        budget.endCollection(copiedBytes);
         collectionPermit.release();
     }
 
@@ -247,10 +243,11 @@ final class BlobDatabase implements Database {
         try {
             snapshot = createDurableSnapshot();
         } catch (RuntimeException e) {
-            endCollection();
+            endCollection(0);
             throw e;
         }
         return () -> {
+            long copiedBytes = 0;
             try {
                 List<LiveBlobs> files;
                 try (snapshot) {
@@ -258,13 +255,13 @@ final class BlobDatabase implements Database {
                 }
                 // After a failed replacement the directory can differ from the open files, until it is opened again.
                 if (failure == null) {
-                    collector.sweepFiles(files, maxGarbageRatio);
+                    copiedBytes = collector.sweepFiles(files, maxGarbageRatio);
                 }
             } catch (DiskException e) {
                 failure = e;
                 throw e;
             } finally {
-                endCollection();
+                endCollection(copiedBytes);
             }
         };
     }

@@ -46,6 +46,7 @@ public final class LocalDisk implements Disk {
     private final File rootFile;
     private final long rocksMemoryBytes;
     private final RowMemory rowMemory;
+    private final CollectionBudget collectionBudget = new CollectionBudget(System::nanoTime);
     private @Nullable RocksResources rocksResources;
 
     /** All databases share {@code memoryBytes} for the row caches, the memtables and the block cache. */
@@ -126,6 +127,7 @@ public final class LocalDisk implements Disk {
                     root,
                     log,
                     EXECUTOR,
+                    collectionBudget,
                     MIN_COLLECTION_INTERVAL_BYTES);
         } catch (DiskException e) {
             log.directory.close();

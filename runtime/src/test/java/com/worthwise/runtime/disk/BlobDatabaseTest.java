@@ -191,7 +191,14 @@ class BlobDatabaseTest {
             syncCount.incrementAndGet();
         });
         Database cachedRows = new CachingDatabase(rows, TABLES, new RowMemory(1 << 16, 1 << 20), 4096, executor);
-        return new BlobDatabase(cachedRows, TABLES, root, log, executor, COLLECTION_INTERVAL_BYTES);
+        return new BlobDatabase(
+                cachedRows,
+                TABLES,
+                root,
+                log,
+                executor,
+                new CollectionBudget(System::nanoTime),
+                COLLECTION_INTERVAL_BYTES);
     }
 
     private Map<Path, byte[]> readFiles() throws IOException {
