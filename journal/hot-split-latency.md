@@ -21,6 +21,7 @@ the storage changed between the runs too, so the profiles say more about each fi
 | `4757804`, fewer clustering threads, `MaxGCPauseMillis=20` | 12 | 0.03 | 1,000 | no | 56 | 1,088 |
 | With two clusters for each entry | 24 | 0.085 | 2,000 | no | 59 | 732 |
 | The same with `-Xms3g -XX:+AlwaysPreTouch` | 24 | 0.085 | 2,000 | no | 45 | 404 |
+| `c071e0b`, pre-touched heaps that grow from `-Xms2g` | 12 | 0.03 | 1,000 | yes | 44 | 2,077 |
 
 Twelve cores were saturated whenever a split began.
 
@@ -40,11 +41,11 @@ the codes into pages did not remove them. The log had the answer: `User=0.01s Sy
 a second for each gigabyte that it touches first, and G1 evacuates into untouched regions. A pause goal of 20 ms made it
 worse, with many more pauses of 100 ms. The heap no longer shrinks. With pre-touched heaps, no node paused for over 72 ms
 after the first 40 s. That takes 30% of the memory at start, so it is the option `--pre-touch` and not the default. The
-initial heap must suffice: growing a pre-touched heap paused the generator for 3.7 s.
+initial heap must suffice: growing a pre-touched heap paused the generator for 3.7 and 7.6 s in the last two runs, so the option fixes every size.
 
 **Reranking from the database.** Without full codes, reads by key were 58% of a search, and each shard repeats them. A
 memtable filter removed the quarter of that which probed memtables. At scale 0.085 the sign codes filled most of the cache
-of a 3.4 GB heap, and eight shards took 9 cores at the last split. That was the only part of the last run with a p99 above
+of a 3.4 GB heap, and eight shards took 9 cores at the last split. That was the only part of the pre-touched run at that scale with a p99 above
 220 ms. A local cluster now gives its vector nodes the heap that the other roles do not need.
 
 ## Wrong guesses
