@@ -105,7 +105,10 @@ public final class NettyHttpClient implements HttpClient {
         connection.sendRequest(encodeRequest(request)).whenComplete((response, failure) -> {
             timeoutTask.cancel(false);
             activeCount.decrementAndGet();
-            if (closed || !connection.isReusable(maxIdleNanos)) {
+            // Without this bound, each thread would keep as many connections as it ever had in use.
+            boolean poolFull =
+                    idleConnections.size() >= Math.ceilDiv(maxConnectionCount, 2 * idleConnectionsByLoop.size());
+            if (closed || poolFull || !connection.isReusable(maxIdleNanos)) {
                 connection.close();
             } else {
                 idleConnections.addFirst(connection);
