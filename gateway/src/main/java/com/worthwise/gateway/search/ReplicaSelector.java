@@ -11,6 +11,7 @@ import com.worthwise.runtime.Clock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -19,9 +20,11 @@ import java.util.function.Supplier;
  * Orders the replicas of a shard for a read. Thread-safe.
  *
  * <p>A workspace keeps to one replica, so that each replica caches its share of the workspaces only. One that spans
- * vector shards alternates instead: every replica holds its index, and its searches cost the most. A replica that
- * refused or lagged is avoided until a probe finds it current, and a silent node until it answers again. Once per
- * {@link #PROBE_INTERVAL_MILLIS}, one read tries a silent node, and hedging protects that read.
+ * vector shards goes to the node with the fewest reads in flight instead: every replica holds its index, and each
+ * search waits for its slowest shard.
+ *
+ * <p>A replica that refused or lagged is avoided until a probe finds it current, and a silent node until it answers
+ * again. Once per {@link #PROBE_INTERVAL_MILLIS}, one read tries a silent node, and hedging protects that read.
  *
  * <p>A node that returns from an outage is behind the log, and after a restart its caches are empty and its code is not
  * compiled. So it gets a slow start: its share of the reads grows quadratically during {@link #SLOW_START_MILLIS}.
@@ -48,6 +51,7 @@ final class ReplicaSelector {
     private final AtomicInteger hedgeCredit = new AtomicInteger(MAX_HEDGE_CREDIT);
 
     private static final class NodeState {
+        final AtomicInteger inFlightReadCount = new AtomicInteger();
         volatile long lastResponseMillis = Long.MIN_VALUE;
         volatile boolean silent;
         volatile long nextProbeMillis;
@@ -91,7 +95,7 @@ final class ReplicaSelector {
         int healthyCount = 0;
         int availableCount = 0;
         for (int offset = 0; offset < replicaCount; offset++) {
-            Replica replica = shard.getReplicas(Math.floorMod(rotation + shard.getShardId() + offset, replicaCount));
+            Replica replica = getReplica(shard, rotation + offset);
             if (isReplicaAvoided(replica, nowMillis) || isNodeAvoided(replica, nowMillis, healthyCount == 0)) {
                 // A node that is silent for a garbage collection is still better than one that is down.
                 ordered.add(isInOutage(replica) ? ordered.size() : availableCount++, replica);
@@ -101,6 +105,14 @@ final class ReplicaSelector {
             }
         }
         return ordered;
+    }
+
+    /** Counts a read as in flight on the node of {@code replica} until {@code response} completes, and returns it. */
+    <R> CompletableFuture<R> trackRead(Replica replica, CompletableFuture<R> response) {
+        AtomicInteger count = getNode(replica.getAddress()).inFlightReadCount;
+        count.incrementAndGet();
+        response.whenComplete((_, _) -> count.decrementAndGet());
+        return response;
     }
 
     void recordResponse(Replica replica) {
@@ -185,10 +197,30 @@ final class ReplicaSelector {
     private int computeRotation(ShardDescriptor shard, ByteString workspaceKey) {
         if (shard.getStore() == Role.VECTOR
                 && !KeyRanges.containsRange(shard.getRange(), Keys.getPrefixRange(workspaceKey))) {
-            return getShard(shard).readCount.getAndIncrement();
+            return findLeastBusyRotation(shard);
         }
         // Shard ranges depend on the high bytes of the workspace's hash, so use its low bytes.
         return (workspaceKey.byteAt(6) & 0xFF) << 8 | (workspaceKey.byteAt(7) & 0xFF);
+    }
+
+    /** Equally busy nodes alternate. */
+    private int findLeastBusyRotation(ShardDescriptor shard) {
+        int firstRotation = getShard(shard).readCount.getAndIncrement();
+        int bestRotation = firstRotation;
+        int minReadCount = Integer.MAX_VALUE;
+        for (int offset = 0; offset < shard.getReplicasCount(); offset++) {
+            NodeState node = getNode(getReplica(shard, firstRotation + offset).getAddress());
+            int readCount = node.inFlightReadCount.get();
+            if (readCount < minReadCount) {
+                minReadCount = readCount;
+                bestRotation = firstRotation + offset;
+            }
+        }
+        return bestRotation;
+    }
+
+    private static Replica getReplica(ShardDescriptor shard, int rotation) {
+        return shard.getReplicas(Math.floorMod(rotation + shard.getShardId(), shard.getReplicasCount()));
     }
 
     private boolean isReplicaAvoided(Replica replica, long nowMillis) {

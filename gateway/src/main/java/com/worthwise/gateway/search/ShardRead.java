@@ -127,20 +127,20 @@ final class ShardRead<Q extends MessageLite, R extends MessageLite> {
                 .setMaxWaitMillis((int) Math.min(MAX_WAIT_MILLIS, remainingMillis / 2))
                 .setMaxQueueMillis((int) Math.max(MIN_QUEUE_MILLIS, remainingMillis / 2))
                 .build();
-        context.environment()
+        CompletableFuture<R> call = context.environment()
                 .getTransport()
                 .call(
                         attempts.replica.getAddress(),
                         request.method(),
                         request.createRequest().apply(target),
-                        Duration.ofMillis(remainingMillis))
-                .whenComplete((response, failure) -> {
-                    if (failure == null) {
-                        handleResponse(attempts, response);
-                    } else {
-                        handleFailure(attempts, RpcException.fromFailure(failure));
-                    }
-                });
+                        Duration.ofMillis(remainingMillis));
+        selector.trackRead(attempts.replica, call).whenComplete((response, failure) -> {
+            if (failure == null) {
+                handleResponse(attempts, response);
+            } else {
+                handleFailure(attempts, RpcException.fromFailure(failure));
+            }
+        });
     }
 
     private void handleResponse(Attempts attempts, R response) {

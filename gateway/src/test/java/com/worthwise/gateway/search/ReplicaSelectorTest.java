@@ -10,11 +10,19 @@ import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.ShardDescriptor;
 import com.worthwise.runtime.SystemClock;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ReplicaSelectorTest {
     private static final ByteString WORKSPACE_KEY = Keys.createWorkspaceKey("team");
+    private static final KeyRange UPPER_HALF = Keys.getPrefixRange(WORKSPACE_KEY).toBuilder()
+            .setStartKey(WORKSPACE_KEY.concat(ByteString.copyFromUtf8("x")))
+            .build();
+    private static final Replica REPLICA_A =
+            Replica.newBuilder().setReplicaId(1).setAddress("a").build();
+
+    private final ReplicaSelector selector = new ReplicaSelector(new SystemClock());
 
     @Test
     void keepsAWorkspaceInOneShardOnOneReplica() {
@@ -23,20 +31,27 @@ class ReplicaSelectorTest {
 
     @Test
     void spreadsAWorkspaceInSeveralVectorShardsOverTheReplicas() {
-        KeyRange upperHalf = Keys.getPrefixRange(WORKSPACE_KEY).toBuilder()
-                .setStartKey(WORKSPACE_KEY.concat(ByteString.copyFromUtf8("x")))
-                .build();
-        assertThat(listFirstChoices(upperHalf)).containsExactlyInAnyOrder("a", "b");
+        assertThat(listFirstChoices(UPPER_HALF)).containsExactlyInAnyOrder("a", "b");
     }
 
-    private static List<String> listFirstChoices(KeyRange range) {
+    @Test
+    void prefersTheNodeWithFewerReadsInFlightUntilTheySucceedOrFail() {
+        CompletableFuture<String> succeeding = selector.trackRead(REPLICA_A, new CompletableFuture<>());
+        CompletableFuture<String> failing = selector.trackRead(REPLICA_A, new CompletableFuture<>());
+        succeeding.complete("response");
+        assertThat(listFirstChoices(UPPER_HALF)).containsExactly("b");
+
+        failing.completeExceptionally(new IllegalStateException("timeout"));
+        assertThat(listFirstChoices(UPPER_HALF)).containsExactlyInAnyOrder("a", "b");
+    }
+
+    private List<String> listFirstChoices(KeyRange range) {
         ShardDescriptor shard = ShardDescriptor.newBuilder()
                 .setStore(Role.VECTOR)
                 .setRange(range)
-                .addReplicas(Replica.newBuilder().setReplicaId(1).setAddress("a"))
+                .addReplicas(REPLICA_A)
                 .addReplicas(Replica.newBuilder().setReplicaId(2).setAddress("b"))
                 .build();
-        ReplicaSelector selector = new ReplicaSelector(new SystemClock());
         return Stream.generate(() ->
                         selector.orderReplicas(shard, WORKSPACE_KEY).getFirst().getAddress())
                 .limit(4)
