@@ -8,10 +8,10 @@ import java.util.function.LongSupplier;
  */
 final class CollectionBudget {
     static final double MIN_GARBAGE_RATIO = 0.15;
-    static final double MAX_GARBAGE_RATIO = 0.5;
-    static final long BYTES_PER_SECOND = 96 << 20;
+    static final double MAX_GARBAGE_RATIO = 1.2;
+    static final long BYTES_PER_SECOND = 24 << 20;
 
-    private static final long MAX_EXCESS_BYTES = 20 * BYTES_PER_SECOND;
+    private static final long MAX_EXCESS_BYTES = 30 * BYTES_PER_SECOND;
     /** All replicas of a log node flush at once, and their collections would saturate the disk together. */
     private static final int MAX_RUNNING_COUNT = 2;
 

@@ -102,9 +102,11 @@ final class RocksResources {
                 .setWriteBufferSize(64 * MIB)
                 .setArenaBlockSize(MIB / 4)
                 .setMaxWriteBufferNumber(4)
+                // Keys are random, so each compaction of level 0 rewrites the whole next level.
+                .setLevel0FileNumCompactionTrigger(8)
                 .setLevel0SlowdownWritesTrigger(30)
                 .setLevel0StopWritesTrigger(50)
-                .setMaxBytesForLevelBase(128 * MIB);
+                .setMaxBytesForLevelBase(1024 * MIB);
         switch (layout) {
             case SMALL_VALUES, LARGE_VALUES -> tuneForPointReads(options, format);
             case QUEUE -> format.setBlockSize(4096);

@@ -13,7 +13,7 @@ class CollectionBudgetTest {
     void toleratesMoreGarbageOnlyWhileCopiesExceedTheBudget() {
         assertThat(copyForOneMinute(CollectionBudget.BYTES_PER_SECOND)).isEqualTo(CollectionBudget.MIN_GARBAGE_RATIO);
         assertThat(copyForOneMinute(3 * CollectionBudget.BYTES_PER_SECOND))
-                .isBetween(0.45, CollectionBudget.MAX_GARBAGE_RATIO);
+                .isBetween(0.9 * CollectionBudget.MAX_GARBAGE_RATIO, CollectionBudget.MAX_GARBAGE_RATIO);
         assertThat(copyForOneMinute(0)).isEqualTo(CollectionBudget.MIN_GARBAGE_RATIO);
     }
 
