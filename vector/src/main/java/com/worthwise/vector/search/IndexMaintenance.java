@@ -13,8 +13,11 @@ import java.util.concurrent.atomic.AtomicInteger;
  * freshness does not wait for the clustering pool. Thread-safe.
  */
 final class IndexMaintenance {
-    /** Each write lock stalls searches, so work collects for this long unless many entries are unclustered. */
-    private static final Duration INTERVAL = Duration.ofMillis(150);
+    /** Each write lock stalls searches, so changes collect for this long. */
+    private static final Duration QUEUE_INTERVAL = Duration.ofMillis(300);
+
+    /** The delay of clustering, unless many entries are unclustered. */
+    private static final Duration CLUSTERING_INTERVAL = Duration.ofSeconds(1);
 
     private final ReplicaHandle replica;
     private final Executor clusteringExecutor;
@@ -35,14 +38,14 @@ final class IndexMaintenance {
             return;
         }
         if (index.getQueuedCount() > 0 && claimFlag(queueScheduled)) {
-            scheduleTask(INTERVAL, this::applyQueue);
+            scheduleTask(QUEUE_INTERVAL, this::applyQueue);
         }
         WorkspaceIndex.Statistics statistics = index.getStatistics();
         if (statistics.clusteringDue() && claimFlag(clusteringScheduled)) {
             if (statistics.unclusteredCount() > statistics.entryCount() / 32) {
                 replica.runInBackground(this::startClustering);
             } else {
-                scheduleTask(INTERVAL, this::startClustering);
+                scheduleTask(CLUSTERING_INTERVAL, this::startClustering);
             }
         }
     }

@@ -25,7 +25,8 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,7 +58,8 @@ final class WorkspaceIndex {
     private final VectorCodec codec;
     private final Queue<QueuedChange> queuedChanges = new ConcurrentLinkedQueue<>();
     private final AtomicInteger queuedCount = new AtomicInteger();
-    private final ReentrantReadWriteLock lock = new ReentrantReadWriteLock(true);
+    /** Not reentrant. It wakes all waiting searches at once, where a ReentrantReadWriteLock lets each wake the next. */
+    private final ReadWriteLock lock = new StampedLock().asReadWriteLock();
 
     // Guarded by lock, or confined to the loading thread until loaded is set.
     private final CodeIndex codes;
@@ -294,11 +296,7 @@ final class WorkspaceIndex {
         if (!lock.writeLock().tryLock()) {
             return false;
         }
-        try {
-            runExclusively(() -> {});
-        } finally {
-            lock.writeLock().unlock();
-        }
+        runAndUnlock(() -> {});
         return true;
     }
 
@@ -314,6 +312,10 @@ final class WorkspaceIndex {
     /** Runs the queued changes and then {@code action} under the write lock. */
     private void runExclusively(Runnable action) {
         acquireWriteLock();
+        runAndUnlock(action);
+    }
+
+    private void runAndUnlock(Runnable action) {
         try {
             int count = queuedCount.get();
             for (int index = 0; index < count; index++) {
