@@ -57,3 +57,8 @@ with them was stopped during its warm-up.
 
 A restarted gateway degrades searches for over a second. It uses three cores for about 10 s, against 0.7 afterwards, and the
 generator gives it as many requests in flight as a warm one as soon as it listens. Only a load balancer can give it a slow start.
+
+At the peak, one machine has no headroom for a recovery. `bench --faults all --size small --rate 25000 --pre-touch` at `00993c6`, on
+32 cores, had 623 slow searches in the 20 s after a log node's pause. But the restart of a log node and both faults of a vector node
+each saturated the machine for 15 s or more, and a fifth of all searches failed or were slow. The generator then ran out of file
+descriptors before it printed its figures, probably through idle connections, which `7ed2067` bounds.

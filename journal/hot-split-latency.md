@@ -73,3 +73,7 @@ of a 3.4 GB heap, and eight shards took 9 cores at the last split. That was the 
 
 A delay of one load window before the planner splits a fresh shard for even data was tried, because those splits ran into
 the next import. Three cases of `PlannerPropertyTest` failed with it, and it was dropped.
+
+## Result
+
+At `00993c6`, on 32 idle cores and with `--pre-touch`, scale 0.085 passed with a search p99 of 64 ms. It is one run.

@@ -82,4 +82,17 @@ requests after an overload.
 
 The last run passed because its rate was lower, not because of a fix. The cores were saturated during the doubling even
 then: of the nodes' 9.6 cores, JIT compilation in six cold JVMs took 3.0, store reads 1.5, and copying and indexing about 1.1.
-Copies have a fixed rate limit and do not slow down on a saturated machine. Higher rates need a run with more cores.
+Copies have a fixed rate limit and do not slow down on a saturated machine.
+
+More cores did not help. On all 32, one run each, again with no wrong answer and no difference in `verify`:
+
+| Writes/s requested | Commit | Bytes off the mean: doubled, drained | Writes with 429, 504 | Search p99 | Verdict |
+|---|---|---|---|---|---|
+| 25,000, far more than the generator can send; `--pre-touch` | `00993c6` | 18%, 11% | 3,597, 638 | 3,089 ms | failed |
+| 3,000 | `7ed2067` | 15%, 7% | 2,667, 141 | 2,271 ms | failed |
+| 1,000 | `7ed2067` | 18%, 9% | 125, 0 | 2,026 ms | failed |
+
+Yet the same doubling and draining under `bench`, at 8,000 edits/s, had no failed request and a search p99 of 80 ms. The cause of
+the difference is not isolated. The scenario starts its traffic at the full rate, on nodes that have never served a search, at the
+moment when three more JVMs start, whereas `bench` ramps up first. It also sends exact searches, whose scans took at least 0.85 cores
+at 1,000 writes/s. The scenario was left as it is.

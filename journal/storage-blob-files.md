@@ -40,3 +40,21 @@ Size `small`, 18,000 edits/s, 45 s after a warm-up of 45 s, on an idle 32-core m
   commit halved the least interval between collections, which probably explains the disk.
 - A collection copies about 2.5 bytes for each byte written (estimated from the disk's throughput). That is the price of
   keeping garbage near a fifth of the pages.
+
+## The disk was the next limit
+
+With less CPU for an edit, size `medium` still failed at 25,000 edits/s, and we first blamed the CPU. On an idle machine the nodes
+used only 14 of 32 cores, a fifth of the time was I/O wait, and the disk stood at 600 to 850 MB/s: about 42 KB for an edit. On our
+virtual disk, one `dd` with `oflag=dsync` wrote a new file at 246 MB/s and overwrote it at 2.4 GB/s.
+
+| Build | Budget of a node's collections; most garbage | Offered edits/s | Result | Disk bytes for a chunk |
+|---|---|---|---|---|
+| `352c085` | none; 15% | 25,000 for 75 s | 31% errors; the overload also started a split | 4,440 |
+| `00993c6` | 96 MiB/s; 50% | 25,000, twice | 17,178 and 18,123 acked; 31% and 28% errors | 4,154; 4,092 |
+| `00993c6` | the same | 20,000, on a contended host | 15,181 acked; 24% errors | 4,175 |
+| Before `11627d8` | 24 MiB/s; 120% | 25,000 for 60 s | No error. Search p99 238 ms, and 338 in the large workspace | 5,065 |
+| `11627d8`, which also compacts half as often | the same | 25,000, stopped after 60 s | 13% of the searches slow or failed, with 7% steal time | |
+
+The runs of `00993c6` were on another machine than the rest. In the fourth row, the write-ahead logs and appended pages were 49% of
+the bytes written, compactions 29%, collections 14% and flushes 8%. So at this rate on one disk, the peak is bought with disk space.
+Reusing the files of collected pages, and [logging patches](storage-page-text.md#logging-only-changed-chunks), were not built.
