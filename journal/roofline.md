@@ -59,11 +59,28 @@ The first profile, at 6,000 edits/s and 1 million chunks, summed to 2,458 µs. T
 [threads-and-wake-ups](threads-and-wake-ups.md), [storage-row-cache](storage-row-cache.md),
 [vector-search-cache](vector-search-cache.md) and [gateway-cpu](gateway-cpu.md).
 
-The two changes of design with the most to gain are to store and replicate changed chunks instead of whole pages, which
-touches compression, apply, compaction and text reads at once, and an index whose cost does not grow in proportion to a large
-workspace. Neither is built.
+### After the blob files and the cheaper scan
 
-## Runs at size medium
+Size `medium`, 15 s, at 18,000 edits/s offered on 24 pinned cores, of which about 5% failed. The build had
+[our own blob files](storage-blob-files.md), but not yet [the cheaper scan](vector-scan-cost.md).
+
+| Part | µs for an edit | Of which |
+|---|---|---|
+| Workers | 335 | Vector searches 206, text reads 51, embedding 25 |
+| Network threads | 246 | Compression 47, writing responses 32 |
+| Event loops | 160 | Stores 87, log 70 |
+| Blob collection and buffer drains | 79 | |
+| Compaction | 22 | |
+| Collector, compiler, timer, index loading | 56 | |
+| **Sum** | **898** | |
+
+At `4086c40`, with the cheaper scan, reused buffers and a bandwidth budget for collections, a passing run at 20,000 edits/s took
+708 µs. That run was not profiled, and those changes were not measured apart. Nodes had allocated 185 to 260 KB for an edit, and G1
+had kept their heaps so small that it marked without a break (40 µs at 7,000 edits/s) until `GCTimeRatio=99`.
+
+The next step is [logging patches](storage-page-text.md#logging-only-changed-chunks), which would also halve the disk writes.
+
+## Runs of `01183f4` at size medium
 
 Both used `--nodes all=3` on the 32-core machine with 128 GiB, and the Parallel collector for the generator.
 

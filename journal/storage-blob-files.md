@@ -54,6 +54,7 @@ virtual disk, one `dd` with `oflag=dsync` wrote a new file at 246 MB/s and overw
 | `00993c6` | the same | 20,000, on a contended host | 15,181 acked; 24% errors | 4,175 |
 | Before `11627d8` | 24 MiB/s; 120% | 25,000 for 60 s | No error. Search p99 238 ms, and 338 in the large workspace | 5,065 |
 | `11627d8`, which also compacts half as often | the same | 25,000, stopped after 60 s | 13% of the searches slow or failed, with 7% steal time | |
+| `4086c40`, which takes the index's write lock less often | the same | 20,000, then 25,000 | Passing; then 1.1% errors in stalls of up to 3 s | 5,224; 5,578 |
 
 The runs of `00993c6` were on another machine than the rest. In the fourth row, the write-ahead logs and appended pages were 49% of
 the bytes written, compactions 29%, collections 14% and flushes 8%. So at this rate on one disk, the peak is bought with disk space.
