@@ -76,4 +76,5 @@ the next import. Three cases of `PlannerPropertyTest` failed with it, and it was
 
 ## Result
 
-At `00993c6`, on 32 idle cores and with `--pre-touch`, scale 0.085 passed with a search p99 of 64 ms. It is one run.
+At `00993c6`, on 32 idle cores and with `--pre-touch`, scale 0.085 passed with a search p99 of 64 ms and a recall of 0.964.
+A second run, at `4086c40`, passed with 67 ms.
