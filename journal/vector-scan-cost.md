@@ -104,4 +104,4 @@ instead of 1.1, and one of 8,000 took 0.20 instead of 0.09.
 - The flat scan and the threshold. At 100,000 chunks, clustering reads 40% of the codes.
 - Similarities in a narrow band. With a common component of weight 1.5 added to 300,000 chunks, recall at 10 and 50 is
   0.938 and 0.920 for a flat scan, was 0.937 and 0.919, and is now 0.929 and 0.907. A shortlist two to three times as
-  long gave 0.938 and 0.935. Centering the vectors was not tried.
+  long gave 0.938 and 0.935. [vector-narrow-band.md](vector-narrow-band.md) has the fix.

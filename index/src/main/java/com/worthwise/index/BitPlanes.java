@@ -58,6 +58,48 @@ record BitPlanes(long[] words, int planeCount, float scale) {
         return new BitPlanes(packLevels(levels, planeCount), planeCount, scale);
     }
 
+    static float computeSignCosine(long[] leftSigns, long[] rightSigns) {
+        int distance = 0;
+        for (int wordIndex = 0; wordIndex < leftSigns.length; wordIndex++) {
+            distance += Long.bitCount(leftSigns[wordIndex] ^ rightSigns[wordIndex]);
+        }
+        return 1 - 2f * (float) distance / (float) (leftSigns.length * Long.SIZE);
+    }
+
+    static float computeInnerProduct(float[] left, float[] right) {
+        float sum = 0;
+        for (int index = 0; index < left.length; index++) {
+            sum += left[index] * right[index];
+        }
+        return sum;
+    }
+
+    /** Returns the integer coordinates, normalized to unit length. */
+    float[] decodeUnitVector() {
+        int wordsPerPlane = getWordsPerPlane();
+        byte[] levels = EncodingBuffers.getBuffers(wordsPerPlane * Long.SIZE).levels();
+        for (int start = 0; start < levels.length; start += Long.BYTES) {
+            int group = start / Long.BYTES % Byte.SIZE;
+            long eightLevels = 0;
+            for (int wordIndex = start / Long.SIZE; wordIndex < words.length; wordIndex += wordsPerPlane) {
+                eightLevels = (eightLevels << 1) | ((words[wordIndex] >>> group) & LOWEST_BIT_OF_EACH_BYTE);
+            }
+            LONG_VIEW.set(levels, start, eightLevels);
+        }
+        float[] vector = new float[levels.length];
+        int squaredNorm = 0;
+        for (int index = 0; index < vector.length; index++) {
+            int value = 2 * Byte.toUnsignedInt(levels[index]) + 1 - (1 << planeCount);
+            squaredNorm += value * value;
+            vector[index] = (float) value;
+        }
+        float factor = (float) (1 / Math.sqrt(squaredNorm));
+        for (int index = 0; index < vector.length; index++) {
+            vector[index] *= factor;
+        }
+        return vector;
+    }
+
     int getWordsPerPlane() {
         return words.length / planeCount;
     }

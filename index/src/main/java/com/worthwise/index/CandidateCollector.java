@@ -31,7 +31,7 @@ final class CandidateCollector {
     private static final ThreadLocal<LongArrayList> RESERVE_BUFFER = ThreadLocal.withInitial(LongArrayList::new);
     private static final int MAX_REUSED_CAPACITY = 32_768;
 
-    private final QueryVector query;
+    private final SignEstimator query;
     private final int resultCount;
     private final int sampleCount;
     private final IntPredicate filter;
@@ -51,7 +51,7 @@ final class CandidateCollector {
     private long maxReserveDistance = Long.MAX_VALUE;
     private int scannedCount;
 
-    CandidateCollector(QueryVector query, int resultCount, int sampleCount, IntPredicate filter) {
+    CandidateCollector(SignEstimator query, int resultCount, int sampleCount, IntPredicate filter) {
         this.query = query;
         this.resultCount = resultCount;
         this.sampleCount = sampleCount;
@@ -63,9 +63,7 @@ final class CandidateCollector {
         if (distances.length < size) {
             distances = new long[Kernels.roundUpToGroup(Math.max(size, 2 * distances.length))];
         }
-        KernelSelection.getQueryKernels()
-                .computeQueryDistances(
-                        list.getCodes(), size, query.getCoarsePlanes().words(), distances);
+        query.computeDistances(list, distances);
         scannedCount += size;
         long maxDistance = Math.max(maxContenderDistance, maxReserveDistance);
         for (int position = findNearPosition(0, size, maxDistance);

@@ -1,5 +1,7 @@
 package com.worthwise.index;
 
+import static com.worthwise.index.BitPlanes.computeSignCosine;
+
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -88,8 +90,10 @@ final class CentroidRouter {
     float scoreSecondary(long[] signCode, int primaryId, int secondaryId) {
         long[] primarySigns = centroids.readSignCode(primaryId);
         long[] secondarySigns = centroids.readSignCode(secondaryId);
-        float weight = PROJECTION_WEIGHT * computeCosine(signCode, primarySigns);
-        return computeCosine(signCode, secondarySigns) - weight * computeCosine(primarySigns, secondarySigns) - weight;
+        float weight = PROJECTION_WEIGHT * computeSignCosine(signCode, primarySigns);
+        return computeSignCosine(signCode, secondarySigns)
+                - weight * computeSignCosine(primarySigns, secondarySigns)
+                - weight;
     }
 
     /** Recomputes the groups if enough centroids have changed. Call it between changes and lookups. */
@@ -160,14 +164,6 @@ final class CentroidRouter {
         groupIndexesByClusterId.set(clusterId, null);
     }
 
-    private static float computeCosine(long[] leftSigns, long[] rightSigns) {
-        int distance = 0;
-        for (int wordIndex = 0; wordIndex < leftSigns.length; wordIndex++) {
-            distance += Long.bitCount(leftSigns[wordIndex] ^ rightSigns[wordIndex]);
-        }
-        return 1 - 2f * (float) distance / (float) (leftSigns.length * Long.SIZE);
-    }
-
     private int[] getGroupIndexes(int clusterId) {
         return Objects.requireNonNull(groupIndexesByClusterId.get(clusterId));
     }
@@ -214,7 +210,7 @@ final class CentroidRouter {
          */
         int findSecondaryCluster(long[] signCode, int primaryId, @Nullable CodeList choices) {
             long[] primarySigns = centroids.readSignCode(primaryId);
-            float weight = PROJECTION_WEIGHT * computeCosine(signCode, primarySigns);
+            float weight = PROJECTION_WEIGHT * computeSignCosine(signCode, primarySigns);
             secondaryClusters.clearEntries();
             if (choices == null) {
                 nearestGroups.clearEntries();

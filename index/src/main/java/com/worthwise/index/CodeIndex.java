@@ -1,6 +1,7 @@
 package com.worthwise.index;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -20,14 +21,20 @@ public final class CodeIndex {
     private final VectorCodec codec;
     private final int clusteringThreshold;
     private final PostingLists lists;
+    private final @Nullable Centering centering;
     private final IntArrayList freeEntryIds = new IntArrayList();
     private int entryCount;
 
     /** Null until the index first reaches the clustering threshold, which most never do. */
     private @Nullable Clustering clustering;
 
-    /** Creates an empty index that clusters its entries once it has {@code clusteringThreshold} of them. */
-    public CodeIndex(VectorCodec codec, int clusteringThreshold) {
+    /**
+     * Creates an empty index that clusters its entries once it has {@code clusteringThreshold} of them.
+     *
+     * @param sampleCodes full codes of typical entries, or none. If they share a large component, the index removes it.
+     */
+    public CodeIndex(VectorCodec codec, int clusteringThreshold, List<byte[]> sampleCodes) {
+        centering = Centering.detectCommonDirection(codec, sampleCodes);
         this.codec = codec;
         this.clusteringThreshold = clusteringThreshold;
         lists = new PostingLists(codec.getWordsPerPlane());
@@ -53,10 +60,14 @@ public final class CodeIndex {
         return lists.getUnclusteredCount();
     }
 
-    /** Adds a result of {@link VectorCodec#readSignCode} and returns its ID. IDs are dense, and reused after removal. */
-    public int addEntry(long[] signCode) {
+    /** Adds the full code at {@code offset} and returns its entry ID. IDs are dense, and reused after removal. */
+    public int addEntry(byte[] code, int offset) {
         int entryId = freeEntryIds.isEmpty() ? entryCount : freeEntryIds.popInt();
-        lists.addEntry(entryId, signCode);
+        lists.addEntry(
+                entryId,
+                centering == null
+                        ? codec.readSignCode(code, offset)
+                        : centering.centerEntry(entryId, codec.readPlanes(code, offset)));
         if (++entryCount >= clusteringThreshold && clustering == null) {
             clustering = new Clustering(codec, lists);
         }
@@ -97,12 +108,15 @@ public final class CodeIndex {
     /** Returns the entries that pass {@code filter} and may be among the {@code resultCount} nearest to {@code query}. */
     public Shortlist findCandidates(QueryVector query, int resultCount, IntPredicate filter) {
         int sampleCount = clustering == null ? resultCount : StopRule.computeSampleCount(resultCount);
-        CandidateCollector collector = new CandidateCollector(query, resultCount, sampleCount, filter);
+        Centering.CenteredQuery centered = centering == null ? null : centering.centerQuery(query);
+        CoarseQuery coarseQuery = centered == null ? query.getCoarseQuery() : centered.getResidual();
+        CandidateCollector collector =
+                new CandidateCollector(centered == null ? coarseQuery : centered, resultCount, sampleCount, filter);
         // The clusters come first: unclustered entries in the sample would hide that it has not converged.
         boolean allListsScanned = clustering == null
                 || lists.getClusteredCount() == 0
                 || probeClusters(
-                        new ProbeOrder(query, clustering.getCentroids(), lists.getClusterIdCount()),
+                        new ProbeOrder(coarseQuery, clustering.getCentroids(), lists.getClusterIdCount()),
                         collector,
                         sampleCount);
         lists.getUnclusteredLists().forEach(collector::scanList);

@@ -10,8 +10,8 @@ final class ProbeOrder {
     private final int[] clusterIds;
     private final int tiedCount;
 
-    ProbeOrder(QueryVector query, CentroidCodes centroids, int clusterCount) {
-        VectorCodec.CodeScorer scorer = centroids.getCodec().createScorer(query.getCoarsePlanes());
+    ProbeOrder(CoarseQuery query, CentroidCodes centroids, int clusterCount) {
+        VectorCodec.CodeScorer scorer = centroids.getCodec().createScorer(query.getPlanes());
         int[] steps = new int[clusterCount];
         int[] nextRanks = new int[2 * STEPS_PER_UNIT + 2];
         for (int clusterId = 0; clusterId < clusterCount; clusterId++) {

@@ -1,44 +1,39 @@
 package com.worthwise.index;
 
-/** A query, prepared once for scoring full codes and sign codes. Immutable. */
+import org.jspecify.annotations.Nullable;
+
+/** A query, prepared once for scoring full codes and sign codes, on one thread. */
 public final class QueryVector {
+    private final VectorCodec codec;
+    private final BitPlanes planes;
     private final VectorCodec.CodeScorer scorer;
-    private final BitPlanes coarsePlanes;
-    private final long maxCoarseProduct;
-    private final float signScale;
-    private final float standardError;
+    private final CoarseQuery coarseQuery;
+    private VectorCodec.@Nullable CodeScorer refinementScorer;
 
-    QueryVector(VectorCodec.CodeScorer scorer, BitPlanes coarsePlanes) {
-        this.scorer = scorer;
-        this.coarsePlanes = coarsePlanes;
-        maxCoarseProduct = coarsePlanes.getMaxInnerProduct(1);
-        int dimensions = coarsePlanes.getWordsPerPlane() * Long.SIZE;
-        // After the rotation, the inner product of a unit vector with its own signs is close to sqrt(2 * d / pi).
-        signScale = coarsePlanes.scale() / (float) Math.sqrt(2 * dimensions / Math.PI);
-        standardError = (float) Math.sqrt((Math.PI / 2 - 1) / dimensions);
+    QueryVector(VectorCodec codec, BitPlanes planes, CoarseQuery coarseQuery) {
+        this.codec = codec;
+        this.planes = planes;
+        this.coarseQuery = coarseQuery;
+        scorer = codec.createScorer(planes);
     }
 
-    /** Returns the cosine similarity, from -1 to 1, to the vector whose code is at {@code offset}. */
-    public float scoreCode(byte[] code, int offset) {
-        return Math.clamp(scorer.scoreCode(code, offset), -1f, 1f);
+    /** Returns the cosine similarity, from -1 to 1, to the vector whose code is from {@code start} to {@code end}. */
+    public float scoreCode(byte[] code, int start, int end) {
+        float score = scorer.scoreCode(code, start);
+        if (end - start > codec.getCodeBytes()) {
+            if (refinementScorer == null) {
+                refinementScorer = codec.createRefinementScorer(planes);
+            }
+            score += refinementScorer.scoreCode(code, start + codec.getCodeBytes());
+        }
+        return Math.clamp(score, -1f, 1f);
     }
 
-    BitPlanes getCoarsePlanes() {
-        return coarsePlanes;
+    BitPlanes getPlanes() {
+        return planes;
     }
 
-    /** Returns the cosine similarity that a result of {@link Kernels#computeQueryDistances} suggests. */
-    float estimateScore(long distance) {
-        return (float) (maxCoarseProduct - 2 * distance) * signScale;
-    }
-
-    /** Returns the standard error of {@link #estimateScore}. */
-    float getStandardError() {
-        return standardError;
-    }
-
-    /** Returns the difference of distances that corresponds to {@code scoreDifference}. */
-    int convertToDistance(float scoreDifference) {
-        return signScale == 0 ? 0 : (int) (scoreDifference / (2 * signScale));
+    CoarseQuery getCoarseQuery() {
+        return coarseQuery;
     }
 }

@@ -7,14 +7,19 @@ import java.nio.ByteOrder;
 /**
  * Encodes vectors of one dimension count for cosine scoring. Immutable.
  *
- * <pre>code = bit planes of the rotated vector, the signs first | scale (float32), all little-endian</pre>
+ * <pre>
+ * plain code   = bit planes of the rotated vector, the signs first | scale (float32), all little-endian
+ * refined code = plain code | two bit planes of its error | their scale
+ * </pre>
  *
- * The standard error of a score is about {@code 2 / (2^bits * sqrt(dimensions))}.
+ * The standard error of a score is about {@code 2 / (2^bits * sqrt(dimensions))}, and a quarter of that with a
+ * refined code. A refinement of zeros has no effect, so a plain code can be padded.
  */
 public final class VectorCodec {
     public static final int MAX_DIMENSIONS = 8192;
 
     private static final int QUERY_PLANE_COUNT = 8;
+    private static final int REFINEMENT_PLANE_COUNT = 2;
     private static final VarHandle FLOAT_VIEW =
             MethodHandles.byteArrayViewVarHandle(float[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -38,10 +43,7 @@ public final class VectorCodec {
         planeCount = bitsPerDimension;
         wordsPerPlane = Math.ceilDiv(dimensions, Long.SIZE);
         rotation = new Rotation(wordsPerPlane * Long.SIZE);
-        shifts = new long[planeCount * wordsPerPlane];
-        for (int wordIndex = 0; wordIndex < shifts.length; wordIndex++) {
-            shifts[wordIndex] = planeCount - 1L - wordIndex / wordsPerPlane;
-        }
+        shifts = createShifts(planeCount, wordsPerPlane);
     }
 
     public int getDimensions() {
@@ -52,29 +54,38 @@ public final class VectorCodec {
         return planeCount;
     }
 
+    /** Returns the size of a plain code. */
     public int getCodeBytes() {
         return shifts.length * Long.BYTES + Float.BYTES;
     }
 
-    /** Returns the code of {@code vector}, whose components must be finite. Its length does not affect scores. */
+    public int getRefinedCodeBytes() {
+        return getCodeBytes() + REFINEMENT_PLANE_COUNT * wordsPerPlane * Long.BYTES + Float.BYTES;
+    }
+
+    public boolean isCodeSize(int sizeBytes) {
+        return sizeBytes == getCodeBytes() || sizeBytes == getRefinedCodeBytes();
+    }
+
+    /** Returns the plain code of {@code vector}, whose components must be finite. Its length does not affect scores. */
     public byte[] encodeVector(float[] vector) {
         return encodeRotatedVector(rotateVector(vector));
     }
 
     public QueryVector prepareQuery(float[] vector) {
         float[] rotated = rotateVector(vector);
-        return new QueryVector(
-                createScorer(BitPlanes.quantizeVector(rotated, QUERY_PLANE_COUNT)),
-                BitPlanes.quantizeVector(rotated, Kernels.COARSE_PLANE_COUNT));
+        BitPlanes planes = BitPlanes.quantizeVector(rotated, QUERY_PLANE_COUNT);
+        return new QueryVector(this, planes, new CoarseQuery(rotated));
     }
 
     /** Returns the first plane of the code at {@code offset}. */
-    public long[] readSignCode(byte[] code, int offset) {
-        long[] signCode = new long[wordsPerPlane];
-        for (int wordIndex = 0; wordIndex < wordsPerPlane; wordIndex++) {
-            signCode[wordIndex] = (long) BitPlanes.LONG_VIEW.get(code, offset + wordIndex * Long.BYTES);
-        }
-        return signCode;
+    long[] readSignCode(byte[] code, int offset) {
+        return readWords(code, offset, wordsPerPlane);
+    }
+
+    BitPlanes readPlanes(byte[] code, int offset) {
+        float scale = (float) FLOAT_VIEW.get(code, offset + shifts.length * Long.BYTES);
+        return new BitPlanes(readWords(code, offset, shifts.length), planeCount, scale);
     }
 
     int getWordsPerPlane() {
@@ -82,24 +93,84 @@ public final class VectorCodec {
     }
 
     byte[] encodeRotatedVector(float[] rotated) {
-        BitPlanes planes = BitPlanes.quantizeVector(rotated, planeCount);
         byte[] code = new byte[getCodeBytes()];
-        for (int wordIndex = 0; wordIndex < shifts.length; wordIndex++) {
-            BitPlanes.LONG_VIEW.set(code, wordIndex * Long.BYTES, planes.words()[wordIndex]);
-        }
-        FLOAT_VIEW.set(code, shifts.length * Long.BYTES, planes.scale());
+        writePlanes(BitPlanes.quantizeVector(rotated, planeCount), 1, code, 0);
         return code;
     }
 
-    CodeScorer createScorer(BitPlanes query) {
-        long[] repeatedWords = new long[query.planeCount() * shifts.length];
-        for (int start = 0; start < repeatedWords.length; start += wordsPerPlane) {
-            System.arraycopy(query.words(), start / shifts.length * wordsPerPlane, repeatedWords, start, wordsPerPlane);
+    /** Returns the refined code of {@code rotated}, whose plain code is {@code code}. */
+    byte[] refineCode(byte[] code, float[] rotated) {
+        float norm = (float) Math.sqrt(BitPlanes.computeInnerProduct(rotated, rotated));
+        if (norm == 0) {
+            return code;
         }
-        return new CodeScorer(shifts, repeatedWords, query.getMaxInnerProduct(planeCount), query.scale());
+        BitPlanes planes = readPlanes(code, 0);
+        float[] error = planes.decodeUnitVector();
+        float decodedNorm = norm / BitPlanes.computeInnerProduct(error, rotated);
+        for (int index = 0; index < error.length; index++) {
+            error[index] = rotated[index] / norm - decodedNorm * error[index];
+        }
+        BitPlanes refinement = BitPlanes.quantizeVector(error, REFINEMENT_PLANE_COUNT);
+        float[] direction = refinement.decodeUnitVector();
+        float squaredError = BitPlanes.computeInnerProduct(error, error);
+        if (squaredError == 0) {
+            return code;
+        }
+        // The remaining error is made orthogonal to the vector, so that it hardly affects the scores of similar ones.
+        float excess = squaredError
+                / BitPlanes.computeInnerProduct(direction, error)
+                * BitPlanes.computeInnerProduct(direction, rotated)
+                / norm;
+        byte[] refined = new byte[getRefinedCodeBytes()];
+        writePlanes(planes, 1 - excess, refined, 0);
+        writePlanes(refinement, (float) Math.sqrt(squaredError), refined, code.length);
+        return refined;
     }
 
-    private float[] rotateVector(float[] vector) {
+    CodeScorer createScorer(BitPlanes query) {
+        return createScorer(query, shifts);
+    }
+
+    private CodeScorer createScorer(BitPlanes query, long[] codeShifts) {
+        long[] repeatedWords = new long[query.planeCount() * codeShifts.length];
+        for (int start = 0; start < repeatedWords.length; start += wordsPerPlane) {
+            System.arraycopy(
+                    query.words(), start / codeShifts.length * wordsPerPlane, repeatedWords, start, wordsPerPlane);
+        }
+        return new CodeScorer(
+                codeShifts, repeatedWords, query.getMaxInnerProduct(codeShifts.length / wordsPerPlane), query.scale());
+    }
+
+    CodeScorer createRefinementScorer(BitPlanes query) {
+        return createScorer(query, createShifts(REFINEMENT_PLANE_COUNT, wordsPerPlane));
+    }
+
+    private static long[] createShifts(int planeCount, int wordsPerPlane) {
+        long[] shifts = new long[planeCount * wordsPerPlane];
+        for (int wordIndex = 0; wordIndex < shifts.length; wordIndex++) {
+            shifts[wordIndex] = planeCount - 1L - wordIndex / wordsPerPlane;
+        }
+        return shifts;
+    }
+
+    private static void writePlanes(BitPlanes planes, float norm, byte[] code, int offset) {
+        long[] words = planes.words();
+        for (int wordIndex = 0; wordIndex < words.length; wordIndex++) {
+            BitPlanes.LONG_VIEW.set(code, offset + wordIndex * Long.BYTES, words[wordIndex]);
+        }
+        FLOAT_VIEW.set(code, offset + words.length * Long.BYTES, planes.scale() * norm);
+    }
+
+    private static long[] readWords(byte[] code, int offset, int wordCount) {
+        long[] words = new long[wordCount];
+        for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
+            words[wordIndex] = (long) BitPlanes.LONG_VIEW.get(code, offset + wordIndex * Long.BYTES);
+        }
+        return words;
+    }
+
+    /** The thread's next call overwrites the result. */
+    float[] rotateVector(float[] vector) {
         if (vector.length != dimensions) {
             throw new IllegalArgumentException("vector has " + vector.length + " dimensions: expected " + dimensions);
         }

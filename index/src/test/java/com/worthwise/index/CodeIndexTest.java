@@ -14,6 +14,7 @@ import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -26,7 +27,7 @@ class CodeIndexTest {
     private final VectorCodec codec = new VectorCodec(DIMENSIONS);
     private final TestVectors generator = new TestVectors(7, DIMENSIONS);
     private final SplittableRandom random = new SplittableRandom(8);
-    private final CodeIndex index = new CodeIndex(codec, 2000);
+    private CodeIndex index = new CodeIndex(codec, 2000, List.of());
     private final Map<Integer, Entry> entries = new LinkedHashMap<>();
 
     @Test
@@ -77,6 +78,26 @@ class CodeIndexTest {
         Shortlist shortlist = index.findCandidates(codec.prepareQuery(generator.createIsotropic()), 10, _ -> true);
         assertThat(shortlist.scannedCount()).isGreaterThan(ENTRY_COUNT * 2 / 3);
         assertThat(measureRecall(10, generator::createIsotropic, _ -> true)).isGreaterThan(0.95);
+    }
+
+    @Test
+    void centeredIndexAlsoFindsVectorsWithoutTheCommonComponent() {
+        float[] common = generator.createIsotropic();
+        Supplier<float[]> typical = () -> TestVectors.addVectors(generator.createTopical(0, 50), common, 1.5f);
+        Supplier<float[]> drifted = () -> generator.createTopical(50, 50);
+        index = new CodeIndex(
+                codec,
+                2000,
+                Stream.generate(typical).limit(128).map(codec::encodeVector).toList());
+        addEntries(ENTRY_COUNT / 2, typical);
+        addEntries(ENTRY_COUNT / 2, drifted);
+        finishMaintenance();
+
+        assertThat(measureRecall(10, typical, _ -> true)).isGreaterThan(0.95);
+        assertThat(measureRecall(10, drifted, _ -> true)).isGreaterThan(0.95);
+        assertThat(index.findCandidates(codec.prepareQuery(typical.get()), 10, _ -> true)
+                        .entryIds())
+                .hasSizeLessThan(1000);
     }
 
     @Test
@@ -134,8 +155,8 @@ class CodeIndexTest {
     @Test
     void parallelTasksBuildTheSameIndex() {
         addEntries(ENTRY_COUNT, () -> generator.createTopical(0, 100));
-        CodeIndex parallelIndex = new CodeIndex(codec, 2000);
-        entries.values().forEach(entry -> parallelIndex.addEntry(codec.readSignCode(entry.code, 0)));
+        CodeIndex parallelIndex = new CodeIndex(codec, 2000, List.of());
+        entries.values().forEach(entry -> parallelIndex.addEntry(entry.code, 0));
         finishMaintenance();
         int maxTaskCount = 0;
         while (parallelIndex.needsMaintenance()) {
@@ -184,7 +205,7 @@ class CodeIndexTest {
 
     private int addEntry(float[] vector) {
         byte[] code = codec.encodeVector(vector);
-        int entryId = index.addEntry(codec.readSignCode(code, 0));
+        int entryId = index.addEntry(code, 0);
         assertThat(entries.put(entryId, new Entry(vector, code))).isNull();
         return entryId;
     }
@@ -232,7 +253,7 @@ class CodeIndexTest {
                 break;
             }
             int entryId = shortlist.entryIds()[rank];
-            best.add(new Hit(query.scoreCode(entries.get(entryId).code, 0), entryId));
+            best.add(new Hit(query.scoreCode(entries.get(entryId).code, 0, codec.getCodeBytes()), entryId));
             if (best.size() > resultCount) {
                 best.pollFirst();
             }

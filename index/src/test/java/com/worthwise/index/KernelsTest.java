@@ -61,11 +61,11 @@ class KernelsTest {
         VectorCodec codec = new VectorCodec(768);
         float[] vector = new TestVectors(1, 768).createIsotropic();
         byte[] code = codec.encodeVector(vector);
-        float score = codec.prepareQuery(vector).scoreCode(code, 0);
+        float score = codec.prepareQuery(vector).scoreCode(code, 0, code.length);
         // The clock runs 50 times too fast, which limits the selection to a few seconds.
         KernelSelection.selectKernels(codec, () -> 50 * System.nanoTime());
         assertThat(codec.encodeVector(vector)).isEqualTo(code);
-        assertThat(codec.prepareQuery(vector).scoreCode(code, 0)).isCloseTo(score, within(0f));
+        assertThat(codec.prepareQuery(vector).scoreCode(code, 0, code.length)).isCloseTo(score, within(0f));
     }
 
     private void checkListDistances(Kernels kernels, int wordCount) {

@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.within;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class VectorCodecTest {
@@ -32,7 +34,7 @@ class VectorCodecTest {
         for (float[] vector : vectors) {
             QueryVector query = codec.prepareQuery(vector);
             for (int index = 0; index < vectors.size(); index++) {
-                assertThat(query.scoreCode(codes.get(index), 0))
+                assertThat(query.scoreCode(codes.get(index), 0, codec.getCodeBytes()))
                         .isCloseTo(TestVectors.computeInnerProduct(vector, vectors.get(index)), within(0.01f));
             }
         }
@@ -51,11 +53,27 @@ class VectorCodecTest {
                 .isEqualTo(440970570);
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, 580", "0.5, 580", "1.5, 776"})
+    void onlyVectorsWithALargeCommonComponentAreRefined(float commonWeight, int expectedCodeBytes) {
+        AdaptiveEncoder encoder = new AdaptiveEncoder(new VectorCodec(768));
+        TestVectors generator = new TestVectors(1, 768);
+        float[] common = generator.createIsotropic();
+
+        assertThat(Stream.generate(() -> TestVectors.addVectors(generator.createTopical(0, 100), common, commonWeight))
+                        .limit(2000)
+                        .map(vector -> encoder.encodeVector(vector).length)
+                        .toList()
+                        .subList(100, 2000))
+                .containsOnly(expectedCodeBytes);
+    }
+
     @Test
     void zeroVectorScoresZero() {
         VectorCodec codec = new VectorCodec(3);
         byte[] code = codec.encodeVector(new float[] {1, 2, 3});
-        assertThat(codec.prepareQuery(new float[3]).scoreCode(code, 0)).isCloseTo(0, within(0f));
+        assertThat(codec.prepareQuery(new float[3]).scoreCode(code, 0, code.length))
+                .isCloseTo(0, within(0f));
     }
 
     @Test

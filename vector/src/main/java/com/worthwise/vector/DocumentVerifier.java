@@ -42,7 +42,7 @@ final class DocumentVerifier {
                 if (!unseenHashes.remove(hash)) {
                     report.addOrphaned(key, "vector of chunkHash=" + hash);
                 } else if (!hash.equals(row.getHash(VectorRows.getSlot(cursor.getKey())))
-                        || VectorRows.getCode(value).size() != codec.getCodeBytes()) {
+                        || !codec.isCodeSize(VectorRows.getCode(value).size())) {
                     report.addMismatched(key, "the vector of chunkHash=" + hash + " has a wrong slot or size");
                 }
             }

@@ -24,6 +24,7 @@ final class ScriptedEmbedder implements Embedder {
     final List<String> embeddedTexts = new ArrayList<>();
 
     String model = "scripted";
+    Function<String, float[]> embedding = text -> FakeEmbedding.embedText(text, DIMENSIONS);
     Duration latency = Duration.ofMillis(50);
 
     /** If it is not zero, the server works on one call at a time, for this long. */
@@ -64,9 +65,7 @@ final class ScriptedEmbedder implements Embedder {
                 return;
             }
             embeddedTexts.addAll(inputs);
-            result.complete(inputs.stream()
-                    .map(text -> FakeEmbedding.embedText(text, DIMENSIONS))
-                    .toList());
+            result.complete(inputs.stream().map(embedding).toList());
         };
         if (stalled) {
             stalledCalls.add(completion);

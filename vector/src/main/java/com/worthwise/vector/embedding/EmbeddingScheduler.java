@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.embedder.Embedder;
 import com.worthwise.embedder.EmbeddingException;
+import com.worthwise.index.AdaptiveEncoder;
 import com.worthwise.index.VectorCodec;
 import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.EventLoop;
@@ -49,7 +50,7 @@ public final class EmbeddingScheduler {
     private final Clock clock;
     private final EventLoop timer;
     private final Executor workers;
-    private final VectorCodec codec;
+    private final AdaptiveEncoder encoder;
     private final VectorMetrics metrics;
     private final ConcurrencyLimit concurrencyLimit;
     private final FairQueue<EmbeddingTask> queue = new FairQueue<>(EmbeddingTask::getWorkspaceKey);
@@ -73,7 +74,7 @@ public final class EmbeddingScheduler {
         this.clock = environment.getClock();
         this.timer = environment.getTimer();
         this.workers = environment.getWorkerExecutor();
-        this.codec = codec;
+        encoder = new AdaptiveEncoder(codec);
         this.metrics = metrics;
         concurrencyLimit = new ConcurrencyLimit(maxCallCount);
     }
@@ -124,7 +125,7 @@ public final class EmbeddingScheduler {
     private List<ByteString> encodeVectors(List<float[]> vectors) {
         List<ByteString> codes = new ArrayList<>(vectors.size());
         for (float[] vector : vectors) {
-            codes.add(UnsafeByteOperations.unsafeWrap(codec.encodeVector(vector)));
+            codes.add(UnsafeByteOperations.unsafeWrap(encoder.encodeVector(vector)));
         }
         return codes;
     }

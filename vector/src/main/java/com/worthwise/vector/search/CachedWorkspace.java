@@ -39,6 +39,7 @@ final class CachedWorkspace {
     // Written under the cache's lock.
     private volatile long reservedChunkCount;
     private volatile long reservedSignBytes;
+    private volatile int reservedBytesPerFullCode;
     private volatile boolean refused;
 
     CachedWorkspace(
@@ -89,7 +90,7 @@ final class CachedWorkspace {
 
     /** Call it on the replica's loop after each change of the index. */
     void handleChange() {
-        if (index.getQueuedCount() > MAX_QUEUED_COUNT) {
+        if (index.getQueuedCount() > MAX_QUEUED_COUNT || index.needsReload()) {
             dropIndex();
         } else if (index.isLoaded()) {
             updateReservations();
@@ -108,7 +109,7 @@ final class CachedWorkspace {
             if (previousCount == 0) {
                 firstReadUseCount = cache.getUseCount();
             }
-            long sizeBytes = WorkspaceIndex.estimateFullCodeBytes(context.codec(), reservedChunkCount);
+            long sizeBytes = reservedChunkCount * index.getBytesPerFullCode();
             // A read by key costs about eight times as much as loading a row, which bounds the share of loading.
             if (previousCount + readCount >= reservedChunkCount || cache.hasFreeMemory(sizeBytes)) {
                 databaseReadCount.set(0);
@@ -182,7 +183,8 @@ final class CachedWorkspace {
     private void updateReservations() {
         WorkspaceIndex.Statistics statistics = index.getStatistics();
         if (Math.abs(statistics.entryCount() - reservedChunkCount) > 8 + reservedChunkCount / 32
-                || Math.abs(statistics.signBytes() - reservedSignBytes) > 2048 + reservedSignBytes / 32) {
+                || Math.abs(statistics.signBytes() - reservedSignBytes) > 2048 + reservedSignBytes / 32
+                || index.getBytesPerFullCode() != reservedBytesPerFullCode) {
             reserveMemory(statistics.entryCount(), statistics.signBytes());
         }
     }
@@ -194,6 +196,7 @@ final class CachedWorkspace {
             }
             reservedChunkCount = chunkCount;
             reservedSignBytes = signBytes;
+            reservedBytesPerFullCode = index.getBytesPerFullCode();
             cache.releaseMemory(signReservation);
             cache.releaseMemory(fullCodeReservation);
             IndexCache.Tier signTier =
@@ -203,8 +206,7 @@ final class CachedWorkspace {
                 dropIndex();
                 return;
             }
-            long fullCodeBytes =
-                    WorkspaceIndex.estimateFullCodeBytes(context.codec(), chunkCount) + (isSmall() ? signBytes : 0);
+            long fullCodeBytes = chunkCount * reservedBytesPerFullCode + (isSmall() ? signBytes : 0);
             if (!index.keepsFullCodes()
                     || !cache.reserveMemory(fullCodeReservation, IndexCache.Tier.FULL_CODES, fullCodeBytes)) {
                 dropFullCodes();

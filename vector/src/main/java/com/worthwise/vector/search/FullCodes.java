@@ -15,9 +15,11 @@ final class FullCodes {
     private static final int CACHE_LINE_BYTES = 64;
     private static final int VALUES_PER_PAGE = 64;
 
-    private final int valueBytes;
     private final List<byte[]> pages = new ArrayList<>();
     private final BitSet writtenEntryIds = new BitSet();
+
+    /** The size of the longest value. Shorter ones are padded with zeros. */
+    private int valueBytes;
 
     /** False while older vectors are still being read from the database. */
     volatile boolean complete;
@@ -40,6 +42,10 @@ final class FullCodes {
         return entryId % VALUES_PER_PAGE * valueBytes;
     }
 
+    int getValueBytes() {
+        return valueBytes;
+    }
+
     boolean hasValue(int entryId) {
         return writtenEntryIds.get(entryId);
     }
@@ -58,6 +64,9 @@ final class FullCodes {
     }
 
     void setValue(int entryId, byte[] value) {
+        if (value.length > valueBytes) {
+            widenValues(value.length);
+        }
         int pageBytes = VALUES_PER_PAGE * valueBytes;
         while (pages.size() <= entryId / VALUES_PER_PAGE) {
             pages.add(new byte[pageBytes]);
@@ -66,7 +75,19 @@ final class FullCodes {
         if (end > getPage(entryId).length) {
             pages.set(0, Arrays.copyOf(pages.getFirst(), Math.min(pageBytes, end + end / 8)));
         }
-        System.arraycopy(value, 0, getPage(entryId), getOffset(entryId), valueBytes);
+        System.arraycopy(value, 0, getPage(entryId), getOffset(entryId), value.length);
+        Arrays.fill(getPage(entryId), getOffset(entryId) + value.length, end, (byte) 0);
         writtenEntryIds.set(entryId);
+    }
+
+    private void widenValues(int newValueBytes) {
+        pages.replaceAll(page -> {
+            byte[] widened = new byte[page.length / valueBytes * newValueBytes];
+            for (int index = 0; index < page.length / valueBytes; index++) {
+                System.arraycopy(page, index * valueBytes, widened, index * newValueBytes, valueBytes);
+            }
+            return widened;
+        });
+        valueBytes = newValueBytes;
     }
 }

@@ -73,7 +73,7 @@ public final class VectorSearch {
     private boolean scanDatabase() {
         context.metrics().scanSearches.increment();
         ByteString workspaceKey = request.getWorkspaceKey();
-        byte[] value = new byte[VectorRows.CODE_OFFSET + context.codec().getCodeBytes()];
+        byte[] value = new byte[VectorRows.CODE_OFFSET + context.codec().getRefinedCodeBytes()];
         long vectorCount = 0;
         try (Database.Snapshot snapshot = database.createPrefixSnapshot(workspaceKey.toByteArray());
                 DatabaseReader.Cursor vectors =
@@ -85,8 +85,8 @@ public final class VectorSearch {
                     indexes.recordScan(workspaceKey, vectorCount);
                 }
                 countVisitedRow();
-                vectors.readValue(value);
-                float score = query.scoreCode(value, VectorRows.CODE_OFFSET);
+                int valueBytes = vectors.readValue(value);
+                float score = query.scoreCode(value, VectorRows.CODE_OFFSET, valueBytes);
                 if (score < candidates.getMinScore()) {
                     continue;
                 }
@@ -158,7 +158,7 @@ public final class VectorSearch {
         for (int index = 0; index < keys.size(); index++) {
             // A change since the index was read can have removed the vector.
             byte[] value = values.get(index);
-            float score = value == null ? 0 : query.scoreCode(value, VectorRows.CODE_OFFSET);
+            float score = value == null ? 0 : query.scoreCode(value, VectorRows.CODE_OFFSET, value.length);
             if (value != null && score >= candidates.getMinScore()) {
                 ByteString documentKey = matches.get(index).documentKey();
                 candidates.offerCandidate(

@@ -54,15 +54,21 @@ final class WorkspaceIndex {
 
     private static final int MAX_INLINE_CHANGE_COUNT = 1024;
 
+    /** A load looks for a common component among its first rows. A smaller workspace fits a shortlist anyway. */
+    private static final int SAMPLED_ROW_COUNT = 1024;
+
+    private static final int SAMPLE_STRIDE = 8;
+
     private final ByteString workspaceKey;
     private final VectorCodec codec;
+    private final int clusteringThreshold;
     private final Queue<QueuedChange> queuedChanges = new ConcurrentLinkedQueue<>();
     private final AtomicInteger queuedCount = new AtomicInteger();
     /** Not reentrant. It wakes all waiting searches at once, where a ReentrantReadWriteLock lets each wake the next. */
     private final ReadWriteLock lock = new StampedLock().asReadWriteLock();
 
     // Guarded by lock, or confined to the loading thread until loaded is set.
-    private final CodeIndex codes;
+    private CodeIndex codes;
     private final Map<ByteString, CachedDocument> documentsByKey = new Object2ObjectOpenHashMap<>();
     private final List<@Nullable CachedDocument> documentsByEntryId = new ArrayList<>();
     private final IntArrayList signaturesByEntryId = new IntArrayList();
@@ -73,6 +79,8 @@ final class WorkspaceIndex {
     private byte @Nullable [] nextLoadKey;
 
     private volatile @Nullable FullCodes fullCodes;
+    private volatile int maxValueBytes;
+    private volatile boolean sampled;
     private volatile boolean loaded;
     private volatile boolean dropped;
     private volatile Statistics statistics = new Statistics(0, 0, 0, false);
@@ -81,7 +89,9 @@ final class WorkspaceIndex {
         this.workspaceKey = workspaceKey;
         this.codec = codec;
         nextLoadKey = workspaceKey.toByteArray();
-        codes = new CodeIndex(codec, clusteringThreshold);
+        this.clusteringThreshold = clusteringThreshold;
+        codes = new CodeIndex(codec, clusteringThreshold, List.of());
+        maxValueBytes = VectorRows.CODE_OFFSET + codec.getCodeBytes();
     }
 
     static long estimateSignBytes(VectorCodec codec, long chunkCount, long documentCount, boolean clustered) {
@@ -92,6 +102,18 @@ final class WorkspaceIndex {
 
     static long estimateFullCodeBytes(VectorCodec codec, long chunkCount) {
         return chunkCount * (VectorRows.CODE_OFFSET + codec.getCodeBytes() + PAGE_OVERHEAD_BYTES);
+    }
+
+    /** Returns the heap bytes of one full code, which grow with the first refined one. */
+    int getBytesPerFullCode() {
+        return maxValueBytes + PAGE_OVERHEAD_BYTES;
+    }
+
+    /** Returns true if the index was too small to be centered when it was loaded, and should be now. */
+    boolean needsReload() {
+        return !sampled
+                && statistics.entryCount() >= 2 * SAMPLED_ROW_COUNT
+                && maxValueBytes > VectorRows.CODE_OFFSET + codec.getCodeBytes();
     }
 
     Statistics getStatistics() {
@@ -124,7 +146,7 @@ final class WorkspaceIndex {
      * to {@link #fillFullCodes} unless {@link #loadDocuments} is yet to run.
      */
     FullCodes startKeepingFullCodes() {
-        FullCodes started = new FullCodes(VectorRows.CODE_OFFSET + codec.getCodeBytes());
+        FullCodes started = new FullCodes(maxValueBytes);
         fullCodes = started;
         return started;
     }
@@ -157,6 +179,9 @@ final class WorkspaceIndex {
             }
         }
         try (DatabaseReader.Cursor cursor = snapshot.openCursor(VectorTables.VECTORS, startKey, endKey)) {
+            if (codes.getEntryCount() == 0) {
+                loadFirstVectors(cursor);
+            }
             while (cursor.advance()) {
                 putVector(cursor.getKey(), cursor.getValue());
             }
@@ -177,15 +202,12 @@ final class WorkspaceIndex {
         applyQueue();
         try (DatabaseReader.Cursor cursor =
                 VectorTables.openPrefixCursor(snapshot, VectorTables.VECTORS, workspaceKey)) {
-            List<Map.Entry<byte[], byte[]>> rows = new ArrayList<>();
+            List<Map.Entry<byte[], byte[]>> rows;
             do {
                 if (dropped || !target.equals(fullCodes)) {
                     return;
                 }
-                rows.clear();
-                while (rows.size() < FILL_BATCH_SIZE && cursor.advance()) {
-                    rows.add(Map.entry(cursor.getKey(), cursor.getValue()));
-                }
+                rows = readRows(cursor, FILL_BATCH_SIZE);
                 // No search reads an incomplete target, so it is enough to exclude changes.
                 lock.readLock().lock();
                 try {
@@ -260,6 +282,27 @@ final class WorkspaceIndex {
         }
     }
 
+    private void loadFirstVectors(DatabaseReader.Cursor cursor) {
+        List<Map.Entry<byte[], byte[]>> rows = readRows(cursor, SAMPLED_ROW_COUNT);
+        if (rows.size() == SAMPLED_ROW_COUNT || nextLoadKey != null) {
+            List<byte[]> sampleCodes = new ArrayList<>();
+            for (int index = 0; index < rows.size(); index += SAMPLE_STRIDE) {
+                sampleCodes.add(VectorRows.getCode(rows.get(index).getValue()).toByteArray());
+            }
+            codes = new CodeIndex(codec, clusteringThreshold, sampleCodes);
+            sampled = true;
+        }
+        rows.forEach(row -> putVector(row.getKey(), row.getValue()));
+    }
+
+    private static List<Map.Entry<byte[], byte[]>> readRows(DatabaseReader.Cursor cursor, int maxCount) {
+        List<Map.Entry<byte[], byte[]>> rows = new ArrayList<>();
+        while (rows.size() < maxCount && cursor.advance()) {
+            rows.add(Map.entry(cursor.getKey(), cursor.getValue()));
+        }
+        return rows;
+    }
+
     private boolean matchesFilter(int entryId, AccessFilter filter) {
         int signature = signaturesByEntryId.getInt(entryId);
         return filter.acceptsSignature(signature)
@@ -275,7 +318,7 @@ final class WorkspaceIndex {
             }
             byte[] page = cached.getPage(entryIds[rank]);
             int offset = cached.getOffset(entryIds[rank]);
-            float score = query.scoreCode(page, offset + VectorRows.CODE_OFFSET);
+            float score = query.scoreCode(page, offset + VectorRows.CODE_OFFSET, offset + cached.getValueBytes());
             if (score >= candidates.getMinScore()) {
                 CachedDocument document = getDocument(entryIds[rank]);
                 candidates.offerCandidate(score, document.key, VectorRows.getHash(page, offset), document.version);
@@ -411,7 +454,10 @@ final class WorkspaceIndex {
 
     private void putVector(byte[] key, byte[] value) {
         CachedDocument document = Objects.requireNonNull(documentsByKey.get(VectorRows.getDocumentKey(key)));
-        int entryId = codes.addEntry(codec.readSignCode(value, VectorRows.CODE_OFFSET));
+        if (value.length > maxValueBytes) {
+            maxValueBytes = value.length;
+        }
+        int entryId = codes.addEntry(value, VectorRows.CODE_OFFSET);
         document.entryIdsBySlot[VectorRows.getSlot(key)] = entryId;
         setEntry(entryId, document, value);
     }
