@@ -37,7 +37,11 @@ final class LogContext {
                         .mapToLong(PartitionReplica::getBacklogChunkCount)
                         .sum());
         writeContext = new WriteContext(
-                environment.getClock(), LogSettings.readWriteLimits(settings), () -> diskNearlyFull, metrics);
+                environment.getClock(),
+                environment.getWorkerExecutor(),
+                LogSettings.readWriteLimits(settings),
+                () -> diskNearlyFull,
+                metrics);
     }
 
     NodeEnvironment getEnvironment() {

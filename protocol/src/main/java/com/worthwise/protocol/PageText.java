@@ -4,6 +4,9 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import com.worthwise.protocol.message.PutDocument;
+import com.worthwise.protocol.message.WriteOperation;
 import java.lang.ref.Cleaner;
 import java.nio.ByteBuffer;
 import java.util.Objects;
@@ -62,30 +65,42 @@ public final class PageText {
 
     /** Returns the page for {@code text}. Equal texts give equal pages. */
     public static ByteString compressText(byte[] text) {
-        int blockCount = Math.ceilDiv(text.length, BLOCK_BYTES);
+        return compressText(UnsafeByteOperations.unsafeWrap(text));
+    }
+
+    private static ByteString compressText(ByteString text) {
+        int blockCount = Math.ceilDiv(text.size(), BLOCK_BYTES);
         int blocksStart = Integer.BYTES * (1 + blockCount);
         ThreadState state = THREAD_STATE.get();
         int maxPageBytes = blocksStart + blockCount * MAX_FRAME_BYTES;
         byte[] page = maxPageBytes <= state.frames.length ? state.frames : new byte[maxPageBytes];
-        ByteBuffer header = ByteBuffer.wrap(page).putInt(text.length);
+        ByteBuffer header = ByteBuffer.wrap(page).putInt(text.size());
+        state.blockCacheKey = null;
         int end = blocksStart;
-        for (int start = 0; start < text.length; start += BLOCK_BYTES) {
-            int length = Math.min(BLOCK_BYTES, text.length - start);
-            end += state.compressor.compressByteArray(page, end, page.length - end, text, start, length);
+        for (int start = 0; start < text.size(); start += BLOCK_BYTES) {
+            int length = Math.min(BLOCK_BYTES, text.size() - start);
+            text.substring(start, start + length).copyTo(state.block, 0);
+            end += state.compressor.compressByteArray(page, end, page.length - end, state.block, 0, length);
             header.putInt(end - blocksStart);
         }
         return ByteString.copyFrom(page, 0, end);
+    }
+
+    /** Returns {@code operation} with a page in place of plain text. */
+    public static WriteOperation compressPut(WriteOperation operation) {
+        PutDocument put = operation.getPut();
+        return put.hasPlainText()
+                ? operation.toBuilder()
+                        .setPut(put.toBuilder().setPageText(compressText(put.getPlainText())))
+                        .build()
+                : operation;
     }
 
     public byte[] readText() {
         return readRange(0, textLength);
     }
 
-    public byte[] readChunk(ChunkList chunks, int chunkIndex) {
-        return readRange(chunks.getStartByte(chunkIndex), chunks.getLengthBytes(chunkIndex));
-    }
-
-    private byte[] readRange(int startByte, int lengthBytes) {
+    byte[] readRange(int startByte, int lengthBytes) {
         Objects.checkFromIndexSize(startByte, lengthBytes, textLength);
         byte[] result = new byte[lengthBytes];
         for (int copied = 0; copied < lengthBytes; ) {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.TextDeltas;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.FetchChangesResponse;
 import com.worthwise.protocol.message.Freshness;
@@ -29,13 +30,9 @@ final class ChangeApplier {
 
     /** The last change of one document in a batch, and the first one. */
     private record ChangeSpan(Change first, Change last) {
-        /** A change that keeps the text can come without it, and then takes over that of the change that it replaces. */
+        /** A change can omit the text that it keeps, and then takes it from the change that it replaces. */
         ChangeSpan appendChange(Change next) {
-            boolean keepsText =
-                    !next.hasPageText() && last.hasPageText() && next.getTextVersion() == last.getTextVersion();
-            return new ChangeSpan(
-                    first,
-                    keepsText ? next.toBuilder().setPageText(last.getPageText()).build() : next);
+            return new ChangeSpan(first, TextDeltas.inheritText(next, last));
         }
     }
 
@@ -86,7 +83,7 @@ final class ChangeApplier {
         metrics.appliedBatches.increment();
     }
 
-    private static ReplicaCheckpoint.Builder advanceCheckpoint(ReplicaCheckpoint previous, FetchChangesResponse batch) {
+    static ReplicaCheckpoint.Builder advanceCheckpoint(ReplicaCheckpoint previous, FetchChangesResponse batch) {
         ReplicaCheckpoint.Builder next = previous.toBuilder().setAppliedVersion(batch.getThroughVersion());
         if (batch.getMayHaveSkipped()) {
             next.setBarrierVersion(Math.max(previous.getBarrierVersion(), batch.getSourceAppliedVersion()));

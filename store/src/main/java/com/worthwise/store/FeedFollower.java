@@ -121,7 +121,7 @@ final class FeedFollower {
 
     /** Starts the next fetch. Call it once from outside. */
     void fetchChanges() {
-        fetchChanges(database.getCheckpoint().getAppliedVersion());
+        fetchChanges(database.getCheckpoint());
     }
 
     /** Ends the linger, or hedges the running fetch unless it returns soon. Thread-safe. */
@@ -151,16 +151,16 @@ final class FeedFollower {
         return (long) Math.max(0, context.getNowMillis() + logTimeOffsetMillis - logTimeMillis);
     }
 
-    private void fetchChanges(long afterVersion) {
+    /** Fetches the batch that follows {@code checkpoint}, which the replica has or is about to reach. */
+    private void fetchChanges(ReplicaCheckpoint checkpoint) {
         if (tracker.isRetired()) {
             return;
         }
         PartitionRoute route = tracker.getRoute();
         Role role = context.factory().getRole();
         int waitMillis = idle ? IDLE_WAIT_MILLIS : BUSY_WAIT_MILLIS;
-        ReplicaCheckpoint checkpoint = database.getCheckpoint();
-        boolean hasEveryDocument =
-                afterVersion == checkpoint.getAppliedVersion() && afterVersion >= checkpoint.getBarrierVersion();
+        long afterVersion = checkpoint.getAppliedVersion();
+        boolean hasEveryDocument = afterVersion >= checkpoint.getBarrierVersion();
         FetchChangesRequest request = FetchChangesRequest.newBuilder()
                 .setPartitionId(route.getPartitionId())
                 .setStore(role)
@@ -239,7 +239,8 @@ final class FeedFollower {
         idle = response.getThroughVersion() == response.getAfterVersion();
         assessSource(route, address, response, tracker.getDescriptor().getEpoch() != knownEpoch);
         if (behindSource && !idle) {
-            fetchChanges(response.getThroughVersion());
+            fetchChanges(ChangeApplier.advanceCheckpoint(database.getCheckpoint(), response)
+                    .build());
         }
         Clock clock = context.environment().getClock();
         long startNanos = clock.getMonotonicNanos();

@@ -7,8 +7,10 @@ import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.gateway.http.ApiException;
 import com.worthwise.gateway.http.AttributeJson;
 import com.worthwise.gateway.http.JsonInput;
+import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.Chunker;
 import com.worthwise.protocol.PageText;
+import com.worthwise.protocol.TextDeltas;
 import com.worthwise.protocol.message.Attribute;
 import com.worthwise.protocol.message.AttributeList;
 import com.worthwise.protocol.message.AttributeValue;
@@ -78,7 +80,13 @@ final class OperationFields {
         if (attributes != null) {
             header.addAllAttributes(attributes);
         }
-        PutDocument.Builder put = PutDocument.newBuilder().setHeader(header).setPageText(PageText.compressText(utf8));
+        PutDocument.Builder put = PutDocument.newBuilder().setHeader(header);
+        // Only the leader can make a delta. A batch is usually an import, which has no base pages.
+        if (bulk || ChunkList.countChunks(header.getChunkList()) < TextDeltas.MIN_CHUNK_COUNT) {
+            put.setPageText(PageText.compressText(utf8));
+        } else {
+            put.setPlainText(UnsafeByteOperations.unsafeWrap(utf8));
+        }
         if (readers != null) {
             put.setReaders(readers);
         }

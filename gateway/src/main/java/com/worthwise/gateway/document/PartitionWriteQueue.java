@@ -223,6 +223,12 @@ final class PartitionWriteQueue {
             // some of them before that check, and those had no effect either.
             if (countResults(results, WriteResult.Outcome.MOVED) > 0) {
                 onFailure.accept(write, new RpcException(RpcStatus.MOVED, "the workspace moved to another partition"));
+            } else if (countResults(results, WriteResult.Outcome.BASE_REPLACED) == results.size()) {
+                context.environment().getWorkerExecutor().execute(() -> {
+                    write.compressTexts();
+                    onFailure.accept(
+                            write, new RpcException(RpcStatus.UNAVAILABLE, "a concurrent write replaced the document"));
+                });
             } else if (countResults(results, WriteResult.Outcome.STORE_LAGGING) == results.size()
                     && !write.isExpired(getNowMillis() + MIN_DEFERRED_REMAINING_MILLIS)
                     && (write.isBulk() || throttle.tryDeferPut(response.getLaggingRangesList()))) {

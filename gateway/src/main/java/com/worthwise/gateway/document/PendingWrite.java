@@ -2,6 +2,7 @@ package com.worthwise.gateway.document;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.gateway.http.ApiException;
+import com.worthwise.protocol.PageText;
 import com.worthwise.protocol.message.WriteOperation;
 import com.worthwise.protocol.message.WriteResult;
 import com.worthwise.runtime.rpc.RpcException;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * passes from the request to a queue, to a call, and possibly back to a queue.
  */
 final class PendingWrite {
-    private final List<WriteOperation> operations;
+    private List<WriteOperation> operations;
     private final int sizeBytes;
     private long deadlineMillis;
     private final CompletableFuture<List<WriteOutcome>> outcomes = new CompletableFuture<>();
@@ -37,6 +38,11 @@ final class PendingWrite {
 
     List<WriteOperation> getOperations() {
         return operations;
+    }
+
+    /** Replaces plain text by a page, which the log applies whatever page it has. */
+    void compressTexts() {
+        operations = operations.stream().map(PageText::compressPut).toList();
     }
 
     ByteString getKey() {

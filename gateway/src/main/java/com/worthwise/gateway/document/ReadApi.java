@@ -11,9 +11,9 @@ import com.worthwise.gateway.http.JsonOutput;
 import com.worthwise.gateway.partition.PartitionReader;
 import com.worthwise.gateway.search.FreshnessReader;
 import com.worthwise.protocol.ChunkList;
+import com.worthwise.protocol.DocumentText;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.LogMethods;
-import com.worthwise.protocol.PageText;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.GetDocumentRequest;
 import com.worthwise.protocol.message.GetDocumentResponse;
@@ -154,7 +154,7 @@ public final class ReadApi {
     private static void writeDocument(JsonGenerator json, String documentId, GetDocumentResponse response)
             throws IOException {
         Change document = response.getDocument();
-        byte[] text = new PageText(document.getPageText()).readText();
+        byte[] text = DocumentText.fromChange(document).readText();
         json.writeStringField("document_id", documentId);
         json.writeNumberField("version", document.getVersion());
         JsonOutput.writeOptionalField(json, "source_version", response.hasSourceVersion(), response.getSourceVersion());

@@ -13,7 +13,7 @@ sealed interface WriteOutcome {
     /** The operation was refused, or its outcome is unknown. */
     record Failed(ApiException error) implements WriteOutcome {}
 
-    /** Converts any result except MOVED. */
+    /** Converts any result except MOVED and BASE_REPLACED. */
     static WriteOutcome fromResult(WriteOperation operation, WriteResult result) {
         return switch (result.getOutcome()) {
             case APPLIED -> new Acknowledged(result.getVersion());
@@ -41,7 +41,7 @@ sealed interface WriteOutcome {
             case DISK_FULL ->
                 createFailure(ErrorCode.OVERLOADED, "the disk of the workspace's log partition is nearly full");
             case STORE_LAGGING -> new Failed(createStoreLagError());
-            case MOVED, UNRECOGNIZED ->
+            case MOVED, BASE_REPLACED, UNRECOGNIZED ->
                 new Failed(ApiException.ofUnknownOutcome("unexpected outcome " + result.getOutcomeValue(), false));
         };
     }

@@ -27,7 +27,8 @@ public final class ChangeTail {
             // A patch's header and kept readers come from the stored row, not from the command.
             segmentBytes += CHANGE_OVERHEAD_BYTES
                     + change.getSerializedSize()
-                    - change.getPageText().size();
+                    - change.getPageText().size()
+                    - change.getDelta().getLiterals().size();
         }
         segmentsByThroughVersion.put(
                 throughVersion, new Segment(afterVersion, throughVersion, logTimeMillis, changes, segmentBytes));

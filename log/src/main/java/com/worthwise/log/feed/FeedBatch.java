@@ -8,6 +8,7 @@ import com.worthwise.log.state.Changes;
 import com.worthwise.log.state.PartitionQueries;
 import com.worthwise.log.state.PartitionReader;
 import com.worthwise.log.state.PartitionState;
+import com.worthwise.log.state.StoredText;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.Change;
@@ -90,12 +91,12 @@ public final class FeedBatch {
             addChange(change);
             return;
         }
-        // A patch does not carry the text. If a later change has replaced that text, the patch is skipped.
-        ByteString text = state.findText(change);
+        // A patch or a delta does not carry the page. If a later change has replaced the text, this one is skipped.
+        StoredText text = state.findText(change);
         if (text == null) {
             markSkipped(state.readStoredVersion(request.getRange()));
         } else {
-            addChange(change.toBuilder().setPageText(text).build());
+            addChange(text.addToChange(change.toBuilder()).build());
         }
     }
 
@@ -112,8 +113,7 @@ public final class FeedBatch {
 
     private void addIndexChange(PartitionReader reader, long version, ByteString key, DocumentRow row) {
         if (row.getVersion() != 0) {
-            boolean withText = request.getIncludeText() && row.hasHeader();
-            addChange(Changes.createDocumentChange(key, row, withText ? reader.readText(key) : null));
+            addChange(reader.readChange(key, row, request.getIncludeText()));
             return;
         }
         WorkspaceRow workspace = reader.readWorkspace(key);
@@ -135,7 +135,7 @@ public final class FeedBatch {
     private Change selectFields(Change document) {
         Change.Builder change = document.toBuilder();
         if (!request.getIncludeText()) {
-            change.clearPageText();
+            change.clearPageText().clearDelta();
         }
         DocumentHeader header = document.getHeader();
         if (request.getStore() == Role.TEXT) {

@@ -5,23 +5,28 @@ import com.worthwise.log.message.DocumentRow;
 import com.worthwise.log.message.WorkspaceRow;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.WorkspaceState;
-import org.jspecify.annotations.Nullable;
 
 /** Converts stored rows to the messages that other roles receive. */
 public final class Changes {
     private Changes() {}
 
-    /** Returns the whole document, with {@code pageText} unless it is null, or the tombstone. */
-    public static Change createDocumentChange(ByteString key, DocumentRow row, @Nullable ByteString pageText) {
+    /** Returns the document without its page and its literals, or the tombstone. */
+    public static Change createDocumentChange(ByteString key, DocumentRow row) {
+        return createDocumentChange(key, row, StoredText.NONE);
+    }
+
+    /** Returns the document with the parts that {@code text} has, or the tombstone. */
+    public static Change createDocumentChange(ByteString key, DocumentRow row, StoredText text) {
         Change.Builder change =
                 Change.newBuilder().setKey(key).setVersion(row.getVersion()).setLogTimeMillis(row.getLogTimeMillis());
         if (!row.hasHeader()) {
             return change.setKind(Change.Kind.DOCUMENT_TOMBSTONE).build();
         }
-        if (pageText != null) {
-            change.setPageText(pageText);
+        if (row.hasDelta()) {
+            change.setDelta(row.getDelta());
         }
-        return change.setHeader(row.getHeader())
+        return text.addToChange(change)
+                .setHeader(row.getHeader())
                 .addAllReaders(row.getReaders().getValuesList())
                 .setTextVersion(row.getTextVersion())
                 .build();

@@ -10,6 +10,7 @@ import com.worthwise.log.message.DocumentRow;
 import com.worthwise.log.message.PurgeRow;
 import com.worthwise.log.message.WorkspaceRow;
 import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.TextDeltas;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.runtime.disk.Table;
 import com.worthwise.runtime.disk.WriteBatch;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * rows     workspace key -> WorkspaceRow
  *          document key  -> live version, or 0 in a tombstone (8 bytes) | DocumentRow
  * texts    document key  -> compressed page
+ *          document key | 0 -> literals of the delta
  * changes  version (8 bytes) -> log time (8 bytes) | document or workspace key
  * purges   workspace key -> PurgeRow
  * control  the fixed keys below
@@ -97,19 +99,13 @@ public final class LogTables {
     /**
      * Replaces a document's row, text and index entry.
      *
-     * @param newText the text of a live document, or null if the stored text stays
+     * @param newText the parts of a live document's text that differ from the stored ones
      */
-    static void putDocument(
-            WriteBatch batch, byte[] key, DocumentRow stored, DocumentRow row, @Nullable ByteString newText) {
+    static void putDocument(WriteBatch batch, byte[] key, DocumentRow stored, DocumentRow row, StoredText newText) {
         batch.put(ROWS, key, encodeDocument(row));
         moveIndexEntry(batch, key, stored.getVersion(), row.getVersion(), row.getLogTimeMillis());
-        if (!row.hasHeader()) {
-            if (stored.hasHeader()) {
-                batch.delete(TEXTS, key);
-            }
-        } else if (newText != null) {
-            batch.put(TEXTS, key, newText.toByteArray());
-        }
+        putTextValue(batch, key, stored.hasHeader(), row.hasHeader(), newText.page());
+        putTextValue(batch, TextDeltas.createRowKey(key), stored.hasDelta(), row.hasDelta(), newText.literals());
     }
 
     /** Replaces a workspace's row and index entries, and returns true if that queued a purge. */
@@ -135,6 +131,15 @@ public final class LogTables {
             }
         }
         batch.put(CONTROL, SWEEP_KEY, encodeLong(0));
+    }
+
+    private static void putTextValue(
+            WriteBatch batch, byte[] key, boolean stored, boolean needed, @Nullable ByteString newValue) {
+        if (needed && newValue != null) {
+            batch.put(TEXTS, key, newValue.toByteArray());
+        } else if (stored && !needed) {
+            batch.delete(TEXTS, key);
+        }
     }
 
     private static void moveIndexEntry(

@@ -55,7 +55,7 @@ public final class PartitionQueries {
                 .setWorkspace(Changes.createWorkspaceState(reader.readWorkspace(Keys.getWorkspaceKey(key))));
         DocumentRow row = reader.readDocument(key);
         if (row.hasHeader()) {
-            response.setDocument(Changes.createDocumentChange(key, row, reader.readText(key)));
+            response.setDocument(reader.readChange(key, row, true));
             if (row.hasSource()) {
                 response.setSourceVersion(row.getSource().getSourceVersion());
             }
@@ -104,7 +104,7 @@ public final class PartitionQueries {
             ByteString key = request.getDocumentKeys(processedCount++);
             DocumentRow row = reader.readDocument(key);
             if (row.hasHeader()) {
-                Change change = Changes.createDocumentChange(key, row, reader.readText(key));
+                Change change = reader.readChange(key, row, true);
                 response.addDocuments(change);
                 remainingBytes -= change.getSerializedSize();
             }
@@ -137,8 +137,7 @@ public final class PartitionQueries {
                 } else {
                     DocumentRow row = LogTables.decodeDocument(cursor.getValue());
                     if (row.getVersion() > workspace.getDeletedVersion()) {
-                        boolean withText = request.getIncludeText() && row.hasHeader();
-                        change = Changes.createDocumentChange(key, row, withText ? reader.readText(key) : null);
+                        change = reader.readChange(key, row, request.getIncludeText());
                     }
                 }
                 if (change != null) {

@@ -7,6 +7,8 @@ import com.worthwise.log.message.PositionRow;
 import com.worthwise.log.message.WorkspaceRow;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.TextDeltas;
+import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.PartitionDescriptor;
 import com.worthwise.runtime.disk.DatabaseReader;
@@ -52,19 +54,27 @@ public final class PartitionReader {
                 readWorkspace(Keys.getWorkspaceKey(documentKey)));
     }
 
-    /** Returns the compressed text of a live document. */
-    public ByteString readText(ByteString documentKey) {
-        ByteString text = findText(documentKey);
+    /** Returns the document or tombstone of {@code row}, with all of its text if {@code includeText} is true. */
+    public Change readChange(ByteString documentKey, DocumentRow row, boolean includeText) {
+        StoredText text = includeText && row.hasHeader() ? findText(documentKey, row.hasDelta()) : StoredText.NONE;
         if (text == null) {
             throw new IllegalStateException("live document has no text: key=" + KeyRanges.formatKey(documentKey));
         }
-        return text;
+        return Changes.createDocumentChange(documentKey, row, text);
     }
 
+    /** Returns null if the page is absent, or the literals although {@code hasDelta} is true. */
     @Nullable
-    ByteString findText(ByteString documentKey) {
-        byte[] text = database.getValue(LogTables.TEXTS, documentKey.toByteArray());
-        return text == null ? null : UnsafeByteOperations.unsafeWrap(text);
+    StoredText findText(ByteString documentKey, boolean hasDelta) {
+        byte[] key = documentKey.toByteArray();
+        ByteString page = findTextValue(key);
+        ByteString literals = hasDelta ? findTextValue(TextDeltas.createRowKey(key)) : null;
+        return page == null || (hasDelta && literals == null) ? null : new StoredText(page, literals);
+    }
+
+    private @Nullable ByteString findTextValue(byte[] key) {
+        byte[] value = database.getValue(LogTables.TEXTS, key);
+        return value == null ? null : UnsafeByteOperations.unsafeWrap(value);
     }
 
     /**

@@ -3,6 +3,7 @@ package com.worthwise.log.state;
 import com.google.protobuf.ByteString;
 import com.worthwise.consensus.Membership;
 import com.worthwise.log.message.CopyPage;
+import com.worthwise.log.message.DocumentRow;
 import com.worthwise.log.message.LogCommand;
 import com.worthwise.log.message.PositionRow;
 import com.worthwise.protocol.message.Change;
@@ -16,6 +17,7 @@ import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.WriteBatch;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -153,15 +155,25 @@ public final class PartitionState {
     }
 
     /** Returns the text of the applied change {@code document}, or null if a later change has replaced that text. */
-    public @Nullable ByteString findText(Change document) {
+    public @Nullable StoredText findText(Change document) {
         AppliedState before = applied;
         before.requireReadable();
         // A text version never returns, so a row that still has it vouches for the text that was read before the row.
         PartitionReader reader = new PartitionReader(database);
-        ByteString text = reader.findText(document.getKey());
+        StoredText text = reader.findText(document.getKey(), document.hasDelta());
         long textVersion = reader.readDocument(document.getKey()).getTextVersion();
         checkStateSince(before, state -> state.requireKey(document.getKey()));
         return textVersion == document.getTextVersion() ? text : null;
+    }
+
+    /** Returns recent rows as hints. They can be of different states, and of deleted workspaces. */
+    public List<DocumentRow> readStoredDocuments(List<ByteString> documentKeys) {
+        List<byte[]> keys = documentKeys.stream().map(ByteString::toByteArray).toList();
+        List<DocumentRow> rows = new ArrayList<>(keys.size());
+        for (byte[] value : database.getValues(LogTables.ROWS, keys)) {
+            rows.add(LogTables.decodeDocument(value));
+        }
+        return rows;
     }
 
     /** Returns the version of the rows of {@code range}, which can be above that of {@link #getApplied}. */

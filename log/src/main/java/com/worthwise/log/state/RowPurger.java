@@ -6,6 +6,7 @@ import com.worthwise.log.message.DocumentRow;
 import com.worthwise.log.message.PurgeRow;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.TextDeltas;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DatabaseReader;
@@ -84,6 +85,9 @@ public final class RowPurger {
                     batch.delete(LogTables.CHANGES, LogTables.encodeLong(row.getVersion()));
                     if (row.hasHeader()) {
                         batch.delete(LogTables.TEXTS, key);
+                    }
+                    if (row.hasDelta()) {
+                        batch.delete(LogTables.TEXTS, TextDeltas.createRowKey(key));
                     }
                     purgedRowCount++;
                 }

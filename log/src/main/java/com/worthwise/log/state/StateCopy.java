@@ -6,6 +6,7 @@ import com.worthwise.log.message.CopyPage;
 import com.worthwise.log.message.PositionRow;
 import com.worthwise.log.message.WorkspaceRow;
 import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.PartitionDescriptor;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DatabaseReader;
@@ -62,9 +63,15 @@ final class StateCopy {
                         page.addWorkspacesBuilder().setKey(workspaceKey).setRow(reader.readWorkspace(workspaceKey));
                     }
                     if (row.getVersion() != 0) {
-                        ByteString text = row.hasHeader() ? reader.readText(key) : ByteString.EMPTY;
-                        page.addDocumentsBuilder().setKey(key).setRow(row).setPageText(text);
-                        pageBytes[0] += row.getSerializedSize() + text.size();
+                        Change change = reader.readChange(key, row, true);
+                        CopyPage.Document document = CopyPage.Document.newBuilder()
+                                .setKey(key)
+                                .setRow(row)
+                                .setPageText(change.getPageText())
+                                .setLiterals(change.getDelta().getLiterals())
+                                .build();
+                        page.addDocuments(document);
+                        pageBytes[0] += document.getSerializedSize();
                     }
                     pageBytes[0] += key.size() + workspaceKey.size();
                     return pageBytes[0] < PAGE_BYTES;
@@ -93,7 +100,7 @@ final class StateCopy {
                     keys.get(index),
                     LogTables.decodeDocument(storedRows.get(index)),
                     document.getRow(),
-                    document.getPageText());
+                    new StoredText(document.getPageText(), document.getLiterals()));
         }
         if (page.hasPartition()) {
             if (!page.getPartition().getRange().equals(reader.readPartition().getRange())) {

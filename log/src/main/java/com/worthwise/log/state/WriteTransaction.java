@@ -184,7 +184,7 @@ final class WriteTransaction {
         } else if (operation.hasPatch()) {
             applyPatch(operation.getPatch(), row);
         } else {
-            row.clearHeader().clearTextVersion();
+            row.clearHeader().clearTextVersion().clearDelta();
         }
         document.row = row.build();
         document.workspace.row = workspace.toBuilder()
@@ -193,7 +193,7 @@ final class WriteTransaction {
                         workspace.getDocumentCount() + countDocuments(document.row) - countDocuments(previous))
                 .setChunkCount(workspace.getChunkCount() + countChunks(document.row) - countChunks(previous))
                 .build();
-        ByteString text = operation.hasPut() ? operation.getPut().getPageText() : null;
+        StoredText text = operation.hasPut() ? StoredText.fromPut(operation.getPut()) : StoredText.NONE;
         changes.add(Changes.createDocumentChange(operation.getKey(), document.row, text));
         replacedChunkLists.add(previous.getHeader().getChunkList());
         return createResult(Outcome.APPLIED, lastVersion);
@@ -220,6 +220,12 @@ final class WriteTransaction {
         if (operation.hasIfVersion() && (liveVersion == 0 || operation.getIfVersion() != liveVersion)) {
             return createResult(Outcome.VERSION_MISMATCH, liveVersion);
         }
+        if (operation.getPut().hasDelta()) {
+            long baseVersion = previous.hasDelta() ? previous.getDelta().getBaseVersion() : previous.getTextVersion();
+            if (operation.getPut().getDelta().getBaseVersion() != baseVersion) {
+                return createResult(Outcome.BASE_REPLACED, 0);
+            }
+        }
         return operation.hasPatch() && liveVersion == 0 ? createResult(Outcome.NOT_FOUND, 0) : null;
     }
 
@@ -230,13 +236,20 @@ final class WriteTransaction {
         } else if (!previous.hasReaders()) {
             row.setReaders(DEFAULT_READERS);
         }
+        if (put.hasDelta()) {
+            document.newText =
+                    new StoredText(document.newText.page(), put.getDelta().getLiterals());
+            row.setDelta(put.getDelta().toBuilder().clearLiterals()).setTextVersion(lastVersion);
+            return;
+        }
         // Equal chunk lists can still differ in the whitespace between chunks, so they only select what to compare.
         boolean textUnchanged = previous.hasHeader()
+                && !previous.hasDelta()
                 && previous.getHeader().getChunkList().equals(put.getHeader().getChunkList())
-                && put.getPageText().equals(readText(document));
+                && put.getPageText().equals(findPage(document));
         if (!textUnchanged) {
-            document.newText = put.getPageText();
-            row.setTextVersion(lastVersion);
+            document.newText = StoredText.fromPut(put);
+            row.clearDelta().setTextVersion(lastVersion);
         }
     }
 
@@ -254,10 +267,11 @@ final class WriteTransaction {
         row.setHeader(header);
     }
 
-    private ByteString readText(Document document) {
-        return document.newText != null
+    private @Nullable ByteString findPage(Document document) {
+        StoredText text = document.newText.page() != null
                 ? document.newText
-                : new PartitionReader(database).readText(ByteString.copyFrom(document.key));
+                : new PartitionReader(database).findText(ByteString.copyFrom(document.key), false);
+        return text == null ? null : text.page();
     }
 
     private static int countDocuments(DocumentRow row) {
@@ -303,8 +317,7 @@ final class WriteTransaction {
         DocumentRow stored = DocumentRow.getDefaultInstance();
         DocumentRow row = stored;
 
-        @Nullable
-        ByteString newText;
+        StoredText newText = StoredText.NONE;
 
         Document(ByteString key, Workspace workspace) {
             super(key);

@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +49,8 @@ public final class LeaderWriter {
     private final PartitionState state;
     private final Clock clock;
     private final LogClock logClock;
+    private final TextEncoder encoder;
+    private final AtomicLong unencodedBytes = new AtomicLong();
     private final WriteQueue queue;
     private final WriteStatistics statistics;
     private final BacklogTracker tracker;
@@ -66,6 +69,7 @@ public final class LeaderWriter {
         this.state = state;
         this.logClock = logClock;
         clock = context.clock();
+        encoder = new TextEncoder(state);
         queue = new WriteQueue(context.limits().maxQueuedBytes());
         statistics = new WriteStatistics(clock.getMonotonicMillis());
         tracker = new BacklogTracker(state.getApplied(), context.limits().maxStoreLag());
@@ -76,14 +80,24 @@ public final class LeaderWriter {
         }
     }
 
-    /** Queues {@code request}, or throws a definite refusal. */
+    /** Queues {@code request}, after a worker has encoded its plain texts. It can throw a definite refusal. */
     public CompletableFuture<WriteResponse> submitWrite(WriteRequest request) {
         state.getApplied().requireReadable();
         request.getOperationsList().forEach(LeaderWriter::requireWellFormed);
         CompletableFuture<WriteResponse> response = new CompletableFuture<>();
-        if (queue.addWrite(request, response, clock.getMonotonicMillis())) {
-            group.getEventLoop().execute(this::proposeQueuedWrites);
+        if (!TextEncoder.hasPlainText(request)) {
+            queueWrite(request, response);
+            return response;
         }
+        int requestBytes = request.getSerializedSize();
+        if (unencodedBytes.get() >= context.limits().maxQueuedBytes()) {
+            throw WriteQueue.createOverloadException(request, unencodedBytes.get());
+        }
+        unencodedBytes.addAndGet(requestBytes);
+        context.workers().execute(() -> {
+            unencodedBytes.addAndGet(-requestBytes);
+            encodeAndQueueWrite(request, response);
+        });
         return response;
     }
 
@@ -139,6 +153,24 @@ public final class LeaderWriter {
     /** Refuses the requests that have not been proposed. The group decides the outcome of the others. */
     public void close() {
         queue.close(group.createNotLeaderException());
+    }
+
+    private void encodeAndQueueWrite(WriteRequest request, CompletableFuture<WriteResponse> response) {
+        try {
+            queueWrite(encoder.encodeTexts(request, response), response);
+        } catch (DiskException e) {
+            response.completeExceptionally(
+                    new RpcException(RpcStatus.UNAVAILABLE, "encoding failed: " + e.getMessage()));
+            group.reportDiskFailure(e);
+        } catch (RuntimeException e) {
+            response.completeExceptionally(e);
+        }
+    }
+
+    private void queueWrite(WriteRequest request, CompletableFuture<WriteResponse> response) {
+        if (queue.addWrite(request, response, clock.getMonotonicMillis())) {
+            group.getEventLoop().execute(this::proposeQueuedWrites);
+        }
     }
 
     private void collectMissingReports() {
@@ -286,7 +318,7 @@ public final class LeaderWriter {
         } catch (IndexOutOfBoundsException _) {
             wellFormed = false;
         }
-        if (!wellFormed) {
+        if (!wellFormed || operation.getPut().hasDelta()) {
             throw new RpcException(
                     RpcStatus.REJECTED,
                     "malformed operation: kind=" + operation.getKindCase() + " key=" + KeyRanges.formatKey(key));

@@ -45,7 +45,7 @@ final class WriteQueue {
             }
             QueuedWrite oldest = writes.peekFirst();
             if (oldest != null && (sizeBytes >= maxBytes || nowMillis - oldest.enqueuedMillis() > MAX_AGE_MILLIS)) {
-                throw createOverloadException(request);
+                throw createOverloadException(request, sizeBytes);
             }
             writes.addLast(new QueuedWrite(request, response, requestBytes, nowMillis));
             sizeBytes += requestBytes;
@@ -86,9 +86,9 @@ final class WriteQueue {
         refused.forEach(write -> write.response().completeExceptionally(reason));
     }
 
-    private RpcException createOverloadException(WriteRequest request) {
+    static RpcException createOverloadException(WriteRequest request, long queuedBytes) {
         return new RpcException(
                 RpcStatus.OVERLOADED,
-                "the write queue of partitionId=" + request.getPartitionId() + " is full: queuedBytes=" + sizeBytes);
+                "the write queue of partitionId=" + request.getPartitionId() + " is full: queuedBytes=" + queuedBytes);
     }
 }

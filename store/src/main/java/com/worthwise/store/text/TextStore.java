@@ -3,9 +3,9 @@ package com.worthwise.store.text;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.protocol.ChunkHash;
-import com.worthwise.protocol.ChunkList;
+import com.worthwise.protocol.DocumentText;
 import com.worthwise.protocol.KeyRanges;
-import com.worthwise.protocol.PageText;
+import com.worthwise.protocol.TextDeltas;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.ChunkReference;
 import com.worthwise.runtime.disk.DatabaseReader;
@@ -27,12 +27,13 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The text store of one replica. An apply reads only the small document row, and a search only the page row. A change
- * that keeps the text version, such as a patch, leaves the page row as it is.
+ * The text store of one replica. An apply reads only the small document row, and a search only the page table. A change
+ * writes only the rows whose version it changes, so a patch leaves both page rows as they are, and a delta the base.
  *
  * <pre>
- * documents: document key -> row prefix | text version (8 bytes)
- * pages:     document key -> length of the chunk list (4 bytes) | chunk list | page text
+ * documents: document key -> row prefix | text version (8 bytes) | base version (8 bytes)
+ * pages:     document key -> {@link PageRow} of the base page
+ *            document key | 0 -> {@link PageRow} of the delta, if the two versions differ
  * </pre>
  */
 final class TextStore implements Store {
@@ -43,16 +44,6 @@ final class TextStore implements Store {
     /** Text by document key and chunk hash. The hash determines the text, so a write invalidates nothing. */
     private final ValueCache chunkCache;
 
-    /** A parsed row of the page table. It shares the bytes of the row. */
-    private record Page(ChunkList chunks, PageText text) {
-        static Page parseRow(byte[] row) {
-            int textStart = Integer.BYTES + ByteBuffer.wrap(row).getInt();
-            ByteString bytes = UnsafeByteOperations.unsafeWrap(row);
-            return new Page(
-                    new ChunkList(bytes.substring(Integer.BYTES, textStart)), new PageText(bytes.substring(textStart)));
-        }
-    }
-
     TextStore(DatabaseReader database, ValueCache chunkCache) {
         this.database = database;
         this.chunkCache = chunkCache;
@@ -61,27 +52,26 @@ final class TextStore implements Store {
     @Override
     public Runnable applyChanges(ChangeBatch batch, WriteBatch mutations) {
         for (DocumentChange change : batch.changes()) {
+            Change document = change.change();
+            byte[] previousRow = change.previousRow();
+            long previousTextVersion = previousRow == null ? 0 : getTextVersion(previousRow);
+            long previousBaseVersion = previousRow == null ? 0 : getBaseVersion(previousRow);
+            if (!document.hasDelta() && previousTextVersion != previousBaseVersion) {
+                mutations.delete(PAGES, TextDeltas.createRowKey(change.key()));
+            }
             if (change.isTombstone()) {
                 mutations.delete(DOCUMENTS, change.key());
                 mutations.delete(PAGES, change.key());
                 continue;
             }
-            Change document = change.change();
-            byte[] row = DocumentRows.allocateRow(document, Long.BYTES)
-                    .putLong(document.getTextVersion())
-                    .array();
-            mutations.put(DOCUMENTS, change.key(), row);
-            byte[] previousRow = change.previousRow();
-            if (previousRow == null || getTextVersion(previousRow) != document.getTextVersion()) {
-                if (!document.hasPageText()) {
-                    // The log omits only a text that this replica must have.
-                    throw new DiskException(
-                            DiskException.Kind.CORRUPT,
-                            "no stored page has textVersion=" + document.getTextVersion() + ": documentKey="
-                                    + KeyRanges.formatKey(document.getKey()),
-                            null);
-                }
-                mutations.put(PAGES, change.key(), encodePage(document));
+            mutations.put(DOCUMENTS, change.key(), encodeDocumentRow(document));
+            if (previousRow == null || previousBaseVersion != TextDeltas.getBaseVersion(document)) {
+                requireText(document.hasPageText(), document);
+                mutations.put(PAGES, change.key(), PageRow.encodeBaseRow(document));
+            }
+            if (document.hasDelta() && previousTextVersion != document.getTextVersion()) {
+                requireText(document.getDelta().hasLiterals(), document);
+                mutations.put(PAGES, TextDeltas.createRowKey(change.key()), PageRow.encodeDeltaRow(document));
             }
         }
         return () -> {};
@@ -90,16 +80,21 @@ final class TextStore implements Store {
     @Override
     public void compareDocument(
             DatabaseReader snapshot, Change document, byte[] documentRow, VerificationReport report) {
-        byte[] page = snapshot.getValue(PAGES, document.getKey().toByteArray());
-        if (page == null) {
+        byte[] key = document.getKey().toByteArray();
+        byte[] page = snapshot.getValue(PAGES, key);
+        byte[] delta = snapshot.getValue(PAGES, TextDeltas.createRowKey(key));
+        if (page == null || (delta == null && document.hasDelta())) {
             report.addMissing(document.getKey(), "the page row is absent");
-        } else if (!Arrays.equals(page, encodePage(document))) {
+        } else if (document.hasDelta()
+                ? !PageRow.isBaseRow(page, document) || !Arrays.equals(delta, PageRow.encodeDeltaRow(document))
+                : delta != null || !Arrays.equals(page, PageRow.encodeBaseRow(document))) {
             report.addMismatched(document.getKey(), "the text or the chunk list differs");
-        } else if (getTextVersion(documentRow) != document.getTextVersion()) {
+        } else if (!Arrays.equals(documentRow, encodeDocumentRow(document))) {
             report.addMismatched(
                     document.getKey(),
-                    "storedTextVersion=" + getTextVersion(documentRow) + " logTextVersion="
-                            + document.getTextVersion());
+                    "storedTextVersion=" + getTextVersion(documentRow) + " logTextVersion=" + document.getTextVersion()
+                            + " storedBaseVersion=" + getBaseVersion(documentRow) + " logBaseVersion="
+                            + TextDeltas.getBaseVersion(document));
         }
     }
 
@@ -161,47 +156,78 @@ final class TextStore implements Store {
         Arrays.fill(texts, new byte[0]);
         int rowIndex = 0;
         for (List<Integer> requestIndexes : requestIndexesByDocument.values()) {
+            byte[] key = keys.get(rowIndex);
             byte[] row = rows.get(rowIndex++);
-            if (row != null) {
-                readPageChunks(Page.parseRow(row), chunks, requestIndexes, texts);
+            while (row != null) {
+                row = readDocumentChunks(key, PageRow.parseRow(row), chunks, requestIndexes, texts);
             }
         }
         return texts;
     }
 
-    /** Reads the requested chunks of one page in text order, so that it decompresses each block once. */
-    private static void readPageChunks(
-            Page page, List<ChunkReference> chunks, List<Integer> requestIndexes, byte[][] texts) {
+    /**
+     * Reads the requested chunks from {@code base}, and only the others from the delta. Returns null, or the new base row
+     * if chunks are missing and a concurrent write has replaced {@code base}.
+     */
+    private byte @Nullable [] readDocumentChunks(
+            byte[] key, PageRow base, List<ChunkReference> chunks, List<Integer> requestIndexes, byte[][] texts) {
+        if (readTextChunks(base.createText(), chunks, requestIndexes, texts)) {
+            return null;
+        }
+        requestIndexes.removeIf(requestIndex -> texts[requestIndex].length > 0);
+        byte[] deltaRow = database.getValue(PAGES, TextDeltas.createRowKey(key));
+        PageRow delta = deltaRow == null ? null : PageRow.parseRow(deltaRow);
+        if (delta != null && delta.baseVersion() == base.baseVersion()) {
+            readTextChunks(delta.createText(base), chunks, requestIndexes, texts);
+            return null;
+        }
+        byte[] baseRow = database.getValue(PAGES, key);
+        return baseRow == null || PageRow.parseRow(baseRow).baseVersion() == base.baseVersion() ? null : baseRow;
+    }
+
+    /** Reads the requested chunks in text order, so that a block is decompressed once. Returns true if it found all. */
+    private static boolean readTextChunks(
+            DocumentText text, List<ChunkReference> chunks, List<Integer> requestIndexes, byte[][] texts) {
         // The high half of an element is the index in the page, and the low half the index in the request.
         long[] indexPairs = new long[requestIndexes.size()];
         for (int pairIndex = 0; pairIndex < indexPairs.length; pairIndex++) {
             int requestIndex = requestIndexes.get(pairIndex);
-            long chunkIndex = page.chunks()
+            long chunkIndex = text.getChunks()
                     .findChunk(ChunkHash.fromBytes(chunks.get(requestIndex).getChunkHash()));
             indexPairs[pairIndex] = (chunkIndex << Integer.SIZE) | requestIndex;
         }
         Arrays.sort(indexPairs);
         for (long indexPair : indexPairs) {
             if (indexPair >= 0) {
-                texts[(int) indexPair] = page.text().readChunk(page.chunks(), (int) (indexPair >> Integer.SIZE));
+                texts[(int) indexPair] = text.readChunk((int) (indexPair >> Integer.SIZE));
             }
         }
+        return indexPairs[0] >= 0;
     }
 
     private static long getTextVersion(byte[] documentRow) {
         return ByteBuffer.wrap(documentRow).getLong(DocumentRows.PREFIX_BYTES);
     }
 
-    private static byte[] encodePage(Change document) {
-        if (!document.hasPageText() || document.getTextVersion() == 0) {
-            throw new IllegalStateException("the log sent no text or no text version: documentKey="
-                    + KeyRanges.formatKey(document.getKey()) + " version=" + document.getVersion());
+    private static long getBaseVersion(byte[] documentRow) {
+        return ByteBuffer.wrap(documentRow).getLong(DocumentRows.PREFIX_BYTES + Long.BYTES);
+    }
+
+    private static byte[] encodeDocumentRow(Change document) {
+        return DocumentRows.allocateRow(document, 2 * Long.BYTES)
+                .putLong(document.getTextVersion())
+                .putLong(TextDeltas.getBaseVersion(document))
+                .array();
+    }
+
+    /** The log omits only text that this replica must have. */
+    private static void requireText(boolean present, Change document) {
+        if (!present) {
+            throw new DiskException(
+                    DiskException.Kind.CORRUPT,
+                    "no stored page has textVersion=" + document.getTextVersion() + ": documentKey="
+                            + KeyRanges.formatKey(document.getKey()),
+                    null);
         }
-        ByteString chunkList = document.getHeader().getChunkList();
-        ByteBuffer row = ByteBuffer.allocate(
-                Integer.BYTES + chunkList.size() + document.getPageText().size());
-        chunkList.copyTo(row.putInt(chunkList.size()));
-        document.getPageText().copyTo(row);
-        return row.array();
     }
 }

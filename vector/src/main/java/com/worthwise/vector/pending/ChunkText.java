@@ -2,8 +2,7 @@ package com.worthwise.vector.pending;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import com.worthwise.protocol.ChunkList;
-import com.worthwise.protocol.PageText;
+import com.worthwise.protocol.DocumentText;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,22 +10,19 @@ import org.jspecify.annotations.Nullable;
  * retains the buffer of the whole response that carried the page. Thread-safe.
  */
 public final class ChunkText {
-    private record Source(PageText page, ChunkList chunkList, int chunkIndex) {}
+    private record Source(DocumentText document, int chunkIndex) {}
 
     private @Nullable Source source;
     private ByteString text = ByteString.EMPTY;
 
-    /** The chunks of a document share {@code page}, and with it the last decompressed block. */
-    ChunkText(PageText page, ChunkList chunkList, int chunkIndex) {
-        source = new Source(page, chunkList, chunkIndex);
+    /** The chunks of a document share {@code document}, and with it the last decompressed block. */
+    ChunkText(DocumentText document, int chunkIndex) {
+        source = new Source(document, chunkIndex);
     }
 
     public synchronized ByteString decompressText() {
         if (source != null) {
-            synchronized (source.page()) {
-                text = UnsafeByteOperations.unsafeWrap(
-                        source.page().readChunk(source.chunkList(), source.chunkIndex()));
-            }
+            text = UnsafeByteOperations.unsafeWrap(source.document().readChunk(source.chunkIndex()));
             source = null;
         }
         return text;

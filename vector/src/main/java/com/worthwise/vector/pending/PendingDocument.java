@@ -3,8 +3,8 @@ package com.worthwise.vector.pending;
 import com.google.protobuf.ByteString;
 import com.worthwise.protocol.ChunkHash;
 import com.worthwise.protocol.ChunkList;
+import com.worthwise.protocol.DocumentText;
 import com.worthwise.protocol.Keys;
-import com.worthwise.protocol.PageText;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.runtime.disk.WriteBatch;
 import com.worthwise.vector.rows.VectorTables;
@@ -80,12 +80,12 @@ public final class PendingDocument {
                 chunksWithoutText.put(chunk.getHash(), chunk);
             }
         }
-        ChunkList chunkList = new ChunkList(source.getHeader().getChunkList());
-        PageText page = new PageText(source.getPageText());
+        DocumentText text = DocumentText.fromChange(source);
+        ChunkList chunkList = text.getChunks();
         for (int index = 0; index < chunkList.getChunkCount() && !chunksWithoutText.isEmpty(); index++) {
-            PendingChunk chunk = chunksWithoutText.remove(chunkList.getHash(index));
+            PendingChunk chunk = text.canReadChunk(index) ? chunksWithoutText.remove(chunkList.getHash(index)) : null;
             if (chunk != null) {
-                chunk.setText(new ChunkText(page, chunkList, index));
+                chunk.setText(new ChunkText(text, index));
             }
         }
     }

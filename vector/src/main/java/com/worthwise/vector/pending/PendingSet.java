@@ -181,7 +181,9 @@ public final class PendingSet {
         }
         if (backlog != null && (resident || mayAdmitDocument(backlog, document))) {
             admitChunks(backlog, document, resident ? addedCount : document.chunks.size());
-            if (addedCount > 0 && change.change().hasPageText()) {
+            if (addedCount > 0
+                    && (change.change().hasPageText()
+                            || change.change().getDelta().hasLiterals())) {
                 document.extractTexts(change.change());
             }
         } else if (!document.chunks.isEmpty()) {

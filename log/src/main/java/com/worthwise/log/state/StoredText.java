@@ -1,0 +1,28 @@
+package com.worthwise.log.state;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.protocol.message.Change;
+import com.worthwise.protocol.message.PutDocument;
+import org.jspecify.annotations.Nullable;
+
+/** The values of one document in the text table: its page, and the literals of its delta. Either can be omitted. */
+public record StoredText(
+        @Nullable ByteString page, @Nullable ByteString literals) {
+    public static final StoredText NONE = new StoredText(null, null);
+
+    static StoredText fromPut(PutDocument put) {
+        return put.hasDelta()
+                ? new StoredText(null, put.getDelta().getLiterals())
+                : new StoredText(put.getPageText(), null);
+    }
+
+    /** Sets the values that are present, and returns {@code change}. */
+    public Change.Builder addToChange(Change.Builder change) {
+        if (page != null) {
+            change.setPageText(page);
+        }
+        return literals == null
+                ? change
+                : change.setDelta(change.getDelta().toBuilder().setLiterals(literals));
+    }
+}

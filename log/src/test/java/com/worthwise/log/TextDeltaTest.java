@@ -1,0 +1,144 @@
+package com.worthwise.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.log.state.PartitionQueries;
+import com.worthwise.log.write.TextEncoder;
+import com.worthwise.protocol.DocumentText;
+import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.message.Change;
+import com.worthwise.protocol.message.FetchChangesRequest;
+import com.worthwise.protocol.message.WriteOperation;
+import com.worthwise.protocol.message.WriteRequest;
+import com.worthwise.protocol.message.WriteResult.Outcome;
+import com.worthwise.runtime.disk.Disk;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+final class TextDeltaTest {
+    private static final ByteString KEY = Operations.createKey(0, "page");
+    private static final String BASE = "a".repeat(100) + " " + "b".repeat(100) + " " + "c".repeat(100);
+
+    private final Disk disk = TestReplica.createSimulatedDisk();
+    private final TestReplica replica = TestReplica.createInitialized(disk);
+    private final TextEncoder encoder = new TextEncoder(replica.state);
+    private final long baseVersion = replica.write(encodePut(BASE)).getVersion();
+
+    @Test
+    void concurrentDeltasOnOneBaseApplyInAnyOrder() {
+        WriteOperation first = encodePut(BASE + " first");
+        WriteOperation second = encodePut("second " + BASE);
+        assertThat(List.of(first, second))
+                .allMatch(operation -> operation.getPut().hasDelta());
+
+        replica.write(second);
+        assertThat(readText()).isEqualTo("second " + BASE);
+        replica.write(List.of(second, Operations.createPatch(KEY, "title"), first));
+        assertThat(readText()).isEqualTo(BASE + " first");
+    }
+
+    @Test
+    void deltaOnAReplacedOrDeletedBaseHasNoEffect() {
+        WriteOperation delta = encodePut(BASE + " edit");
+        replica.write(Operations.createPut(KEY, "other " + BASE));
+        assertThat(replica.write(delta).getOutcome()).isEqualTo(Outcome.BASE_REPLACED);
+        assertThat(readText()).isEqualTo("other " + BASE);
+
+        delta = encodePut(BASE + " edit");
+        replica.write(Operations.createDelete(KEY));
+        assertThat(replica.write(delta).getOutcome()).isEqualTo(Outcome.BASE_REPLACED);
+
+        replica.write(encodePut(BASE));
+        long deletedVersion =
+                replica.write(Operations.createWorkspaceDeletion(0)).getVersion();
+        long version =
+                replica.write(Operations.createReopening(0, deletedVersion)).getVersion();
+        assertThat(replica.write(encodePut(BASE + " edit")).getOutcome()).isEqualTo(Outcome.BASE_REPLACED);
+        assertThat(replica.getAppliedVersion()).isEqualTo(version);
+    }
+
+    @Test
+    void encodesPagesWhileAPageOfTheDocumentIsUnapplied() {
+        CompletableFuture<Void> response = new CompletableFuture<>();
+        assertThat(encodePut("rewritten text", response).getPut().hasPageText()).isTrue();
+
+        assertThat(encodePut(BASE + " edit").getPut().hasPageText()).isTrue();
+        response.completeExceptionally(new IllegalStateException("refused"));
+        assertThat(encodePut(BASE + " edit").getPut().hasDelta()).isTrue();
+    }
+
+    @Test
+    void pageWithTheTextOfTheBaseReplacesTheDelta() {
+        replica.write(encodePut(BASE + "\n"));
+        assertThat(replica.countRows("texts")).isEqualTo(2);
+
+        replica.write(Operations.createPut(KEY, BASE));
+
+        assertThat(readText()).isEqualTo(BASE);
+        assertThat(replica.countRows("texts")).isEqualTo(1);
+    }
+
+    @Test
+    void feedOmitsTheBaseOnlyForAStoreThatHasIt() {
+        replica.write(encodePut(BASE + " edit"));
+        replica.write(Operations.createPatch(KEY, "title"));
+        FetchChangesRequest.Builder request =
+                Operations.createFetch(Operations.PARTITION_ID, KeyRanges.ALL_KEYS, baseVersion);
+
+        assertThat(replica.fetch(request).getChangesList())
+                .map(TextDeltaTest::decodeText)
+                .containsExactly(BASE + " edit", BASE + " edit");
+        assertThat(replica.fetch(request.setOmitUnchangedText(true)).getChangesList())
+                .noneMatch(Change::hasPageText)
+                .map(change -> change.getDelta().hasLiterals())
+                .containsExactly(true, false);
+        replica.reload();
+        assertThat(replica.fetch(request).getChangesList())
+                .map(TextDeltaTest::decodeText)
+                .containsExactly(BASE + " edit");
+    }
+
+    @Test
+    void copyFollowsADeltaUntilItsDeletion() {
+        TestReplica copy = new TestReplica(disk, "copy", Operations.PARTITION_ID);
+        for (WriteOperation removal : List.of(Operations.createDelete(KEY), Operations.createWorkspaceDeletion(0))) {
+            replica.write(encodePut(BASE));
+            replica.write(encodePut(BASE + " edit"));
+            assertCopyIsEqual(copy, 2);
+            replica.write(removal);
+            assertCopyIsEqual(copy, 0);
+        }
+    }
+
+    private void assertCopyIsEqual(TestReplica copy, int expectedTextRowCount) {
+        assertThat(copy.copyPage(replica)).isTrue();
+        replica.finishPurging();
+        copy.finishPurging();
+        assertThat(copy.dumpRows()).isEqualTo(replica.dumpRows());
+        assertThat(copy.countRows("texts")).isEqualTo(expectedTextRowCount);
+    }
+
+    private WriteOperation encodePut(String text) {
+        return encodePut(text, CompletableFuture.completedFuture(null));
+    }
+
+    private WriteOperation encodePut(String text, CompletableFuture<?> response) {
+        WriteOperation.Builder operation = Operations.createPut(KEY, text).toBuilder();
+        operation.getPutBuilder().setPlainText(ByteString.copyFromUtf8(text));
+        return encoder.encodeTexts(
+                        WriteRequest.newBuilder().addOperations(operation).build(), response)
+                .getOperations(0);
+    }
+
+    private String readText() {
+        return decodeText(replica.read(reader -> PartitionQueries.getDocument(reader, KEY))
+                .getDocument());
+    }
+
+    private static String decodeText(Change document) {
+        return new String(DocumentText.fromChange(document).readText(), StandardCharsets.UTF_8);
+    }
+}

@@ -1,0 +1,108 @@
+package com.worthwise.protocol;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import com.worthwise.protocol.message.Change;
+import com.worthwise.protocol.message.TextDelta;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes a text as a {@link TextDelta} by comparing chunk hashes, so it never reads the previous text. */
+public final class TextDeltas {
+    /** A document with fewer chunks seldom has a delta that is small enough. */
+    public static final int MIN_CHUNK_COUNT = 3;
+
+    private static final int TYPICAL_EDIT_BYTES = 1000;
+
+    private TextDeltas() {}
+
+    /** Returns the key of a document's delta, in the table that has its page at {@code documentKey}. */
+    public static byte[] createRowKey(byte[] documentKey) {
+        return Arrays.copyOf(documentKey, documentKey.length + 1);
+    }
+
+    /** Returns the version of the put that wrote the page of {@code document}. */
+    public static long getBaseVersion(Change document) {
+        return document.hasDelta() ? document.getDelta().getBaseVersion() : document.getTextVersion();
+    }
+
+    /** Returns {@code next} with the parts of its text that it omits and that the earlier change {@code previous} has. */
+    public static Change inheritText(Change next, Change previous) {
+        Change.Builder change = next.toBuilder();
+        if (!next.hasPageText() && previous.hasPageText() && getBaseVersion(next) == getBaseVersion(previous)) {
+            change.setPageText(previous.getPageText());
+        }
+        if (previous.getDelta().hasLiterals() && next.getTextVersion() == previous.getTextVersion()) {
+            change.setDelta(previous.getDelta());
+        }
+        return change.build();
+    }
+
+    /**
+     * Returns {@code text} as a delta on the base page of the live document {@code previous}, which needs no text.
+     * Returns null if a new page is better.
+     */
+    public static @Nullable TextDelta encodeText(ByteString text, ChunkList chunks, Change previous) {
+        ChunkList previousChunks = new ChunkList(previous.getHeader().getChunkList());
+        int[] previousOffsets = decodeBaseOffsets(previousChunks, previous.hasDelta() ? previous.getDelta() : null);
+        Map<ChunkHash, Integer> previousIndexes = HashMap.newHashMap(previousOffsets.length);
+        int baseBytes = previous.getDelta().getBaseBytes();
+        for (int index = 0; index < previousOffsets.length; index++) {
+            if (previousOffsets[index] >= 0) {
+                previousIndexes.put(previousChunks.getHash(index), index);
+                baseBytes = Math.max(baseBytes, previousOffsets[index] + previousChunks.getLengthBytes(index));
+            }
+        }
+        ByteBuffer offsets = ByteBuffer.allocate(Integer.BYTES * chunks.getChunkCount());
+        int copiedBytes = 0;
+        for (int index = 0; index < chunks.getChunkCount(); index++) {
+            Integer previousIndex = previousIndexes.get(chunks.getHash(index));
+            if (previousIndex != null && previousChunks.getLengthBytes(previousIndex) == chunks.getLengthBytes(index)) {
+                offsets.putInt(previousOffsets[previousIndex]);
+                copiedBytes += chunks.getLengthBytes(index);
+            } else {
+                offsets.putInt(-1);
+            }
+        }
+        if (copiedBytes == 0 || Math.max(text.size(), baseBytes) - copiedBytes > getMaxChangedBytes(text.size())) {
+            return null;
+        }
+        ByteBuffer literals = ByteBuffer.allocate(text.size() - copiedBytes);
+        int position = 0;
+        for (int index = 0; index < chunks.getChunkCount(); index++) {
+            if (offsets.getInt(Integer.BYTES * index) >= 0) {
+                text.substring(position, chunks.getStartByte(index)).copyTo(literals);
+                position = chunks.getStartByte(index) + chunks.getLengthBytes(index);
+            }
+        }
+        text.substring(position).copyTo(literals);
+        return TextDelta.newBuilder()
+                .setBaseVersion(getBaseVersion(previous))
+                .setBaseBytes(baseBytes)
+                .setBaseOffsets(UnsafeByteOperations.unsafeWrap(offsets.array()))
+                .setLiterals(PageText.compressText(literals.array()))
+                .build();
+    }
+
+    /** Returns the start of each chunk in the base page, or -1 for a chunk in the literals. */
+    static int[] decodeBaseOffsets(ChunkList chunks, @Nullable TextDelta delta) {
+        int[] offsets = new int[chunks.getChunkCount()];
+        if (delta == null) {
+            Arrays.setAll(offsets, chunks::getStartByte);
+        } else {
+            delta.getBaseOffsets().asReadOnlyByteBuffer().asIntBuffer().get(offsets);
+        }
+        return offsets;
+    }
+
+    /**
+     * Bounds the literals, and the obsolete text in the base page. Each delta repeats the edits since the base, so the
+     * square root minimizes the bytes that a series of edits writes. The third bounds the space.
+     */
+    private static double getMaxChangedBytes(int textBytes) {
+        return Math.min(textBytes / 3.0, Math.sqrt(2.0 * TYPICAL_EDIT_BYTES * textBytes));
+    }
+}

@@ -1,0 +1,159 @@
+package com.worthwise.store.text;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.protocol.ChunkHash;
+import com.worthwise.protocol.ChunkList;
+import com.worthwise.protocol.Chunker;
+import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.PageText;
+import com.worthwise.protocol.TextDeltas;
+import com.worthwise.protocol.message.Change;
+import com.worthwise.protocol.message.ChunkReference;
+import com.worthwise.protocol.message.DocumentHeader;
+import com.worthwise.protocol.message.Freshness;
+import com.worthwise.runtime.disk.Database;
+import com.worthwise.runtime.disk.DatabaseReader;
+import com.worthwise.runtime.disk.DiskException;
+import com.worthwise.runtime.disk.Table;
+import com.worthwise.runtime.disk.WriteBatch;
+import com.worthwise.runtime.settings.Settings;
+import com.worthwise.simulator.SimulatedValueCache;
+import com.worthwise.simulator.Simulation;
+import com.worthwise.store.ChangeBatch;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each letter of a text stands for one paragraph, which is one chunk. */
+class TextStoreTest {
+    private static final ByteString KEY = Keys.createDocumentKey(Keys.createWorkspaceKey("workspace"), "page");
+
+    private final Database database = new Simulation(0)
+            .startNode("a:1", Settings.DEFAULTS)
+            .getDisk()
+            .openDatabase("text", List.of(TextStore.DOCUMENTS, TextStore.PAGES));
+    private final TextStore store = new TextStore(new InterleavingReader(), new SimulatedValueCache());
+    private Runnable afterBaseRead = () -> {};
+    private Change latest = Change.getDefaultInstance();
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void readsAChunkWhileItMovesFromTheDeltaToANewBase(boolean newBaseHasDelta) {
+        applyChange(createChange("abcdefgh", false));
+        applyChange(createChange("abcxefgh", true));
+        afterBaseRead = () -> {
+            applyChange(createChange("xhgfecba", false));
+            if (newBaseHasDelta) {
+                applyChange(createChange("yxhgfecba", true));
+            }
+        };
+
+        assertReadable("xa");
+    }
+
+    @Test
+    void readsEveryChunkOfABaseThatCameWithItsDelta() {
+        Change base = createChange("abcdefgh", false);
+        applyChange(createChange("abcxefgh", true).toBuilder()
+                .setPageText(base.getPageText())
+                .build());
+
+        assertReadable("hxab");
+    }
+
+    @Test
+    void deltaWithoutItsBaseIsCorruption() {
+        applyChange(createChange("hgfedcba", false));
+        createChange("abcdefgh", false);
+        Change delta = createChange("abcxefgh", true);
+
+        assertThatThrownBy(() -> applyChange(delta)).isInstanceOf(DiskException.class);
+    }
+
+    @Test
+    void comparisonDetectsEveryChangedByteOfABaseRow() {
+        Change base = createChange("abcdefgh", false);
+        Change document = createChange("abcxefgh", true).toBuilder()
+                .setPageText(base.getPageText())
+                .build();
+        byte[] row = PageRow.encodeBaseRow(base);
+
+        assertThat(PageRow.isBaseRow(row, document)).isTrue();
+        for (int index = 0; index < row.length; index++) {
+            row[index] ^= (byte) 0x81;
+            assertThat(PageRow.isBaseRow(row, document)).as("byte %d", index).isFalse();
+            row[index] ^= (byte) 0x81;
+        }
+    }
+
+    private void assertReadable(String letters) {
+        List<ByteString> expected = letters.chars()
+                .mapToObj(letter -> ByteString.copyFromUtf8(createParagraph(letter)))
+                .toList();
+        List<ChunkReference> chunks = expected.stream()
+                .map(text -> ChunkReference.newBuilder()
+                        .setDocumentKey(KEY)
+                        .setChunkHash(ChunkHash.hashText(text.toByteArray(), 0, text.size())
+                                .toBytes())
+                        .build())
+                .toList();
+        assertThat(store.readChunks(chunks)).isEqualTo(expected);
+    }
+
+    private Change createChange(String letters, boolean asDelta) {
+        byte[] text = letters.chars()
+                .mapToObj(TextStoreTest::createParagraph)
+                .collect(Collectors.joining("\n\n"))
+                .getBytes(StandardCharsets.UTF_8);
+        ChunkList chunks = Chunker.splitText(text);
+        Change.Builder change = Change.newBuilder()
+                .setKey(KEY)
+                .setVersion(latest.getVersion() + 1)
+                .setTextVersion(latest.getVersion() + 1)
+                .setHeader(DocumentHeader.newBuilder().setChunkList(chunks.toBytes()));
+        latest = asDelta
+                ? change.setDelta(TextDeltas.encodeText(ByteString.copyFrom(text), chunks, latest))
+                        .build()
+                : change.setPageText(PageText.compressText(text)).build();
+        return latest;
+    }
+
+    private void applyChange(Change change) {
+        byte[] key = KEY.toByteArray();
+        ChangeBatch.DocumentChange document = new ChangeBatch.DocumentChange(
+                change, key, database.getValue(TextStore.DOCUMENTS, key), change.getVersion(), 0);
+        WriteBatch mutations = new WriteBatch();
+        store.applyChanges(
+                new ChangeBatch(List.of(), List.of(document), Freshness.getDefaultInstance(), false), mutations);
+        database.write(mutations);
+    }
+
+    private static String createParagraph(int letter) {
+        return (Character.toString(letter).repeat(6) + " ").repeat(100).strip();
+    }
+
+    private final class InterleavingReader implements DatabaseReader {
+        @Override
+        public byte[] getValue(Table table, byte[] key) {
+            return database.getValue(table, key);
+        }
+
+        @Override
+        public List<byte[]> getValues(Table table, List<byte[]> keys) {
+            List<byte[]> values = database.getValues(table, keys);
+            afterBaseRead.run();
+            return values;
+        }
+
+        @Override
+        public Cursor openCursor(Table table, byte[] startKey, byte[] endKey) {
+            return database.openCursor(table, startKey, endKey);
+        }
+    }
+}

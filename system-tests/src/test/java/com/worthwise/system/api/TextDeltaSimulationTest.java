@@ -1,0 +1,107 @@
+package com.worthwise.system.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Edits of a few paragraphs, which the log and the text store hold as deltas. */
+class TextDeltaSimulationTest {
+    private static final int PARAGRAPH_COUNT = 16;
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void concurrentEditsAndRebuiltReplicasKeepTheExactText(long seed) {
+        SimulatedApi api = new SimulatedApi(seed, Map.of());
+        TestWorkspace workspace = api.workspace;
+        SplittableRandom random = new SplittableRandom(seed);
+        List<String> paragraphs =
+                List.of(TestWorkspace.createPage("base", PARAGRAPH_COUNT).split("\n\n"));
+        List<String> rebuiltNodes = List.of("text-1", "log-2", "text-2", "vector-1");
+        for (int step = 0; step < 10 * rebuiltNodes.size(); step++) {
+            List<List<String>> variants = new ArrayList<>();
+            List<CompletableFuture<Reply>> puts = new ArrayList<>();
+            for (int count = 1 + random.nextInt(3); count > 0; count--) {
+                List<String> variant = new ArrayList<>(paragraphs);
+                int index = random.nextInt(PARAGRAPH_COUNT);
+                variant.set(index, TestWorkspace.createPage("p" + index + "edit" + random.nextInt(3) + "x", 1));
+                variants.add(variant);
+                puts.add(startPut(api, String.join("\n\n", variant)));
+                api.simulation.runFor(Duration.ofMillis(random.nextInt(20)));
+            }
+            NavigableMap<Long, List<String>> variantsByVersion = new TreeMap<>();
+            for (int index = 0; index < puts.size(); index++) {
+                variantsByVersion.put(api.client.waitForReply(puts.get(index)).getVersion(), variants.get(index));
+            }
+            paragraphs = variantsByVersion.lastEntry().getValue();
+            if (random.nextBoolean()) {
+                workspace.patchDocument("page", Map.of("title", "step " + step)).requireSuccess();
+            }
+            if (step % 10 == 5) {
+                String name = rebuiltNodes.get(step / 10);
+                api.cluster.killNode(name);
+                api.cluster.emptyDisk(name);
+                api.cluster.startNode(name);
+                api.simulation.runFor(Duration.ofSeconds(30));
+            }
+
+            assertThat(workspace
+                            .getDocument("page")
+                            .requireSuccess()
+                            .path("text")
+                            .asText())
+                    .isEqualTo(String.join("\n\n", paragraphs));
+            assertThat(workspace.searchAllChunks().listHitValues("text"))
+                    .containsExactlyInAnyOrderElementsOf(paragraphs);
+        }
+        workspace.verifyStores();
+    }
+
+    @Test
+    void editThatFollowsAnUnappliedDeletionIsResentAsAPage() {
+        SimulatedApi api = new SimulatedApi(1, Map.of());
+        String text = TestWorkspace.createPage("base", PARAGRAPH_COUNT);
+        api.workspace.putText("page", text);
+        api.waitUntilSettled();
+
+        // The two writes wait together at the gateway while a stalled request has it look for a leader.
+        api.cluster.pauseNode(api.findLogLeader());
+        api.client.startRequest("DELETE", api.workspace.getDocumentPath("other"), "");
+        api.simulation.runFor(Duration.ofMillis(170));
+        CompletableFuture<Reply> deletion =
+                api.client.startRequest("DELETE", api.workspace.getDocumentPath("page"), "");
+        api.simulation.runFor(Duration.ofMillis(10));
+        CompletableFuture<Reply> put = startPut(api, text + " edit");
+
+        assertThat(api.client.waitForReply(put).getVersion())
+                .isGreaterThan(api.client.waitForReply(deletion).getVersion());
+        assertThat(api.workspace
+                        .getDocument("page")
+                        .requireSuccess()
+                        .path("text")
+                        .asText())
+                .isEqualTo(text + " edit");
+        api.simulation.runFor(Duration.ofSeconds(10));
+        assertThat(api.cluster
+                        .findProcess(api.findLogLeader())
+                        .getMeterRegistry()
+                        .get("worthwise.log.operations")
+                        .tag("outcome", "base_replaced")
+                        .counter()
+                        .count())
+                .isEqualTo(1);
+    }
+
+    private static CompletableFuture<Reply> startPut(SimulatedApi api, String text) {
+        return api.client.startRequest("PUT", api.workspace.getDocumentPath("page"), Map.of("text", text));
+    }
+}
