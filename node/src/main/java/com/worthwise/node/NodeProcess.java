@@ -4,6 +4,7 @@ import com.worthwise.protocol.message.NodeDescriptor;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.runtime.ClusterSecret;
 import com.worthwise.runtime.ProcessEnvironment;
+import com.worthwise.runtime.ProcessHalt;
 import com.worthwise.runtime.RuntimeSettings;
 import com.worthwise.runtime.network.Addresses;
 import com.worthwise.runtime.server.NodeServer;
@@ -34,6 +35,7 @@ public final class NodeProcess {
      */
     public static void runNode(NodeOptions options) {
         Settings settings = options.settings();
+                options.settings(), Runtime.getRuntime().maxMemory());
         ClusterSecret secret = loadSecret(settings);
         ClusterSecret nodeSecret = secret.deriveNodeSecret(settings.get(RuntimeSettings.CLUSTER_NAME));
         FileLock directoryLock = DataDirectory.lockDirectory(options.dataDirectory());
@@ -98,7 +100,6 @@ public final class NodeProcess {
             LOGGER.warn("exiting before the graceful stop finished: {}", String.valueOf(e.getCause()));
         }
         server.closeConnections(DRAIN_TIMEOUT);
-        // A normal exit runs native destructors while RocksDB threads still work.
-        Runtime.getRuntime().halt(0);
+        ProcessHalt.exitProcess(0);
     }
 }
