@@ -34,7 +34,7 @@ public final class NodeProcess {
      * @throws IllegalArgumentException if an option, a setting or the data directory is unusable
      */
     public static void runNode(NodeOptions options) {
-        Settings settings = options.settings();
+        Settings settings = HeapBudgets.applyDefaults(
                 options.settings(), Runtime.getRuntime().maxMemory());
         ClusterSecret secret = loadSecret(settings);
         ClusterSecret nodeSecret = secret.deriveNodeSecret(settings.get(RuntimeSettings.CLUSTER_NAME));
