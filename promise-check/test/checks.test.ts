@@ -14,6 +14,29 @@ function setStatus(exchange: Exchange, status: number, code = "unavailable"): vo
   assign(exchange, { status, body: undefined, problem });
 }
 
+/** Makes version 30 a patch after a timed-out put, so that its text can be that of `FIRST` or of `SECOND`. */
+function insertPatchAfterTimeout(record: ValidRecord): void {
+  const { putSecond } = record;
+  const request = { ...putSecond.request, title: "timed out", if_version: undefined };
+  const timedOutPut = { ...putSecond, request, startMs: putSecond.startMs - 20, endMs: putSecond.startMs - 10 };
+  setStatus(timedOutPut, NO_RESPONSE);
+  Object.assign(record, { timedOutPut });
+  assign(putSecond.request, { op: "patch", text: undefined, if_version: undefined });
+}
+
+/** Each response matches a possible text of version 30, but no text matches them all. */
+const CONTRADICTORY_RESPONSES: Record<string, Edit> = {
+  "two reads of one version with different texts": (record) => {
+    insertPatchAfterTimeout(record);
+    const body = { ...SECOND, text: FIRST.text, chunks: FIRST.chunks };
+    Object.assign(record, { secondRead: { ...record.finalPage, body } });
+  },
+  "a hit that contradicts a read of its version": (record) => {
+    insertPatchAfterTimeout(record);
+    record.searchLagging.body.hits.push({ ...createHit(FIRST, 1), version: 30, title: SECOND.title });
+  },
+};
+
 function getFailedChecks(editRecord: Edit): CheckName[] {
   const record = createValidRecord();
   editRecord(record);
@@ -111,6 +134,14 @@ const VIOLATIONS: Record<CheckName, Record<string, Edit>> = {
       record.searchLagging.body.hits.push({ ...createHit(FIRST, 1), version: 30, title: SECOND.title }),
     "an old title": (record) => assign(record.searchLagging.body.hits[0], { title: FIRST.title }),
   },
+  "version-text": {
+    "a read with a trailing space": (record) => assign(record.finalPage.body, { text: `${SECOND.text} ` }),
+    "a read with other line endings": (record) => assign(record.finalPage.body, { text: "alpha\r\n\r\ngamma" }),
+    "a read with a moved paragraph": (record) => assign(record.finalPage.body, { text: "gamma\n\nalpha" }),
+    "a hit with a replaced paragraph": (record) => assign(record.finalSearch.body.hits[1], { text: "beta" }),
+    "a hit at another offset": (record) => assign(record.finalSearch.body.hits[1], { start_byte: 6 }),
+    ...CONTRADICTORY_RESPONSES,
+  },
   readers: { "a revoked reader": (record) => assign(record.putSecond.request, { readers: ["user:ann"] }) },
   filters: {
     "a coerced type": (record) => assign(record.searchFirst.request.search, { filter: { size: "1" } }),
@@ -163,6 +194,7 @@ const VIOLATIONS: Record<CheckName, Record<string, Edit>> = {
 /** Edits that change the record but break no promise. */
 const ALLOWED_EDITS: Record<string, Edit> = {
   "a timed-out put that took effect": (record) => setStatus(record.putSecond, NO_RESPONSE),
+  "a patch after a timed-out put": insertPatchAfterTimeout,
   "a timed-out delete that took effect": (record) => setStatus(record.deleteRemoved, NO_RESPONSE),
   "a timed-out delete that had no effect": (record) => {
     assign(record.mismatch.request, { if_version: undefined });
@@ -189,6 +221,11 @@ for (const [name, editsByDescription] of Object.entries(VIOLATIONS)) {
   for (const [description, editRecord] of Object.entries(editsByDescription)) {
     test(`${name} rejects ${description}`, () => assert.ok(getFailedChecks(editRecord).includes(name as CheckName)));
   }
+}
+
+for (const [description, editRecord] of Object.entries(CONTRADICTORY_RESPONSES)) {
+  test(`only version-text rejects ${description}`, () =>
+    assert.deepEqual(getFailedChecks(editRecord), ["version-text"]));
 }
 
 for (const [description, editRecord] of Object.entries(ALLOWED_EDITS)) {

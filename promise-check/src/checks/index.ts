@@ -5,6 +5,7 @@ import * as cluster from "./cluster.js";
 import * as completeness from "./completeness.js";
 import * as hits from "./hits.js";
 import * as reads from "./reads.js";
+import { checkVersionText } from "./version-text.js";
 import * as writes from "./writes.js";
 
 /** One check for each promise. README.md states the promises. */
@@ -27,6 +28,7 @@ const CHECKS = {
   "no-deleted-hit": hits.checkNoDeletedHit,
   "no-stale-hit": hits.checkNoStaleHit,
   "hit-content": hits.checkHitContent,
+  "version-text": checkVersionText,
   readers: hits.checkReaders,
   filters: hits.checkFilters,
   "unique-hits": hits.checkUniqueHits,

@@ -53,6 +53,16 @@ export class FaultInjector {
     }
   }
 
+  /** Splits `workspaceId` in each store, and kills one of its text replicas during the text split. */
+  async splitWorkspace(workspaceId: string): Promise<void> {
+    for (const store of ["text", "metadata", "vector"]) {
+      const finishSplit = await this.startWorkspaceSplit(store, workspaceId);
+      if (store === "text") await this.restartNode(await this.pickNode(store, workspaceId));
+      await this.cluster.waitUntilHealthy();
+      await finishSplit();
+    }
+  }
+
   async configureEmbedder(isStalled: boolean, errorRate: number): Promise<void> {
     if (isStalled || errorRate > 0) this.logFault(isStalled ? "stall the embedder" : "fail embedder calls");
     const documents = { max_inputs_per_second: isStalled ? 0 : null, error_rate: errorRate };
@@ -67,6 +77,10 @@ export class FaultInjector {
     const workspaceId = WORKSPACE_IDS[Math.floor(index / stores.length) % (WORKSPACE_IDS.length - 1)] as string;
     const isFirstPass = index < stores.length * (WORKSPACE_IDS.length - 1);
     const store = isFirstPass ? (stores[index % stores.length] as string) : this.random.pickElement(stores.slice(2));
+    return this.startWorkspaceSplit(store, workspaceId);
+  }
+
+  private async startWorkspaceSplit(store: string, workspaceId: string): Promise<() => Promise<void>> {
     this.logFault(`split ${store} of ${workspaceId}`);
     const before = await this.cluster.getShards(workspaceId);
     const operationId = await this.cluster.startOperation("splits", { store, workspace_id: workspaceId });
@@ -77,9 +91,9 @@ export class FaultInjector {
     };
   }
 
-  /** Picks a node with `role`, and prefers the leader or a replica of the hot workspace. */
-  private async pickNode(role: string): Promise<ClusterNode> {
-    const shards = (await this.cluster.getShards(WORKSPACE_IDS[0])).filter((shard) => shard.store === role);
+  /** Picks a node with `role`, and prefers the leader or a replica of `workspaceId`, by default the hot workspace. */
+  private async pickNode(role: string, workspaceId = WORKSPACE_IDS[0]): Promise<ClusterNode> {
+    const shards = (await this.cluster.getShards(workspaceId)).filter((shard) => shard.store === role);
     const names = shards.flatMap((shard) =>
       shard.leader && this.random.nextChance(70) ? [shard.leader] : shard.replicas.map((replica) => replica.node),
     );

@@ -2,6 +2,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { History } from "../history.js";
 import { type Operation, Recorder, readRecord } from "../record.js";
+import { AUTOSAVE_WORKSPACE_ID, AutosaveActor, createAutosavePages } from "./autosave.js";
 import { Client } from "./client.js";
 import type { Cluster } from "./cluster.js";
 import { FaultInjector } from "./faults.js";
@@ -10,6 +11,9 @@ import { Random } from "./random.js";
 import { forEachConcurrently, splitIntoGroups, waitUntil } from "./wait.js";
 import { Actor, DOCUMENT_KEYS, type DocumentHint, listDocuments, WORKSPACE_IDS } from "./workload.js";
 
+const AUTOSAVE_ACTOR_COUNT = 2;
+/** Multiplies `intervalMs` for autosave actors, whose action has several large requests. It limits the record's size. */
+const AUTOSAVE_INTERVAL_FACTOR = 3;
 const BACKLOG_BOUND = 40;
 const BACKLOG_WORKSPACE_ID = "backlog";
 export const DEFAULT_SETTINGS = [`backlog.max_chunks_per_workspace=${BACKLOG_BOUND}`, "embedder.dimensions=64"];
@@ -59,6 +63,7 @@ export class Scenario {
       for (let round = 0; round < this.options.roundCount; round++) {
         await this.faults.runRound(this.options.fullRestartCount);
       }
+      await this.faults.splitWorkspace(AUTOSAVE_WORKSPACE_ID);
     });
     this.recorder.phase = "final";
     await this.readFinalState();
@@ -139,7 +144,20 @@ export class Scenario {
       action().finally(() => {
         isRunning = false;
       });
-    await Promise.all([...loops, runAction()]);
+    await Promise.all([...loops, ...this.startAutosaveLoops(() => isRunning), runAction()]);
+  }
+
+  private startAutosaveLoops(isRunning: () => boolean): Promise<void>[] {
+    const pages = createAutosavePages(this.createGenerator("autosave"));
+    this.writtenKeys.push(...pages.map((page) => page.key));
+    return Array.from({ length: AUTOSAVE_ACTOR_COUNT }, async (_, index) => {
+      const generator = this.createGenerator(`autosave${index}`);
+      const actor = new AutosaveActor([this.createClient(index), this.createClient(index + 1)], generator, pages);
+      while (isRunning()) {
+        await sleep(generator.random.nextInteger(2 * AUTOSAVE_INTERVAL_FACTOR * this.options.intervalMs));
+        await actor.editPage();
+      }
+    });
   }
 
   /** Fills the backlog of a new workspace, and then sends the writes that a full backlog must not refuse. */
@@ -165,7 +183,7 @@ export class Scenario {
   }
 
   private async readFinalState(): Promise<void> {
-    const workspaceIds = [...WORKSPACE_IDS, BACKLOG_WORKSPACE_ID];
+    const workspaceIds = [...WORKSPACE_IDS, BACKLOG_WORKSPACE_ID, AUTOSAVE_WORKSPACE_ID];
     await this.waitUntilSearchable(workspaceIds);
     for (const workspaceId of workspaceIds) {
       await this.client.sendUntilDecided("getWorkspace", { workspaceId });
