@@ -3,7 +3,7 @@
 ## Problem
 
 The history checker in `testkit` was written together with the system, so both can share a misreading. `promise-check/` was written
-from the requirements and the user documentation, without the Java or proto sources. Its README lists the 32 checks.
+from the requirements and the user documentation, without the Java or proto sources. Its README lists the checks.
 
 ## Design
 
@@ -29,7 +29,7 @@ of replayed entries for a live leader, and did not count the downtime. 4c380ee f
 It appeared in 1 of 20 restarts of all nodes. The ten earlier runs (seeds 1 to 9, 3 to 11 nodes, one on 2 cores, about 290,000
 requests, busy machine) had no violation.
 
-## Final run, on eab4137
+## Runs on eab4137
 
 All runs had `--timing`. Each passed all 32 checks, at the first attempt on this commit.
 
@@ -40,6 +40,29 @@ All runs had `--timing`. Each passed all 32 checks, at the first attempt on this
 | 12 | `--full-restarts 3 --pause-ms 40000 --nodes log=3,text=2,metadata=2,vector=2,gateway=2 --set vector.cache_threshold_chunks=1 --set vector.clustering_threshold_chunks=4` | 146 s | 21,212 | 42 | 3 |
 
 A defect that shows in 1 of 20 restarts survives 13 of them about half of the time, so these runs alone do not confirm the fix.
+
+## Autosave edits
+
+The workload had at most 6 paragraphs in a page, and no moves, undos or whitespace edits. Longer pages in its workspaces would have
+filled their backlog of 40 chunks and displaced the other writes, so the autosave clients have their own workspace and random streams.
+They send no `min_version`, which would raise the number of late edits that `searchable-delay` tolerates.
+
+`read-content` and `hit-content` already rejected a wrong text, with one gap: a patch after a timed-out put has two possible texts,
+and each response could match a different one. `version-text` requires one text for all responses of a version. It rejects seven
+edited records in the unit tests, two of which pass every other check.
+
+One short run on 57e251f (seed 1, 8 shared cores, no `--timing`) passed all 31 checks: 16,270 requests, 57 with an unknown outcome.
+
+| In the autosave workspace | Count |
+|---|---|
+| Acknowledged puts, patches, deletes | 790, 147, 23 |
+| Those that overlapped in time with the page's previous acknowledged write | 159 |
+| Puts by difference from the previous put: change, earlier text, insert, removal | 226, 112, 101, 88 |
+| Move, whitespace, duplicate, none | 69, 68, 61, 59 |
+| Reads with a text, hits | 547, 7,919 |
+
+In a copy of that record, one space became a tab in one read and in one hit. `version-text` reported exactly those two lines, and
+`read-content` and `hit-content` one each. The record has 132 MB, and its check fits in a heap of 250 MB.
 
 ## Edge cases of the API
 
