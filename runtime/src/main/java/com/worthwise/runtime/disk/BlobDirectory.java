@@ -56,6 +56,13 @@ final class BlobDirectory {
             return index < 0 ? -index - 2 : index;
         }
 
+        void prefetchValue(byte[] referenceRow) {
+            BlobReference reference = BlobReference.parseRow(referenceRow);
+            if (reference.length() > 0) {
+                files.get(findFileIndex(reference.address())).prefetchValue(reference);
+            }
+        }
+
         byte[] readValue(byte[] referenceRow) {
             BlobReference reference = BlobReference.parseRow(referenceRow);
             return reference.length() == 0

@@ -21,13 +21,17 @@ final class BlobFile {
     /** Only the writer of the log changes it. */
     volatile long sizeBytes;
 
+    private final FileAdvice advice;
     private final @Nullable BlobExtents extents;
 
     /** Opens or creates the file. */
     BlobFile(Path path) {
         this.path = path;
         startAddress = parseStartAddress(path);
-        file = LocalFile.openFile(path);
+        LocalFile localFile = LocalFile.openFile(path);
+        file = localFile;
+        advice = localFile.createAdvice();
+        advice.disableReadAhead();
         try {
             sizeBytes = file.getSizeBytes();
             extents = isPacked(path) ? BlobExtents.readHeader(path, file) : null;
@@ -68,6 +72,10 @@ final class BlobFile {
             throw createCorruption("lacks the value", address);
         }
         return offset;
+    }
+
+    void prefetchValue(BlobReference reference) {
+        advice.prefetchRange(findOffset(reference.address(), reference.length()), reference.length());
     }
 
     byte[] readValue(BlobReference reference) {

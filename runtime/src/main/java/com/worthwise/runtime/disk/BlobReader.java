@@ -2,11 +2,15 @@ package com.worthwise.runtime.disk;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** A snapshot that resolves the references of large values. It owns one pin of its files. */
 final class BlobReader implements Database.Snapshot {
+    /** A read from the page cache takes a few microseconds, and one from an SSD 50 or more. */
+    private static final long MAX_CACHED_READ_NANOS = 40_000;
+
     private final Database.Snapshot rows;
     private final BlobDirectory.FileSet files;
     private final AtomicBoolean closed = new AtomicBoolean();
@@ -20,10 +24,20 @@ final class BlobReader implements Database.Snapshot {
         return table.layout() == Table.Layout.LARGE_VALUES;
     }
 
+    /** After the first value that misses the page cache, it requests all others from the disk at once. */
     static List<byte @Nullable []> readValues(BlobDirectory.FileSet files, List<byte @Nullable []> referenceRows) {
         List<byte @Nullable []> values = new ArrayList<>(referenceRows.size());
+        boolean prefetched = false;
         for (byte[] row : referenceRows) {
+            long startNanos = System.nanoTime();
             values.add(row == null ? null : files.readValue(row));
+            if (!prefetched && System.nanoTime() - startNanos > MAX_CACHED_READ_NANOS) {
+                prefetched = true;
+                referenceRows.stream()
+                        .skip(values.size())
+                        .filter(Objects::nonNull)
+                        .forEach(files::prefetchValue);
+            }
         }
         return values;
     }

@@ -28,6 +28,10 @@ final class LocalFile implements DiskFile {
         }
     }
 
+    FileAdvice createAdvice() {
+        return new FileAdvice(channel);
+    }
+
     @Override
     public void write(long offset, ByteBuffer source) {
         try {
