@@ -2,6 +2,7 @@ package com.worthwise.log;
 
 import com.worthwise.log.write.WriteContext;
 import com.worthwise.protocol.message.FetchChangesResponse;
+import com.worthwise.protocol.message.WriteOperation;
 import com.worthwise.protocol.message.WriteResult.Outcome;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.DistributionSummary;
@@ -16,6 +17,7 @@ import java.util.function.Supplier;
 final class LogMetrics implements WriteContext.Metrics {
     private final List<Counter> operationsByOutcome;
     private final DistributionSummary entryOperations;
+    private final Counter deltas;
     private final Counter overloadedRequests;
     private final Counter movedRequests;
     private final Counter completeFeedBatches;
@@ -32,6 +34,9 @@ final class LogMetrics implements WriteContext.Metrics {
         entryOperations = DistributionSummary.builder("worthwise.log.entry.operations")
                 .description("Write operations in one log entry")
                 .register(registry);
+        deltas = Counter.builder("worthwise.log.deltas")
+                .description("Puts that a partition leader proposed as a delta instead of a page")
+                .register(registry);
         overloadedRequests = createRefusalCounter(registry, "overloaded");
         movedRequests = createRefusalCounter(registry, "moved");
         completeFeedBatches = createFeedCounter(registry, "complete");
@@ -42,8 +47,13 @@ final class LogMetrics implements WriteContext.Metrics {
     }
 
     @Override
-    public void recordEntry(int operationCount) {
-        entryOperations.record(operationCount);
+    public void recordEntry(List<WriteOperation> operations) {
+        entryOperations.record(operations.size());
+        for (WriteOperation operation : operations) {
+            if (operation.getPut().hasDelta()) {
+                deltas.increment();
+            }
+        }
     }
 
     @Override

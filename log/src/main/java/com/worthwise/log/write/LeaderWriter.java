@@ -27,7 +27,6 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,7 +49,6 @@ public final class LeaderWriter {
     private final Clock clock;
     private final LogClock logClock;
     private final TextEncoder encoder;
-    private final AtomicLong unencodedBytes = new AtomicLong();
     private final WriteQueue queue;
     private final WriteStatistics statistics;
     private final BacklogTracker tracker;
@@ -89,15 +87,8 @@ public final class LeaderWriter {
             queueWrite(request, response);
             return response;
         }
-        int requestBytes = request.getSerializedSize();
-        if (unencodedBytes.get() >= context.limits().maxQueuedBytes()) {
-            throw WriteQueue.createOverloadException(request, unencodedBytes.get());
-        }
-        unencodedBytes.addAndGet(requestBytes);
-        context.workers().execute(() -> {
-            unencodedBytes.addAndGet(-requestBytes);
-            encodeAndQueueWrite(request, response);
-        });
+        queue.reserveWrite(request, response, clock.getMonotonicMillis());
+        context.workers().execute(() -> encodeAndQueueWrite(request, response));
         return response;
     }
 
@@ -164,6 +155,8 @@ public final class LeaderWriter {
             group.reportDiskFailure(e);
         } catch (RuntimeException e) {
             response.completeExceptionally(e);
+        } finally {
+            queue.releaseReservation(response);
         }
     }
 
@@ -231,7 +224,7 @@ public final class LeaderWriter {
             completeWrites(writes, refusals, List.of(), reservation);
             return;
         }
-        context.metrics().recordEntry(command.getOperationsCount());
+        context.metrics().recordEntry(command.getOperationsList());
         unappliedEntryCount++;
         CompletableFuture<AppliedWrites> proposal = proposeCommand(command, AppliedWrites.class);
         // Not a task of the loop, which discards its tasks when the replica closes.

@@ -7,11 +7,15 @@ import com.worthwise.runtime.rpc.RpcStatus;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedCollection;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The write requests that have not been proposed, bounded in bytes and in age. Thread-safe. */
+@SuppressWarnings("UndefinedEquals") // A CompletableFuture is equal only to itself.
 final class WriteQueue {
     /** The heap that a parsed operation takes beyond its serialized size. */
     private static final int OPERATION_OVERHEAD_BYTES = 400;
@@ -21,7 +25,11 @@ final class WriteQueue {
 
     private final long maxBytes;
     private final Deque<QueuedWrite> writes = new ArrayDeque<>();
+    /** The requests that a worker has yet to encode, by their response. */
+    private final SequencedMap<CompletableFuture<WriteResponse>, QueuedWrite> reservedWrites = new LinkedHashMap<>();
+
     private long sizeBytes;
+    private long reservedBytes;
     private boolean consumerNotified;
     private @Nullable RpcException closeReason;
 
@@ -32,20 +40,32 @@ final class WriteQueue {
         this.maxBytes = maxBytes;
     }
 
+    /** Counts a request against the bounds until {@link #addWrite} or {@link #releaseReservation}, or throws a refusal. */
+    void reserveWrite(WriteRequest request, CompletableFuture<WriteResponse> response, long nowMillis) {
+        long requestBytes = estimateHeapBytes(request);
+        synchronized (this) {
+            requireCapacity(request, nowMillis);
+            reservedWrites.put(response, new QueuedWrite(request, response, requestBytes, nowMillis));
+            reservedBytes += requestBytes;
+        }
+    }
+
+    /** Returns false if {@code response} has no reservation. */
+    synchronized boolean releaseReservation(CompletableFuture<WriteResponse> response) {
+        QueuedWrite write = reservedWrites.remove(response);
+        reservedBytes -= write == null ? 0 : write.sizeBytes();
+        return write != null;
+    }
+
     /**
-     * Adds a request or throws a definite refusal. Returns true if the caller must notify the consumer, which then
-     * calls {@link #takeEntry} until that returns nothing.
+     * Adds a request or, unless {@code response} has a reservation, throws a definite refusal. Returns true if the caller
+     * must notify the consumer, which then calls {@link #takeEntry} until that returns nothing.
      */
     boolean addWrite(WriteRequest request, CompletableFuture<WriteResponse> response, long nowMillis) {
-        long requestBytes =
-                request.getSerializedSize() + (long) OPERATION_OVERHEAD_BYTES * request.getOperationsCount();
+        long requestBytes = estimateHeapBytes(request);
         synchronized (this) {
-            if (closeReason != null) {
-                throw closeReason;
-            }
-            QueuedWrite oldest = writes.peekFirst();
-            if (oldest != null && (sizeBytes >= maxBytes || nowMillis - oldest.enqueuedMillis() > MAX_AGE_MILLIS)) {
-                throw createOverloadException(request, sizeBytes);
+            if (!releaseReservation(response)) {
+                requireCapacity(request, nowMillis);
             }
             writes.addLast(new QueuedWrite(request, response, requestBytes, nowMillis));
             sizeBytes += requestBytes;
@@ -79,16 +99,36 @@ final class WriteQueue {
         List<QueuedWrite> refused;
         synchronized (this) {
             closeReason = reason;
-            refused = List.copyOf(writes);
+            refused = new ArrayList<>(writes);
+            refused.addAll(reservedWrites.values());
+            reservedWrites.clear();
+            reservedBytes = 0;
             writes.clear();
             sizeBytes = 0;
         }
         refused.forEach(write -> write.response().completeExceptionally(reason));
     }
 
-    static RpcException createOverloadException(WriteRequest request, long queuedBytes) {
-        return new RpcException(
-                RpcStatus.OVERLOADED,
-                "the write queue of partitionId=" + request.getPartitionId() + " is full: queuedBytes=" + queuedBytes);
+    private void requireCapacity(WriteRequest request, long nowMillis) {
+        if (closeReason != null) {
+            throw closeReason;
+        }
+        long queuedBytes = sizeBytes + reservedBytes;
+        if ((queuedBytes > 0 && queuedBytes >= maxBytes)
+                || isOverdue(writes, nowMillis)
+                || isOverdue(reservedWrites.sequencedValues(), nowMillis)) {
+            throw new RpcException(
+                    RpcStatus.OVERLOADED,
+                    "the write queue of partitionId=" + request.getPartitionId() + " is full: queuedBytes="
+                            + queuedBytes);
+        }
+    }
+
+    private static boolean isOverdue(SequencedCollection<QueuedWrite> queue, long nowMillis) {
+        return !queue.isEmpty() && nowMillis - queue.getFirst().enqueuedMillis() > MAX_AGE_MILLIS;
+    }
+
+    private static long estimateHeapBytes(WriteRequest request) {
+        return request.getSerializedSize() + (long) OPERATION_OVERHEAD_BYTES * request.getOperationsCount();
     }
 }

@@ -19,8 +19,10 @@ import com.worthwise.simulator.Simulation;
 import com.worthwise.testkit.fault.ClusterOperator;
 import com.worthwise.testkit.fault.TestCluster;
 import com.worthwise.testkit.history.ApiConnection;
+import io.micrometer.core.instrument.Counter;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -45,6 +47,7 @@ public final class SimulatedCluster implements TestCluster {
     private final Map<String, Node> nodesByName = new HashMap<>();
     private final Map<String, SimulatedDisk> savedDisks = new HashMap<>();
     private final Map<String, Duration> clockOffsets = new HashMap<>();
+    private final List<Counter> counters = new ArrayList<>();
     private final List<String> seedAddresses;
     private final Settings settings;
     private final SimulatedNode clientNode;
@@ -108,6 +111,15 @@ public final class SimulatedCluster implements TestCluster {
         return nodesByName.get(name);
     }
 
+    /** Returns the total of counter {@code name} over all processes, also the stopped ones. Throws if none has it. */
+    public long sumCounter(String name) {
+        return counters.stream()
+                .filter(counter -> counter.getId().getName().equals(name))
+                .mapToLong(counter -> (long) counter.count())
+                .reduce(Long::sum)
+                .orElseThrow();
+    }
+
     /** Starts a new node with {@code role}, which may be {@code all}, and returns its name. */
     public String addNode(String role) {
         String name = defineNode(role);
@@ -169,6 +181,11 @@ public final class SimulatedCluster implements TestCluster {
             return;
         }
         SimulatedNode process = simulation.startNode(getAddress(name), settings);
+        process.getMeterRegistry().config().onMeterAdded(meter -> {
+            if (meter instanceof Counter counter) {
+                counters.add(counter);
+            }
+        });
         process.jumpWallClock(clockOffsets.getOrDefault(name, Duration.ZERO));
         NodeDescriptor descriptor = NodeDescriptor.newBuilder()
                 .setName(name)
