@@ -102,6 +102,26 @@ final class TextDeltaTest {
     }
 
     @Test
+    void feedSkipsASupersededDeltaOnlyAfterItsBaseWasReplaced() {
+        replica.write(encodePut(BASE + " first"));
+        replica.write(encodePut(BASE + " second"));
+        FetchChangesRequest.Builder request =
+                Operations.createFetch(Operations.PARTITION_ID, KeyRanges.ALL_KEYS, baseVersion);
+
+        assertThat(replica.fetch(request).getMayHaveSkipped()).isFalse();
+        assertThat(replica.fetch(request).getChangesList())
+                .map(TextDeltaTest::decodeText)
+                .containsExactly(BASE + " first", BASE + " second");
+
+        replica.write(Operations.createPut(KEY, "other " + BASE));
+        replica.write(encodePut(BASE + " third"));
+        assertThat(replica.fetch(request).getMayHaveSkipped()).isTrue();
+        assertThat(replica.fetch(request).getChangesList())
+                .map(TextDeltaTest::decodeText)
+                .containsExactly("other " + BASE, BASE + " third");
+    }
+
+    @Test
     void copyFollowsADeltaUntilItsDeletion() {
         TestReplica copy = new TestReplica(disk, "copy", Operations.PARTITION_ID);
         for (WriteOperation removal : List.of(Operations.createDelete(KEY), Operations.createWorkspaceDeletion(0))) {

@@ -10,6 +10,11 @@ import com.worthwise.protocol.message.WorkspaceState;
 public final class Changes {
     private Changes() {}
 
+    /** Returns the version of the put that wrote the page of {@code row}, or 0 if it is not a live document. */
+    static long getBaseVersion(DocumentRow row) {
+        return row.hasDelta() ? row.getDelta().getBaseVersion() : row.getTextVersion();
+    }
+
     /** Returns the document without its page and its literals, or the tombstone. */
     public static Change createDocumentChange(ByteString key, DocumentRow row) {
         return createDocumentChange(key, row, StoredText.NONE);

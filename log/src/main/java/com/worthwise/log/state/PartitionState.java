@@ -6,6 +6,7 @@ import com.worthwise.log.message.CopyPage;
 import com.worthwise.log.message.DocumentRow;
 import com.worthwise.log.message.LogCommand;
 import com.worthwise.log.message.PositionRow;
+import com.worthwise.protocol.TextDeltas;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.ChangePartitionRequest;
 import com.worthwise.protocol.message.CheckVersionsRequest;
@@ -154,16 +155,20 @@ public final class PartitionState {
                 : readSnapshot(rangeCheck, reader -> PartitionQueries.checkVersions(reader, request));
     }
 
-    /** Returns the text of the applied change {@code document}, or null if a later change has replaced that text. */
+    /** Returns the text that the applied change {@code document} omits, or null if a later change has replaced it. */
     public @Nullable StoredText findText(Change document) {
         AppliedState before = applied;
         before.requireReadable();
-        // A text version never returns, so a row that still has it vouches for the text that was read before the row.
+        // A version never returns, so a row that still has it vouches for the text that was read before the row.
         PartitionReader reader = new PartitionReader(database);
-        StoredText text = reader.findText(document.getKey(), document.hasDelta());
-        long textVersion = reader.readDocument(document.getKey()).getTextVersion();
+        boolean needsLiterals = document.hasDelta() && !document.getDelta().hasLiterals();
+        StoredText text = reader.findText(document.getKey(), needsLiterals);
+        DocumentRow row = reader.readDocument(document.getKey());
         checkStateSince(before, state -> state.requireKey(document.getKey()));
-        return textVersion == document.getTextVersion() ? text : null;
+        boolean unchanged = needsLiterals
+                ? row.getTextVersion() == document.getTextVersion()
+                : Changes.getBaseVersion(row) == TextDeltas.getBaseVersion(document);
+        return unchanged ? text : null;
     }
 
     /** Returns recent rows as hints. They can be of different states, and of deleted workspaces. */

@@ -220,11 +220,9 @@ final class WriteTransaction {
         if (operation.hasIfVersion() && (liveVersion == 0 || operation.getIfVersion() != liveVersion)) {
             return createResult(Outcome.VERSION_MISMATCH, liveVersion);
         }
-        if (operation.getPut().hasDelta()) {
-            long baseVersion = previous.hasDelta() ? previous.getDelta().getBaseVersion() : previous.getTextVersion();
-            if (operation.getPut().getDelta().getBaseVersion() != baseVersion) {
-                return createResult(Outcome.BASE_REPLACED, 0);
-            }
+        PutDocument put = operation.getPut();
+        if (put.hasDelta() && put.getDelta().getBaseVersion() != Changes.getBaseVersion(previous)) {
+            return createResult(Outcome.BASE_REPLACED, 0);
         }
         return operation.hasPatch() && liveVersion == 0 ? createResult(Outcome.NOT_FOUND, 0) : null;
     }
