@@ -28,3 +28,16 @@ bytes, keep a paragraph of up to 1,000 bytes whole, and be found in linear time 
 | 220 to 1,300 (chosen) | 100 / 300 / 600 | 799 / 810 / 820 | 1.05 / 1.03 / 1.02 | 1.23 / 1.22 / 1.10 |
 
 The first window was a wrong guess: the short last chunk of a page was expected to pull the mean down to 800.
+
+## The chunk hash
+
+It was XXH3-128. Once an edit became a delta, equal hashes decided which text the log stores, and a review found that XXH3 does not
+support that. Above 240 bytes it sums one 32-by-32-bit product for each 8 bytes, so swapping two bytes a multiple of 64 apart can
+leave the hash unchanged if four bytes near each have a fixed relation: a 32-bit condition, not a 128-bit one. A search found 15 such
+pairs of 700-byte ASCII paragraphs within seconds. With one of them, a put was acknowledged and `GET` returned the previous text.
+
+| Option | µs for 8 chunks of 825 bytes (one thread of a shared machine with SHA instructions, four runs) |
+|---|---|
+| XXH3-128 | 0.8 to 1.3 |
+| **SHA-256, truncated to 128 bits** | 5.2 to 6.2 |
+| XXH3, and a comparison with the base page | Not built: the leader would read and decompress a page for each edit |

@@ -1,25 +1,26 @@
 package com.worthwise.protocol;
 
-import com.dynatrace.hash4j.hashing.HashValue128;
-import com.dynatrace.hash4j.hashing.Hasher128;
-import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 
 /**
- * The XXH3-128 hash of a chunk's UTF-8 text, big-endian. It identifies a chunk within one document only, so a crafted
- * collision cannot affect another document.
+ * The first 16 bytes of the SHA-256 of a chunk's UTF-8 text. It must be cryptographic, because a delta takes the text of
+ * a chunk from the base page if their hashes are equal.
  */
 public record ChunkHash(long high, long low) {
     public static final int BYTES = 16;
 
-    private static final Hasher128 HASHER = Hashing.xxh3_128();
+    private static final ThreadLocal<MessageDigest> DIGEST = ThreadLocal.withInitial(ChunkHash::createDigest);
 
     public static ChunkHash hashText(byte[] text, int offset, int length) {
-        HashValue128 value = HASHER.hashBytesTo128Bits(text, offset, length);
-        return new ChunkHash(value.getMostSignificantBits(), value.getLeastSignificantBits());
+        MessageDigest digest = DIGEST.get();
+        digest.update(text, offset, length);
+        ByteBuffer hash = ByteBuffer.wrap(digest.digest());
+        return new ChunkHash(hash.getLong(), hash.getLong());
     }
 
     public static ChunkHash fromBytes(ByteString bytes) {
@@ -36,5 +37,13 @@ public record ChunkHash(long high, long low) {
     @Override
     public String toString() {
         return HexFormat.of().toHexDigits(high) + HexFormat.of().toHexDigits(low);
+    }
+
+    private static MessageDigest createDigest() {
+        try {
+            return MessageDigest.getInstance("SHA-256");
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("the JDK lacks SHA-256", e);
+        }
     }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -99,6 +100,57 @@ class TextDeltaSimulationTest {
                         .counter()
                         .count())
                 .isEqualTo(1);
+    }
+
+    /** The two paragraphs differ in the order of two digits, and have the same XXH3-128 hash. */
+    @Test
+    void storesAnEditThatANonCryptographicHashDoesNotDetect() {
+        SimulatedApi api = new SimulatedApi(1, Map.of());
+        String format = "x".repeat(24) + "%dxxxAaad" + "x".repeat(120) + "%dxxx:-tZ" + "x".repeat(540);
+        String suffix = "\n\n" + TestWorkspace.createPage("base", PARAGRAPH_COUNT);
+
+        for (String paragraph : List.of(format.formatted(0, 1), format.formatted(1, 0))) {
+            putAndCheckText(api, paragraph + suffix);
+            assertThat(api.workspace.searchAllChunks().listHitValues("text")).contains(paragraph);
+        }
+        assertThat(api.cluster.sumCounter("worthwise.log.deltas")).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void editsAPageOfTheMaximumSize(boolean identicalChunks) {
+        SimulatedApi api = new SimulatedApi(1, Map.of());
+        String paragraphs = identicalChunks
+                ? (TestWorkspace.createPage("base", 1) + "\n\n").repeat(6000)
+                : TestWorkspace.createPage("base", 6000);
+        StringBuilder text = new StringBuilder(paragraphs.substring(0, 4 << 20));
+        putAndCheckText(api, text.toString());
+
+        for (int offset : List.of(0, text.length() / 2, text.length() - 1)) {
+            text.setCharAt(offset, '!');
+            putAndCheckText(api, text.toString());
+        }
+        putAndCheckText(api, text.substring(30_000));
+
+        assertThat(api.cluster.sumCounter("worthwise.log.deltas")).isEqualTo(4);
+        assertThat(api.workspace.searchAllChunks().listHitValues("text"))
+                .isNotEmpty()
+                .isSubsetOf(api.workspace
+                        .getDocument("page")
+                        .requireSuccess()
+                        .path("chunks")
+                        .findValuesAsText("text"));
+        api.waitUntilSettled();
+        assertThat(api.workspace.verifyStores()).isPositive();
+    }
+
+    private static void putAndCheckText(SimulatedApi api, String text) {
+        api.workspace.putText("page", text);
+        String storedText =
+                api.workspace.getDocument("page").requireSuccess().path("text").asText();
+        assertThat(Arrays.mismatch(storedText.toCharArray(), text.toCharArray()))
+                .as("index of the first difference")
+                .isEqualTo(-1);
     }
 
     private static CompletableFuture<Reply> startPut(SimulatedApi api, String text) {
