@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LogTables {
     static final Table ROWS = new Table("rows", Table.Layout.SMALL_VALUES);
-    static final Table TEXTS = new Table("texts", Table.Layout.LARGE_VALUES);
+    static final Table TEXTS = new Table("texts", Table.Layout.ARCHIVED_VALUES);
     static final Table CHANGES = new Table("changes", Table.Layout.QUEUE);
     static final Table PURGES = new Table("purges", Table.Layout.QUEUE);
     static final Table CONTROL = new Table("control", Table.Layout.SMALL_VALUES);

@@ -21,7 +21,7 @@ final class BlobReader implements Database.Snapshot {
     }
 
     static boolean hasBlobs(Table table) {
-        return table.layout() == Table.Layout.LARGE_VALUES;
+        return table.layout() == Table.Layout.LARGE_VALUES || table.layout() == Table.Layout.ARCHIVED_VALUES;
     }
 
     /** After the first value that misses the page cache, it requests all others from the disk at once. */

@@ -2,6 +2,7 @@ package com.worthwise.runtime.disk;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
@@ -43,7 +44,7 @@ final class CachingDatabase implements Database {
 
         TableState(Table table, int index, RowMemory memory) {
             this.index = index;
-            cache = table.layout() == Table.Layout.SMALL_VALUES || BlobReader.hasBlobs(table)
+            cache = table.layout() == Table.Layout.SMALL_VALUES || table.layout() == Table.Layout.LARGE_VALUES
                     ? memory.getRowCache()
                     : null;
             namespace = memory.createNamespace();
@@ -107,6 +108,7 @@ final class CachingDatabase implements Database {
         if (!buffered) {
             drainBuffer();
         }
+        Iterator<RowKey> rowKeys = prefetchRows(batch).iterator();
         long bufferedBytes;
         long stamp = stateLock.writeLock();
         try {
@@ -115,7 +117,7 @@ final class CachingDatabase implements Database {
                 delegate.write(batch);
             }
             long previousBytes = activeBuffer.getSizeBytes();
-            applyMutations(batch, buffered);
+            applyMutations(batch, rowKeys, buffered);
             bufferedBytes = activeBuffer.getSizeBytes();
             memory.addBufferedBytes(bufferedBytes - previousBytes);
         } finally {
@@ -233,22 +235,40 @@ final class CachingDatabase implements Database {
         return value == null ? drainingBuffer.findValue(state.index, key) : value;
     }
 
+    /** Returns the keys of the puts and deletes in order, after loading their cached rows into the processor's cache. */
+    private List<RowKey> prefetchRows(WriteBatch batch) {
+        List<RowKey> keys = new ArrayList<>(batch.getMutations().size());
+        long[] hashes = new long[batch.getMutations().size()];
+        int hashCount = 0;
+        for (WriteBatch.Mutation mutation : batch.getMutations()) {
+            if (mutation instanceof WriteBatch.RowMutation row) {
+                keys.add(new RowKey(row.key()));
+                TableState state = getTableState(row.table());
+                if (state.cache != null) {
+                    hashes[hashCount++] = RowCache.computeHash(state.namespace, keys.getLast());
+                }
+            }
+        }
+        memory.getRowCache().prefetchRows(hashes, hashCount);
+        return keys;
+    }
+
     /** Updates the cache and, if {@code buffered}, the buffer. */
-    private void applyMutations(WriteBatch batch, boolean buffered) {
+    private void applyMutations(WriteBatch batch, Iterator<RowKey> rowKeys, boolean buffered) {
         List<WriteBatch.Mutation> mutations = batch.getMutations();
         for (int index = 0; index < mutations.size(); index++) {
             switch (mutations.get(index)) {
-                case WriteBatch.Put(Table table, byte[] key, byte[] value) ->
-                    putRow(table, key, value, buffered, batch.isInsertion(index));
-                case WriteBatch.Delete(Table table, byte[] key) -> putRow(table, key, RowCache.ABSENT, buffered, false);
+                case WriteBatch.Put put ->
+                    putRow(put.table(), rowKeys.next(), put.value(), buffered, batch.isInsertion(index));
+                case WriteBatch.Delete delete ->
+                    putRow(delete.table(), rowKeys.next(), RowCache.ABSENT, buffered, false);
                 case WriteBatch.DeleteRange range -> getTableState(range.table()).namespace = memory.createNamespace();
             }
         }
     }
 
-    private void putRow(Table table, byte[] key, byte[] value, boolean buffered, boolean inserted) {
+    private void putRow(Table table, RowKey rowKey, byte[] value, boolean buffered, boolean inserted) {
         TableState state = getTableState(table);
-        RowKey rowKey = new RowKey(key);
         if (state.cache != null) {
             state.cache.putValue(state.namespace, rowKey, value);
         }

@@ -108,7 +108,7 @@ final class RocksResources {
                 .setLevel0StopWritesTrigger(50)
                 .setMaxBytesForLevelBase(1024 * MIB);
         switch (layout) {
-            case SMALL_VALUES, LARGE_VALUES -> tuneForPointReads(options, format);
+            case SMALL_VALUES, LARGE_VALUES, ARCHIVED_VALUES -> tuneForPointReads(options, format);
             case QUEUE -> format.setBlockSize(4096);
             case SCANNED_VALUES -> {
                 // A search without cached full codes reads hundreds of these rows by key.

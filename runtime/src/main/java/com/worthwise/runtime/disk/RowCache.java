@@ -80,17 +80,24 @@ final class RowCache {
      * overlap, whereas those of consecutive lookups wait for each other.
      */
     void prefetchRows(long namespace, RowKey[] keys) {
-        if (keys.length < 2) {
+        long[] hashes = new long[keys.length];
+        for (int index = 0; index < keys.length; index++) {
+            hashes[index] = computeHash(namespace, keys[index]);
+        }
+        prefetchRows(hashes, hashes.length);
+    }
+
+    /** Prefetches the rows of the first {@code count} results of {@link #computeHash}. */
+    void prefetchRows(long[] hashes, int count) {
+        if (count < 2) {
             return;
         }
         long sum = 0;
-        for (RowKey key : keys) {
-            long hash = computeHash(namespace, key);
-            sum += getShard(hash).touchSet(hash);
+        for (int index = 0; index < count; index++) {
+            sum += getShard(hashes[index]).touchSet(hashes[index]);
         }
-        for (RowKey key : keys) {
-            long hash = computeHash(namespace, key);
-            sum += getShard(hash).touchRecord(hash);
+        for (int index = 0; index < count; index++) {
+            sum += getShard(hashes[index]).touchRecord(hashes[index]);
         }
         // A store that practically never runs, but keeps the compiler from removing the loads.
         if (sum == Long.MIN_VALUE) {
@@ -98,7 +105,7 @@ final class RowCache {
         }
     }
 
-    private static long computeHash(long namespace, RowKey key) {
+    static long computeHash(long namespace, RowKey key) {
         return key.hash + namespace * NAMESPACE_MULTIPLIER;
     }
 

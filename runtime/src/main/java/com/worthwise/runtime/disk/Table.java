@@ -8,6 +8,8 @@ public record Table(String name, Layout layout) {
         SMALL_VALUES,
         /** Values of kilobytes that are already compressed and read by key. They are stored in blob files. */
         LARGE_VALUES,
+        /** Like {@link #LARGE_VALUES}, but seldom read, so their rows would only displace others from the cache. */
+        ARCHIVED_VALUES,
         /** Incompressible values that are mostly scanned by key range. */
         SCANNED_VALUES,
         /** Short-lived rows that are inserted, scanned and deleted. */

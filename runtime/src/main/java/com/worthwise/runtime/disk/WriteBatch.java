@@ -9,9 +9,16 @@ public final class WriteBatch {
     /** One element of a batch. */
     public sealed interface Mutation {}
 
-    public record Put(Table table, byte[] key, byte[] value) implements Mutation {}
+    /** A mutation of a single row. */
+    public sealed interface RowMutation extends Mutation {
+        Table table();
 
-    public record Delete(Table table, byte[] key) implements Mutation {}
+        byte[] key();
+    }
+
+    public record Put(Table table, byte[] key, byte[] value) implements RowMutation {}
+
+    public record Delete(Table table, byte[] key) implements RowMutation {}
 
     public record DeleteRange(Table table, byte[] startKey, byte[] endKey) implements Mutation {}
 
