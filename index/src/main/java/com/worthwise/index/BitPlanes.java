@@ -3,6 +3,7 @@ package com.worthwise.index;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 
 /**
  * A vector quantized to {@code planeCount} bits per coordinate, most significant plane first.
@@ -100,6 +101,14 @@ record BitPlanes(long[] words, int planeCount, float scale) {
         return vector;
     }
 
+    /** Returns the {@code keptCount} most significant planes. */
+    BitPlanes truncatePlanes(int keptCount) {
+        return new BitPlanes(
+                Arrays.copyOf(words, keptCount * getWordsPerPlane()),
+                keptCount,
+                scale * (float) (1 << (planeCount - keptCount)));
+    }
+
     int getWordsPerPlane() {
         return words.length / planeCount;
     }
@@ -112,17 +121,35 @@ record BitPlanes(long[] words, int planeCount, float scale) {
     private static long[] packLevels(byte[] levels, int planeCount) {
         int wordsPerPlane = levels.length / Long.SIZE;
         long[] words = new long[planeCount * wordsPerPlane];
-        for (int plane = 0; plane < planeCount; plane++) {
-            int bitIndex = planeCount - 1 - plane;
-            for (int wordIndex = 0; wordIndex < wordsPerPlane; wordIndex++) {
-                long word = 0;
-                for (int group = 0; group < Byte.SIZE; group++) {
-                    long eightLevels = (long) LONG_VIEW.get(levels, wordIndex * Long.SIZE + group * Long.BYTES);
-                    word |= ((eightLevels >>> bitIndex) & LOWEST_BIT_OF_EACH_BYTE) << group;
-                }
-                words[plane * wordsPerPlane + wordIndex] = word;
+        long[] rows = new long[Byte.SIZE];
+        for (int wordIndex = 0; wordIndex < wordsPerPlane; wordIndex++) {
+            for (int group = 0; group < Byte.SIZE; group++) {
+                rows[group] = (long) LONG_VIEW.get(levels, wordIndex * Long.SIZE + group * Long.BYTES);
+            }
+            transposeBits(rows);
+            for (int plane = 0; plane < planeCount; plane++) {
+                words[plane * wordsPerPlane + wordIndex] = rows[planeCount - 1 - plane];
             }
         }
         return words;
+    }
+
+    /** In each byte position of the eight {@code rows}, exchanges bit i of row j with bit j of row i. */
+    private static void transposeBits(long[] rows) {
+        for (int pair = 0; pair < 4; pair++) {
+            swapBits(rows, 2 * pair, 1, 0x5555555555555555L);
+        }
+        for (int pair = 0; pair < 4; pair++) {
+            swapBits(rows, pair + (pair & 2), 2, 0x3333333333333333L);
+        }
+        for (int pair = 0; pair < 4; pair++) {
+            swapBits(rows, pair, 4, 0x0F0F0F0F0F0F0F0FL);
+        }
+    }
+
+    private static void swapBits(long[] rows, int row, int distance, long mask) {
+        long difference = ((rows[row] >>> distance) ^ rows[row + distance]) & mask;
+        rows[row + distance] ^= difference;
+        rows[row] ^= difference << distance;
     }
 }

@@ -2,7 +2,6 @@ package com.worthwise.index;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
-import java.util.function.IntPredicate;
 
 /**
  * The state of one search of a {@link CodeIndex}. It keeps the entries whose estimates are within a margin of the best
@@ -27,55 +26,63 @@ final class CandidateCollector {
     private static final int DISTANCE_SHIFT = ID_BITS + FINGERPRINT_BITS;
 
     // A thread has one collector at a time.
-    private static final ThreadLocal<LongArrayList> CONTENDER_BUFFER = ThreadLocal.withInitial(LongArrayList::new);
-    private static final ThreadLocal<LongArrayList> RESERVE_BUFFER = ThreadLocal.withInitial(LongArrayList::new);
+    private static final ThreadLocal<Buffers> BUFFERS = ThreadLocal.withInitial(Buffers::new);
     private static final int MAX_REUSED_CAPACITY = 32_768;
 
     private final SignEstimator query;
     private final int resultCount;
     private final int sampleCount;
-    private final IntPredicate filter;
+    private final EntryFilter filter;
 
-    private long[] distances = {};
+    private final Buffers buffers = BUFFERS.get();
 
     /** The best entries that pass the filter, at most {@link #sampleCount}, in ascending order. Never modified. */
     private long[] best = {};
 
     /** Entries that may be better than the last of {@link #best}. The filter has not seen them. */
-    private final LongArrayList contenders = reuseBuffer(CONTENDER_BUFFER);
+    private final LongArrayList contenders = reuseBuffer(buffers.contenders);
 
     /** Entries that are worse than the last of {@link #best}, but were within the margin. */
-    private final LongArrayList reserve = reuseBuffer(RESERVE_BUFFER);
+    private final LongArrayList reserve = reuseBuffer(buffers.reserve);
 
     private long maxContenderDistance = Long.MAX_VALUE;
     private long maxReserveDistance = Long.MAX_VALUE;
     private int scannedCount;
 
-    CandidateCollector(SignEstimator query, int resultCount, int sampleCount, IntPredicate filter) {
+    @SuppressWarnings("unused") // The write keeps the compiler from removing the reads that prefetch.
+    private long prefetchSum;
+
+    private static final class Buffers {
+        final LongArrayList contenders = new LongArrayList();
+        final LongArrayList reserve = new LongArrayList();
+        long[] distances = {};
+        int[] positions = {};
+    }
+
+    CandidateCollector(SignEstimator query, int resultCount, int sampleCount, EntryFilter filter) {
         this.query = query;
         this.resultCount = resultCount;
         this.sampleCount = sampleCount;
         this.filter = filter;
     }
 
+    void prefetchList(CodeList list) {
+        prefetchSum += list.prefetchStart();
+    }
+
     void scanList(CodeList list) {
         int size = list.getSize();
-        if (distances.length < size) {
-            distances = new long[Kernels.roundUpToGroup(Math.max(size, 2 * distances.length))];
+        if (buffers.distances.length < size) {
+            buffers.distances = new long[Kernels.roundUpToGroup(2 * size)];
+            buffers.positions = new int[buffers.distances.length];
         }
-        query.computeDistances(list, distances);
-        scannedCount += size;
-        long maxDistance = Math.max(maxContenderDistance, maxReserveDistance);
-        for (int position = findNearPosition(0, size, maxDistance);
-                position < size;
-                position = findNearPosition(position + 1, size, maxDistance)) {
-            long distance = distances[position];
-            long fingerprint = list.hashSignCode(position) >>> (Long.SIZE - FINGERPRINT_BITS);
-            (distance < maxContenderDistance ? contenders : reserve)
-                    .add(distance << DISTANCE_SHIFT | fingerprint << ID_BITS | list.getEntryId(position));
-        }
-        if (contenders.size() >= sampleCount) {
-            mergeContenders();
+        query.computeDistances(list, buffers.distances);
+        // The first entries go in short slices, so that few are hashed and sorted before there is a bound.
+        for (int start = 0; start < size; ) {
+            int count = (int) Math.min(size - start, 3L * Math.max(sampleCount, scannedCount));
+            collectSlice(list, start, start + count);
+            scannedCount += count;
+            start += count;
         }
     }
 
@@ -89,10 +96,16 @@ final class CandidateCollector {
         mergeContenders();
         boolean complete = allListsScanned && best.length < resultCount;
         reserve.addElements(reserve.size(), best);
-        reserve.removeIf(candidate -> getDistance(candidate) > maxReserveDistance);
         long[] sorted = reserve.elements();
+        int keptCount = 0;
+        for (int index = 0; index < reserve.size(); index++) {
+            sorted[keptCount] = sorted[index];
+            keptCount += countIfWithin(getDistance(sorted[index]), maxReserveDistance);
+        }
+        reserve.size(keptCount);
         int count = sortDistinct(reserve);
         int capacity = Math.min(count, BASE_SHORTLIST_SIZE + SHORTLIST_SIZE_PER_RESULT * resultCount);
+        prefetchEntries(sorted, capacity);
         int[] entryIds = new int[capacity];
         float[] estimates = new float[capacity];
         int size = 0;
@@ -102,7 +115,7 @@ final class CandidateCollector {
                 copyCount = 0;
             }
             // Further copies of one code would only displace other candidates.
-            if (copyCount < 2L * resultCount && filter.test(getEntryId(sorted[index]))) {
+            if (copyCount < 2L * resultCount && filter.matchesEntry(getEntryId(sorted[index]))) {
                 copyCount++;
                 entryIds[size] = getEntryId(sorted[index]);
                 estimates[size++] = query.estimateScore(getDistance(sorted[index]));
@@ -112,14 +125,38 @@ final class CandidateCollector {
                 Arrays.copyOf(entryIds, size), estimates, query.getStandardError(), complete, scannedCount);
     }
 
-    /** A loop without calls, which the compiler unrolls. Returns {@code size} if no further entry is near enough. */
-    private int findNearPosition(int startPosition, int size, long maxDistance) {
-        for (int position = startPosition; position < size; position++) {
-            if (distances[position] <= maxDistance) {
-                return position;
-            }
+    private void collectSlice(CodeList list, int startPosition, int endPosition) {
+        long[] distances = buffers.distances;
+        int[] positions = buffers.positions;
+        long maxDistance = Math.max(maxContenderDistance, maxReserveDistance);
+        int nearCount = 0;
+        for (int position = startPosition; position < endPosition; position++) {
+            positions[nearCount] = position;
+            nearCount += countIfWithin(distances[position], maxDistance);
         }
-        return size;
+        for (int index = 0; index < nearCount; index++) {
+            int position = positions[index];
+            long distance = distances[position];
+            long fingerprint = list.hashSignCode(position) >>> (Long.SIZE - FINGERPRINT_BITS);
+            (distance < maxContenderDistance ? contenders : reserve)
+                    .add(distance << DISTANCE_SHIFT | fingerprint << ID_BITS | list.getEntryId(position));
+        }
+        if (contenders.size() >= sampleCount) {
+            mergeContenders();
+        }
+    }
+
+    /** Returns 1 if {@code distance} is at most {@code maxDistance} and otherwise 0, without a branch to mispredict. */
+    private static int countIfWithin(long distance, long maxDistance) {
+        return (int) (~(maxDistance - distance) >>> (Long.SIZE - 1));
+    }
+
+    private void prefetchEntries(long[] candidates, int count) {
+        int sum = 0;
+        for (int index = 0; index < count; index++) {
+            sum += filter.prefetchEntry(getEntryId(candidates[index]));
+        }
+        prefetchSum = sum;
     }
 
     private void mergeContenders() {
@@ -127,6 +164,7 @@ final class CandidateCollector {
             return;
         }
         int contenderCount = sortDistinct(contenders);
+        prefetchEntries(contenders.elements(), (int) Math.min(contenderCount, 2L * sampleCount));
         long[] merged = new long[Math.min(sampleCount, best.length + contenderCount)];
         int size = 0;
         int bestIndex = 0;
@@ -138,7 +176,7 @@ final class CandidateCollector {
                 merged[size++] = best[bestIndex++];
             } else {
                 contenderIndex++;
-                if (filter.test(getEntryId(contender))) {
+                if (filter.matchesEntry(getEntryId(contender))) {
                     merged[size++] = contender;
                 }
             }
@@ -156,8 +194,7 @@ final class CandidateCollector {
         }
     }
 
-    private static LongArrayList reuseBuffer(ThreadLocal<LongArrayList> holder) {
-        LongArrayList buffer = holder.get();
+    private static LongArrayList reuseBuffer(LongArrayList buffer) {
         buffer.clear();
         buffer.trim(MAX_REUSED_CAPACITY);
         return buffer;

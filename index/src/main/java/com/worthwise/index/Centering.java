@@ -80,7 +80,7 @@ final class Centering {
     CenteredQuery centerQuery(QueryVector query) {
         float[] vector = query.getPlanes().decodeUnitVector();
         float cosine = removeProjection(vector);
-        return new CenteredQuery(new CoarseQuery(vector), cosine);
+        return new CenteredQuery(new CoarseQuery(BitPlanes.quantizeVector(vector, Kernels.COARSE_PLANE_COUNT)), cosine);
     }
 
     /** Replaces the unit {@code vector} by its residual, and returns its cosine to the direction. */

@@ -7,12 +7,13 @@ final class CoarseQuery implements SignEstimator {
     private final float signScale;
     private final float standardError;
 
-    CoarseQuery(float[] rotated) {
-        planes = BitPlanes.quantizeVector(rotated, Kernels.COARSE_PLANE_COUNT);
+    CoarseQuery(BitPlanes direction) {
+        planes = direction.truncatePlanes(Kernels.COARSE_PLANE_COUNT);
+        int dimensions = planes.getWordsPerPlane() * Long.SIZE;
         maxProduct = planes.getMaxInnerProduct(1);
         // After the rotation, the inner product of a unit vector with its own signs is close to sqrt(2 * d / pi).
-        signScale = planes.scale() / (float) Math.sqrt(2 * rotated.length / Math.PI);
-        standardError = (float) Math.sqrt((Math.PI / 2 - 1) / rotated.length);
+        signScale = planes.scale() / (float) Math.sqrt(2 * dimensions / Math.PI);
+        standardError = (float) Math.sqrt((Math.PI / 2 - 1) / dimensions);
     }
 
     BitPlanes getPlanes() {

@@ -2,7 +2,6 @@ package com.worthwise.index;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +15,7 @@ public final class CodeIndex {
     /** Only this fraction of the clusters, the nearest, have their secondary lists scanned. The others add no recall. */
     private static final int SECONDARY_PROBE_DIVISOR = 25;
 
+    private static final int PREFETCH_COUNT = 16;
     private static final int LOCATION_BYTES = 10;
 
     private final VectorCodec codec;
@@ -106,7 +106,7 @@ public final class CodeIndex {
     }
 
     /** Returns the entries that pass {@code filter} and may be among the {@code resultCount} nearest to {@code query}. */
-    public Shortlist findCandidates(QueryVector query, int resultCount, IntPredicate filter) {
+    public Shortlist findCandidates(QueryVector query, int resultCount, EntryFilter filter) {
         int sampleCount = clustering == null ? resultCount : StopRule.computeSampleCount(resultCount);
         Centering.CenteredQuery centered = centering == null ? null : centering.centerQuery(query);
         CoarseQuery coarseQuery = centered == null ? query.getCoarseQuery() : centered.getResidual();
@@ -123,6 +123,20 @@ public final class CodeIndex {
         return collector.createShortlist(allListsScanned);
     }
 
+    private boolean readsSecondaryList(int rank) {
+        return rank <= lists.getClusterIdCount() / SECONDARY_PROBE_DIVISOR;
+    }
+
+    /** A scan of a list begins with dependent cache misses. Here those of several lists overlap. */
+    private void prefetchLists(ProbeOrder order, int startRank, CandidateCollector collector) {
+        for (int rank = startRank; rank < Math.min(startRank + PREFETCH_COUNT, lists.getClusterIdCount()); rank++) {
+            collector.prefetchList(lists.getPrimaryList(order.getClusterId(rank)));
+            if (readsSecondaryList(rank)) {
+                collector.prefetchList(lists.getSecondaryList(order.getClusterId(rank)));
+            }
+        }
+    }
+
     /** Returns true if it probed all clusters. */
     private boolean probeClusters(ProbeOrder order, CandidateCollector collector, int sampleCount) {
         StopRule stopRule = new StopRule();
@@ -137,9 +151,12 @@ public final class CodeIndex {
                 }
                 checkedProbeCount = StopRule.computeNextProbeCount(rank);
             }
+            if (rank % PREFETCH_COUNT == 0) {
+                prefetchLists(order, rank, collector);
+            }
             CodeList list = lists.getPrimaryList(order.getClusterId(rank));
             collector.scanList(list);
-            if (rank <= lists.getClusterIdCount() / SECONDARY_PROBE_DIVISOR) {
+            if (readsSecondaryList(rank)) {
                 collector.scanList(lists.getSecondaryList(order.getClusterId(rank)));
             }
             probedEntryCount += list.getSize();

@@ -34,6 +34,11 @@ final class CodeList {
         return entryIds[position];
     }
 
+    /** Reads where a scan begins, and returns an arbitrary value. */
+    long prefetchStart() {
+        return size == 0 ? 0 : codes[0] + codes[Kernels.getWordOffset(size / 2, wordCount)] + entryIds[0];
+    }
+
     void addEntry(int entryId, long[] signCode) {
         if (size == entryIds.length) {
             resizeArrays(size + size / 12 + 1);
@@ -58,14 +63,10 @@ final class CodeList {
         return signCode;
     }
 
-    /** Returns a hash whose upper bits depend on every word of the code at {@code position}. */
+    /** Hashes the first and the last word of the code at {@code position}. Only near-duplicates agree in both. */
     long hashSignCode(int position) {
-        long sum = 0;
         int offset = Kernels.getWordOffset(position, wordCount);
-        for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
-            sum += codes[offset + wordIndex * Kernels.GROUP_SIZE];
-        }
-        return HashCommon.mix(sum);
+        return HashCommon.mix(2 * codes[offset] + codes[offset + (wordCount - 1) * Kernels.GROUP_SIZE]);
     }
 
     CodeList copyRange(int startPosition, int endPosition) {

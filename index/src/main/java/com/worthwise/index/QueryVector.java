@@ -10,10 +10,10 @@ public final class QueryVector {
     private final CoarseQuery coarseQuery;
     private VectorCodec.@Nullable CodeScorer refinementScorer;
 
-    QueryVector(VectorCodec codec, BitPlanes planes, CoarseQuery coarseQuery) {
+    QueryVector(VectorCodec codec, BitPlanes planes) {
         this.codec = codec;
         this.planes = planes;
-        this.coarseQuery = coarseQuery;
+        coarseQuery = new CoarseQuery(planes);
         scorer = codec.createScorer(planes);
     }
 

@@ -75,7 +75,7 @@ public final class VectorCodec {
     public QueryVector prepareQuery(float[] vector) {
         float[] rotated = rotateVector(vector);
         BitPlanes planes = BitPlanes.quantizeVector(rotated, QUERY_PLANE_COUNT);
-        return new QueryVector(this, planes, new CoarseQuery(rotated));
+        return new QueryVector(this, planes);
     }
 
     /** Returns the first plane of the code at {@code offset}. */

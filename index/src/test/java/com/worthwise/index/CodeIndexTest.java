@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
-import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -104,7 +103,7 @@ class CodeIndexTest {
     void filterThatMatchesOneInThousandCostsNoRecall() {
         addEntries(ENTRY_COUNT, () -> generator.createTopical(0, 100));
         finishMaintenance();
-        IntPredicate filter = entryId -> entryId % 1000 == 7;
+        EntryFilter filter = entryId -> entryId % 1000 == 7;
         assertThat(measureRecall(10, () -> generator.createTopical(0, 100), filter))
                 .isGreaterThan(0.97);
         QueryVector query = codec.prepareQuery(generator.createIsotropic());
@@ -227,13 +226,13 @@ class CodeIndexTest {
         }
     }
 
-    private double measureRecall(int resultCount, Supplier<float[]> queries, IntPredicate filter) {
+    private double measureRecall(int resultCount, Supplier<float[]> queries, EntryFilter filter) {
         long foundCount = 0;
         for (int queryIndex = 0; queryIndex < QUERY_COUNT; queryIndex++) {
             float[] query = queries.get();
             Set<Integer> found = new HashSet<>(findNearest(query, resultCount, filter));
             foundCount += entries.entrySet().stream()
-                    .filter(entry -> filter.test(entry.getKey()))
+                    .filter(entry -> filter.matchesEntry(entry.getKey()))
                     .mapToLong(entry -> Ranking.packRanked(
                             -TestVectors.computeInnerProduct(query, entry.getValue().vector), entry.getKey()))
                     .sorted()
@@ -244,7 +243,7 @@ class CodeIndexTest {
         return (double) foundCount / (QUERY_COUNT * resultCount);
     }
 
-    private List<Integer> findNearest(float[] vector, int resultCount, IntPredicate filter) {
+    private List<Integer> findNearest(float[] vector, int resultCount, EntryFilter filter) {
         QueryVector query = codec.prepareQuery(vector);
         Shortlist shortlist = index.findCandidates(query, resultCount, filter);
         TreeSet<Hit> best = new TreeSet<>(Comparator.comparingDouble(Hit::score).thenComparingInt(Hit::entryId));

@@ -59,6 +59,7 @@ final class FullCodes {
             for (int offset = 0; offset < valueBytes; offset += CACHE_LINE_BYTES) {
                 sum += page[start + offset];
             }
+            sum += page[start + valueBytes - 1];
         }
         prefetchSum = sum;
     }

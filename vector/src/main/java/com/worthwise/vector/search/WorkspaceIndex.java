@@ -3,15 +3,18 @@ package com.worthwise.vector.search;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.index.CodeIndex;
+import com.worthwise.index.EntryFilter;
 import com.worthwise.index.MaintenancePlan;
 import com.worthwise.index.QueryVector;
 import com.worthwise.index.Shortlist;
 import com.worthwise.index.VectorCodec;
+import com.worthwise.protocol.ChunkHash;
 import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.vector.pending.PendingAge;
 import com.worthwise.vector.rows.DocumentRow;
 import com.worthwise.vector.rows.VectorRows;
 import com.worthwise.vector.rows.VectorTables;
+import it.unimi.dsi.fastutil.doubles.DoubleHeapPriorityQueue;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -264,8 +267,7 @@ final class WorkspaceIndex {
         lock.readLock().lock();
         try {
             PendingAge queuedAge = computeQueuedAge();
-            Shortlist shortlist =
-                    codes.findCandidates(query, candidates.getCapacity(), entryId -> matchesFilter(entryId, filter));
+            Shortlist shortlist = codes.findCandidates(query, candidates.getCapacity(), createEntryFilter(filter));
             FullCodes cached = fullCodes;
             if (cached != null && cached.complete) {
                 return new Matches(
@@ -303,28 +305,62 @@ final class WorkspaceIndex {
         return rows;
     }
 
-    private boolean matchesFilter(int entryId, AccessFilter filter) {
-        int signature = signaturesByEntryId.getInt(entryId);
-        return filter.acceptsSignature(signature)
-                || (!filter.rejectsSignature(signature) && filter.matchesAccess(getDocument(entryId).access));
+    private EntryFilter createEntryFilter(AccessFilter filter) {
+        return new EntryFilter() {
+            @Override
+            public boolean matchesEntry(int entryId) {
+                int signature = signaturesByEntryId.getInt(entryId);
+                return filter.acceptsSignature(signature)
+                        || (!filter.rejectsSignature(signature) && filter.matchesAccess(getDocument(entryId).access));
+            }
+
+            @Override
+            public int prefetchEntry(int entryId) {
+                return signaturesByEntryId.getInt(entryId);
+            }
+        };
     }
 
     private int scoreShortlist(Shortlist shortlist, FullCodes cached, QueryVector query, TopCandidates candidates) {
         int[] entryIds = shortlist.entryIds();
-        int rank = 0;
-        for (; rank < entryIds.length && shortlist.isWorthScoring(rank, candidates.getMinScore()); rank++) {
-            if (rank % PREFETCH_COUNT == 0) {
-                cached.prefetchValues(entryIds, rank, Math.min(entryIds.length, rank + PREFETCH_COUNT));
+        float[] scores = new float[entryIds.length];
+        DoubleHeapPriorityQueue bestScores =
+                new DoubleHeapPriorityQueue(Math.min(entryIds.length, candidates.getCapacity()));
+        float minScore = Float.NEGATIVE_INFINITY;
+        int scoredCount = 0;
+        for (; scoredCount < entryIds.length && shortlist.isWorthScoring(scoredCount, minScore); scoredCount++) {
+            if (scoredCount % PREFETCH_COUNT == 0) {
+                cached.prefetchValues(entryIds, scoredCount, Math.min(entryIds.length, scoredCount + PREFETCH_COUNT));
             }
-            byte[] page = cached.getPage(entryIds[rank]);
-            int offset = cached.getOffset(entryIds[rank]);
-            float score = query.scoreCode(page, offset + VectorRows.CODE_OFFSET, offset + cached.getValueBytes());
-            if (score >= candidates.getMinScore()) {
-                CachedDocument document = getDocument(entryIds[rank]);
-                candidates.offerCandidate(score, document.key, VectorRows.getHash(page, offset), document.version);
+            int offset = cached.getOffset(entryIds[scoredCount]);
+            scores[scoredCount] = query.scoreCode(
+                    cached.getPage(entryIds[scoredCount]),
+                    offset + VectorRows.CODE_OFFSET,
+                    offset + cached.getValueBytes());
+            if (scores[scoredCount] > minScore) {
+                bestScores.enqueue((double) scores[scoredCount]);
+                if (bestScores.size() == candidates.getCapacity()) {
+                    minScore = (float) bestScores.dequeueDouble();
+                }
             }
         }
-        return rank;
+        IntArrayList bestRanks = new IntArrayList(bestScores.size() + 1);
+        for (int rank = 0; rank < scoredCount; rank++) {
+            if (scores[rank] >= minScore) {
+                bestRanks.add(rank);
+            }
+        }
+        // Documents are read only for the results, and in a loop of their own, so that the cache misses overlap.
+        long[] versions = new long[bestRanks.size()];
+        for (int index = 0; index < versions.length; index++) {
+            versions[index] = getDocument(entryIds[bestRanks.getInt(index)]).version;
+        }
+        for (int index = 0; index < versions.length; index++) {
+            int rank = bestRanks.getInt(index);
+            ChunkHash hash = VectorRows.getHash(cached.getPage(entryIds[rank]), cached.getOffset(entryIds[rank]));
+            candidates.offerCandidate(scores[rank], getDocument(entryIds[rank]).key, hash, versions[index]);
+        }
+        return scoredCount;
     }
 
     private void applyChange(byte[] key, Runnable action, PendingAge age) {
