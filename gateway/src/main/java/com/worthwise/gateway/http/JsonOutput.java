@@ -4,8 +4,6 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.StreamWriteFeature;
 import com.fasterxml.jackson.core.json.JsonWriteFeature;
-import com.fasterxml.jackson.core.util.BufferRecycler;
-import com.fasterxml.jackson.core.util.ByteArrayBuilder;
 import com.google.protobuf.ByteString;
 import com.worthwise.runtime.http.HttpResponse;
 import java.io.IOException;
@@ -19,7 +17,7 @@ public final class JsonOutput {
             .enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER)
             .enable(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8)
             .build();
-    private static final ThreadLocal<BufferRecycler> BUFFERS = ThreadLocal.withInitial(BufferRecycler::new);
+    private static final ThreadLocal<JsonBuffer> BUFFERS = ThreadLocal.withInitial(JsonBuffer::new);
 
     /** Writes the fields of one object. */
     @FunctionalInterface
@@ -48,16 +46,20 @@ public final class JsonOutput {
         return new HttpResponse(200, Map.of("content-type", "application/json", "etag", "\"" + version + "\""), body);
     }
 
+    /** {@code writer} must not call this method, because a thread has one buffer. */
     public static byte[] encodeObject(FieldWriter writer) {
-        ByteArrayBuilder output = new ByteArrayBuilder(BUFFERS.get());
+        JsonBuffer output = BUFFERS.get();
         try (JsonGenerator json = FACTORY.createGenerator(output)) {
             json.writeStartObject();
             writer.writeFields(json);
             json.writeEndObject();
+            json.flush();
+            return output.copyBytes();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        } finally {
+            output.clear();
         }
-        return output.getClearAndRelease();
     }
 
     public static <T> void writeObjectsField(JsonGenerator json, String name, List<T> elements, ElementWriter<T> writer)
@@ -73,8 +75,10 @@ public final class JsonOutput {
 
     public static void writeTextField(JsonGenerator json, String name, ByteString utf8) throws IOException {
         json.writeFieldName(name);
-        byte[] escaped = JsonStrings.escapeText(utf8.toByteArray());
-        json.writeRawUTF8String(escaped, 0, escaped.length);
+        // The generator writes the separator, and then the value bypasses it.
+        json.writeRawValue("");
+        json.flush();
+        ((JsonBuffer) json.getOutputTarget()).appendString(utf8);
     }
 
     public static void writeStringsField(JsonGenerator json, String name, List<String> values) throws IOException {

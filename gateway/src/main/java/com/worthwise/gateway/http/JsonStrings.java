@@ -16,7 +16,7 @@ final class JsonStrings {
     private static final String SHORT_ESCAPED = "\n\"\\\t\r\b\f/";
 
     private static final String SHORT_ESCAPES = "n\"\\trbf/";
-    private static final int UNICODE_ESCAPE_BYTES = 6;
+    static final int UNICODE_ESCAPE_BYTES = 6;
 
     private JsonStrings() {}
 
@@ -95,33 +95,8 @@ final class JsonStrings {
         return offset + length;
     }
 
-    /** Returns the content of the JSON string for {@code utf8}, which is that array if it needs no escape. */
-    static byte[] escapeText(byte[] utf8) {
-        int end = utf8.length;
-        int escapedLength = end;
-        for (int offset = findSpecialByte(utf8, 0, end);
-                offset < end;
-                offset = findSpecialByte(utf8, offset + 1, end)) {
-            escapedLength += SHORT_ESCAPED.indexOf(utf8[offset]) < 0 ? UNICODE_ESCAPE_BYTES - 1 : 1;
-        }
-        if (escapedLength == end) {
-            return utf8;
-        }
-        byte[] escaped = new byte[escapedLength];
-        int length = 0;
-        for (int start = 0; start < end; ) {
-            int offset = findSpecialByte(utf8, start, end);
-            System.arraycopy(utf8, start, escaped, length, offset - start);
-            length += offset - start;
-            if (offset < end) {
-                length = encodeEscape(utf8[offset], escaped, length);
-            }
-            start = offset + 1;
-        }
-        return escaped;
-    }
-
-    private static int encodeEscape(byte value, byte[] output, int offset) {
+    /** Writes the escape of {@code value}, and returns the offset after it. */
+    static int encodeEscape(byte value, byte[] output, int offset) {
         output[offset] = '\\';
         int index = SHORT_ESCAPED.indexOf(value);
         if (index >= 0) {
