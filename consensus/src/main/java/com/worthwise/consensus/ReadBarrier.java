@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * ReadIndex. Thread-safe. A round asks the voters to confirm the leader's term, and callers that arrive meanwhile share
- * the next round. The leader applies an entry in the task that commits it, so a confirmed caller only needs to run on the
- * event loop.
+ * the next round. The leader applies an entry in the task that commits it, so a round also waits for one task of the event
+ * loop, which it queues when it starts. Callers complete on any thread.
  *
  * <p>MicroRaft's own ReadIndex travels with append requests, and so waits for the followers' fsync and apply. These
  * requests are answered on the followers' network threads.
@@ -24,6 +24,7 @@ final class ReadBarrier {
         final int term;
         final List<CompletableFuture<@Nullable Void>> callers;
         final List<Member> confirmedVoters = new ArrayList<>();
+        boolean applied;
         boolean overdue;
 
         Round(int term, List<CompletableFuture<@Nullable Void>> callers) {
@@ -38,7 +39,6 @@ final class ReadBarrier {
     private final ReplicaContext context;
     private final Supplier<RpcException> notLeaderSupplier;
     private List<CompletableFuture<@Nullable Void>> waitingCallers = new ArrayList<>();
-    private List<CompletableFuture<@Nullable Void>> confirmedCallers = new ArrayList<>();
     private @Nullable Round round;
     private List<Member> voters = List.of();
     private int leaderTerm;
@@ -59,12 +59,10 @@ final class ReadBarrier {
         List<CompletableFuture<@Nullable Void>> callers = new ArrayList<>();
         synchronized (this) {
             leaderTerm = 0;
-            callers.addAll(confirmedCallers);
             if (round != null) {
                 callers.addAll(round.callers);
             }
             callers.addAll(waitingCallers);
-            confirmedCallers.clear();
             waitingCallers.clear();
             round = null;
         }
@@ -78,7 +76,7 @@ final class ReadBarrier {
             if (leaderTerm == 0) {
                 return CompletableFuture.failedFuture(notLeaderSupplier.get());
             }
-            if (waitingCallers.size() + confirmedCallers.size() >= MAX_CALLER_COUNT) {
+            if (waitingCallers.size() + (round == null ? 0 : round.callers.size()) >= MAX_CALLER_COUNT) {
                 return CompletableFuture.failedFuture(new RpcException(
                         RpcStatus.OVERLOADED, MAX_CALLER_COUNT + " reads are waiting: " + context.describeReplica()));
             }
@@ -86,7 +84,7 @@ final class ReadBarrier {
             started = round == null ? startRound() : null;
         }
         if (started != null) {
-            askVoters(started);
+            runRound(started);
         }
         return caller;
     }
@@ -114,6 +112,11 @@ final class ReadBarrier {
         return started;
     }
 
+    private void runRound(Round started) {
+        context.loop().execute(() -> updateRound(started, () -> started.applied = true));
+        askVoters(started);
+    }
+
     private void askVoters(Round asked) {
         List<Member> currentVoters;
         synchronized (this) {
@@ -135,36 +138,31 @@ final class ReadBarrier {
         }
     }
 
-    private void recordConfirmation(Round confirmed, Member voter) {
+    private void recordConfirmation(Round asked, Member voter) {
+        updateRound(asked, () -> asked.confirmedVoters.add(voter));
+    }
+
+    /** Runs {@code update} under the lock, and completes the callers if nothing else is outstanding. */
+    private void updateRound(Round confirmed, Runnable update) {
         Round next;
         synchronized (this) {
             if (confirmed != round) {
                 return;
             }
-            confirmed.confirmedVoters.add(voter);
+            update.run();
             int confirmedCount = 0;
             for (Member current : voters) {
                 confirmedCount += confirmed.confirmedVoters.contains(current) ? 1 : 0;
             }
-            if (confirmedCount <= voters.size() / 2) {
+            if (!confirmed.applied || confirmedCount <= voters.size() / 2) {
                 return;
             }
-            confirmedCallers.addAll(confirmed.callers);
             round = null;
             next = waitingCallers.isEmpty() ? null : startRound();
         }
-        context.loop().execute(this::completeConfirmedCallers);
         if (next != null) {
-            askVoters(next);
+            runRound(next);
         }
-    }
-
-    private void completeConfirmedCallers() {
-        List<CompletableFuture<@Nullable Void>> callers;
-        synchronized (this) {
-            callers = confirmedCallers;
-            confirmedCallers = new ArrayList<>();
-        }
-        callers.forEach(caller -> caller.complete(null));
+        confirmed.callers.forEach(caller -> caller.complete(null));
     }
 }
