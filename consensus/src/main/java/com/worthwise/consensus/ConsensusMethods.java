@@ -21,7 +21,7 @@ final class ConsensusMethods {
             new RpcMethod<>(1, "raft_keepalive", Keepalive.parser(), Empty.parser());
 
     static final RpcMethod<ConfirmTermRequest, Empty> CONFIRM_TERM =
-            new RpcMethod<>(2, "raft_confirm_term", ConfirmTermRequest.parser(), Empty.parser());
+            new RpcMethod<>(604, "raft_confirm_term", ConfirmTermRequest.parser(), Empty.parser());
 
     static final RpcMethod<ReportRequest, ReplicaReport> GET_REPORT =
             new RpcMethod<>(103, "raft_get_report", ReportRequest.parser(), ReplicaReport.parser());

@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +40,12 @@ public final class OpenAiEmbedder implements Embedder {
     private final int maxBatchBytes;
 
     private OpenAiEmbedder(
-            NodeEnvironment environment, String pool, String url, Setting<String> prefix, Setting<Duration> timeout) {
+            NodeEnvironment environment,
+            Function<URI, HttpClient> createHttpClient,
+            String pool,
+            String url,
+            Setting<String> prefix,
+            Setting<Duration> timeout) {
         if (url.isEmpty()) {
             throw new IllegalArgumentException("setting " + EmbedderSettings.DOCUMENT_URL.key()
                     + " is required: expected the URL of an OpenAI-compatible endpoint, ending in /embeddings");
@@ -57,12 +63,13 @@ public final class OpenAiEmbedder implements Embedder {
                 model, settings.get(EmbedderSettings.SEND_DIMENSIONS) ? dimensions : null, settings.get(prefix));
         this.clock = environment.getClock();
         this.metrics = new EmbedderMetrics(environment.getMeterRegistry(), pool);
-        this.httpClient = environment.createHttpClient(endpoint);
+        this.httpClient = createHttpClient.apply(endpoint);
     }
 
     public static OpenAiEmbedder forDocuments(NodeEnvironment environment) {
         return new OpenAiEmbedder(
                 environment,
+                environment::createHttpClient,
                 "documents",
                 environment.getSettings().get(EmbedderSettings.DOCUMENT_URL),
                 EmbedderSettings.DOCUMENT_PREFIX,
@@ -73,6 +80,7 @@ public final class OpenAiEmbedder implements Embedder {
         String queryUrl = environment.getSettings().get(EmbedderSettings.QUERY_URL);
         return new OpenAiEmbedder(
                 environment,
+                environment::createSearchHttpClient,
                 "queries",
                 queryUrl.isEmpty() ? environment.getSettings().get(EmbedderSettings.DOCUMENT_URL) : queryUrl,
                 EmbedderSettings.QUERY_PREFIX,

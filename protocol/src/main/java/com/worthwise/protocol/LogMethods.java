@@ -34,7 +34,7 @@ public final class LogMethods {
 
     /** Leader. Linearizable. */
     public static final RpcMethod<CheckVersionsRequest, CheckVersionsResponse> CHECK_VERSIONS =
-            new RpcMethod<>(201, "check_versions", CheckVersionsRequest.parser(), CheckVersionsResponse.parser());
+            new RpcMethod<>(600, "check_versions", CheckVersionsRequest.parser(), CheckVersionsResponse.parser());
 
     /** Leader. Linearizable. */
     public static final RpcMethod<GetDocumentRequest, GetDocumentResponse> GET_DOCUMENT =

@@ -21,15 +21,15 @@ import com.worthwise.runtime.rpc.RpcMethod;
 public final class StoreMethods {
     /** Metadata store. */
     public static final RpcMethod<GetMetadataRequest, GetMetadataResponse> GET_METADATA =
-            new RpcMethod<>(400, "get_metadata", GetMetadataRequest.parser(), GetMetadataResponse.parser());
+            new RpcMethod<>(601, "get_metadata", GetMetadataRequest.parser(), GetMetadataResponse.parser());
 
     /** Text store. */
     public static final RpcMethod<GetChunkTextsRequest, GetChunkTextsResponse> GET_CHUNK_TEXTS =
-            new RpcMethod<>(401, "get_chunk_texts", GetChunkTextsRequest.parser(), GetChunkTextsResponse.parser());
+            new RpcMethod<>(602, "get_chunk_texts", GetChunkTextsRequest.parser(), GetChunkTextsResponse.parser());
 
     /** Vector store. */
     public static final RpcMethod<SearchVectorsRequest, SearchVectorsResponse> SEARCH_VECTORS =
-            new RpcMethod<>(402, "search_vectors", SearchVectorsRequest.parser(), SearchVectorsResponse.parser());
+            new RpcMethod<>(603, "search_vectors", SearchVectorsRequest.parser(), SearchVectorsResponse.parser());
 
     /** Any store. */
     public static final RpcMethod<VerifyReplicaRequest, VerifyReplicaResponse> VERIFY_REPLICA =

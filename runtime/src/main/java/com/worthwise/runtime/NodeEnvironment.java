@@ -42,6 +42,11 @@ public interface NodeEnvironment {
     /** Returns a client for the scheme, host and port of {@code origin}. */
     HttpClient createHttpClient(URI origin);
 
+    /** Returns a client for a step of searches, which shares its network thread with their RPCs. */
+    default HttpClient createSearchHttpClient(URI origin) {
+        return createHttpClient(origin);
+    }
+
     Disk getDisk();
 
     MeterRegistry getMeterRegistry();

@@ -29,7 +29,6 @@ public final class ProcessEnvironment implements NodeEnvironment {
     /** The exit status after {@link #halt}. */
     public static final int HALT_STATUS = 70;
 
-    private static final int MAX_DEFAULT_NETWORK_THREAD_COUNT = 6;
     private static final int MAX_HTTP_CONNECTION_COUNT = 512;
 
     private final String address;
@@ -55,11 +54,12 @@ public final class ProcessEnvironment implements NodeEnvironment {
         this.settings = settings;
         int coreCount = Runtime.getRuntime().availableProcessors();
         int threadCount = settings.get(RuntimeSettings.NETWORK_THREAD_COUNT);
+        // Every thread pays for its own polls, so the default is the fewest that can keep the other cores busy.
+        int defaultThreadCount = coreCount <= 4 ? 1 : Math.max(2, coreCount / 16);
         networkThreads = new NetworkThreads(
-                threadCount > 0
-                        ? threadCount
-                        : Math.min(Math.ceilDiv(3 * coreCount, 8), MAX_DEFAULT_NETWORK_THREAD_COUNT),
-                settings.get(RuntimeSettings.POLL_INTERVAL));
+                threadCount > 0 ? threadCount : defaultThreadCount,
+                settings.get(RuntimeSettings.POLL_INTERVAL),
+                settings.get(RuntimeSettings.SEARCH_POLL_INTERVAL));
         serverTls = TlsContexts.createNodeServerContext(settings);
         transport =
                 new NettyTransport(address, networkThreads, nodeSecret, TlsContexts.createNodeClientContext(settings));
@@ -112,7 +112,7 @@ public final class ProcessEnvironment implements NodeEnvironment {
     @Override
     public Executor createWorkerPool(double coreShare) {
         int threadCount = (int) (coreShare * Runtime.getRuntime().availableProcessors());
-        Executor pool = new WorkerPool(workerThreads, timer, Math.max(2, threadCount));
+        Executor pool = new WorkerPool(this::wakeWorker, timer, Math.max(2, threadCount));
         return task -> pool.execute(() -> runTask(task));
     }
 
@@ -133,9 +133,17 @@ public final class ProcessEnvironment implements NodeEnvironment {
 
     @Override
     public HttpClient createHttpClient(URI origin) {
-        String caFile = settings.get(RuntimeSettings.EMBEDDER_CA_FILE);
+        return new NettyHttpClient(origin, networkThreads, MAX_HTTP_CONNECTION_COUNT, findEmbedderCaFile());
+    }
+
+    @Override
+    public HttpClient createSearchHttpClient(URI origin) {
         return new NettyHttpClient(
-                origin, networkThreads, MAX_HTTP_CONNECTION_COUNT, caFile.isEmpty() ? null : Path.of(caFile));
+                origin,
+                networkThreads,
+                MAX_HTTP_CONNECTION_COUNT,
+                findEmbedderCaFile(),
+                networkThreads.getSearchLoop());
     }
 
     @Override
@@ -151,6 +159,21 @@ public final class ProcessEnvironment implements NodeEnvironment {
     @Override
     public void halt(String reason, @Nullable Throwable cause) {
         ProcessHalt.haltProcess(reason, cause);
+    }
+
+    /** The search thread first reads the rest of its sockets, so that one wake-up serves all their requests. */
+    private void wakeWorker(Runnable worker) {
+        var searchLoop = networkThreads.getSearchLoop();
+        if (searchLoop.inEventLoop()) {
+            searchLoop.execute(() -> workerThreads.execute(worker));
+        } else {
+            workerThreads.execute(worker);
+        }
+    }
+
+    private @Nullable Path findEmbedderCaFile() {
+        String caFile = settings.get(RuntimeSettings.EMBEDDER_CA_FILE);
+        return caFile.isEmpty() ? null : Path.of(caFile);
     }
 
     private void runTask(Runnable task) {

@@ -41,11 +41,17 @@ public final class RuntimeSettings {
             0,
             0,
             256,
-            "Threads that serve connections. 0: three eighths of the cores, at most 6.");
+            "Threads for HTTP, writes and replication. Searches have one more. 0: one for up to 4 cores, otherwise two or a sixteenth of the cores.");
     public static final Setting<Duration> POLL_INTERVAL = Setting.ofDuration(
             "network.poll_interval",
             "2ms",
             "Least interval between the polls of a busy network thread. It saves CPU and delays a message by at most this long.");
+    /** For the gain and the cost of a shorter one, see journal/search-threads.md. */
+    public static final Setting<Duration> SEARCH_POLL_INTERVAL = Setting.ofDuration(
+            "network.search_poll_interval",
+            "2ms",
+            "The same interval for the thread that serves searches. A shorter one lowers their latency and costs CPU.");
+
     public static final Setting<Long> STORAGE_MEMORY = Setting.ofSize(
             "storage.memory",
             "1GiB",
@@ -62,6 +68,7 @@ public final class RuntimeSettings {
             EMBEDDER_CA_FILE,
             NETWORK_THREAD_COUNT,
             POLL_INTERVAL,
+            SEARCH_POLL_INTERVAL,
             STORAGE_MEMORY);
 
     private RuntimeSettings() {}

@@ -15,7 +15,11 @@ import org.jspecify.annotations.Nullable;
  * the earliest one.
  */
 public final class ThreadEventLoop implements EventLoop {
-    private static final long FINE_STEP_NANOS = 1_000_000;
+    private static final long FINE_STEP_NANOS = 2_000_000;
+
+    /** Timers fire between two polls of the network threads, so that the next poll sends their messages. */
+    private static final long PHASE_NANOS = 1_000_000;
+
     private static final long COARSE_STEP_NANOS = 10_000_000;
     private static final long LONG_DELAY_NANOS = 25_000_000;
 
@@ -56,10 +60,12 @@ public final class ThreadEventLoop implements EventLoop {
         executor.shutdown();
     }
 
-    /** Extends a delay to the next multiple of 1 ms, or of 10 ms if it is long, so that timers share wake-ups. */
+    /** Extends a delay to the next step of 2 ms, or of 10 ms if it is long, so that timers share wake-ups. */
     private static long roundDelayNanos(long delayNanos) {
         long stepNanos = delayNanos < LONG_DELAY_NANOS ? FINE_STEP_NANOS : COARSE_STEP_NANOS;
-        return delayNanos <= 0 ? 0 : delayNanos + Math.floorMod(-(System.nanoTime() + delayNanos), stepNanos);
+        return delayNanos <= 0
+                ? 0
+                : delayNanos + Math.floorMod(PHASE_NANOS - (System.nanoTime() + delayNanos), stepNanos);
     }
 
     private void runTask(Runnable task) {

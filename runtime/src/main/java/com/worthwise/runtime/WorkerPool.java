@@ -23,7 +23,7 @@ final class WorkerPool implements Executor {
     private long startedCount;
     private boolean checkScheduled;
 
-    /** {@code threads} must start each task at once. The tasks of this pool must not throw. */
+    /** {@code threads} must give each task a thread of its own. The tasks of this pool must not throw. */
     WorkerPool(Executor threads, EventLoop timer, int maxThreadCount) {
         this.threads = threads;
         this.timer = timer;

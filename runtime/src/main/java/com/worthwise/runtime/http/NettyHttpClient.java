@@ -16,6 +16,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.EventExecutor;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
@@ -38,6 +39,7 @@ public final class NettyHttpClient implements HttpClient {
     private final String authority;
     private final InetSocketAddress address;
     private final NetworkThreads threads;
+    private final @Nullable EventLoop fixedLoop;
     private final int maxConnectionCount;
     private final long maxIdleNanos;
     private final @Nullable SslContext tls;
@@ -54,6 +56,23 @@ public final class NettyHttpClient implements HttpClient {
     /** {@code idleTimeout} must be below that of the server. */
     public NettyHttpClient(
             URI origin, NetworkThreads threads, int maxConnectionCount, @Nullable Path caFile, Duration idleTimeout) {
+        this(origin, threads, maxConnectionCount, caFile, idleTimeout, null);
+    }
+
+    /** Creates a client whose requests all run on {@code loop}. */
+    public NettyHttpClient(
+            URI origin, NetworkThreads threads, int maxConnectionCount, @Nullable Path caFile, EventLoop loop) {
+        this(origin, threads, maxConnectionCount, caFile, DEFAULT_IDLE_TIMEOUT, loop);
+    }
+
+    private NettyHttpClient(
+            URI origin,
+            NetworkThreads threads,
+            int maxConnectionCount,
+            @Nullable Path caFile,
+            Duration idleTimeout,
+            @Nullable EventLoop fixedLoop) {
+        this.fixedLoop = fixedLoop;
         this.maxIdleNanos = idleTimeout.toNanos();
         boolean secure = "https".equalsIgnoreCase(origin.getScheme());
         if (origin.getHost() == null || (!secure && !"http".equalsIgnoreCase(origin.getScheme()))) {
@@ -66,7 +85,8 @@ public final class NettyHttpClient implements HttpClient {
         this.threads = threads;
         this.maxConnectionCount = maxConnectionCount;
         this.tls = secure ? TlsContexts.createClientContext(caFile) : null;
-        threads.getGroup().forEach(loop -> idleConnectionsByLoop.put((EventLoop) loop, new ArrayDeque<>()));
+        Iterable<EventExecutor> loops = fixedLoop == null ? threads.getGroup() : List.of(fixedLoop);
+        loops.forEach(loop -> idleConnectionsByLoop.put((EventLoop) loop, new ArrayDeque<>()));
     }
 
     @Override
@@ -77,7 +97,7 @@ public final class NettyHttpClient implements HttpClient {
                     RpcStatus.OVERLOADED, "all " + maxConnectionCount + " connections to " + authority + " are busy"));
         }
         CompletableFuture<HttpResponse> result = new CompletableFuture<>();
-        EventLoop loop = threads.chooseLoop();
+        EventLoop loop = fixedLoop == null ? threads.chooseLoop() : fixedLoop;
         loop.execute(() -> startRequest(loop, request, timeout, result));
         return result;
     }

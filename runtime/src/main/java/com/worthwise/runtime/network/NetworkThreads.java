@@ -42,6 +42,7 @@ public final class NetworkThreads implements AutoCloseable {
 
     private final EventLoopGroup group;
     private final EventLoopGroup priorityGroup;
+    private final EventLoopGroup searchGroup;
 
     public NetworkThreads(int threadCount) {
         this(threadCount, Duration.ZERO);
@@ -49,8 +50,13 @@ public final class NetworkThreads implements AutoCloseable {
 
     /** Under load, each thread polls at most once in {@code pollInterval}. */
     public NetworkThreads(int threadCount, Duration pollInterval) {
+        this(threadCount, pollInterval, pollInterval);
+    }
+
+    public NetworkThreads(int threadCount, Duration pollInterval, Duration searchPollInterval) {
         group = createGroup("network", threadCount, pollInterval);
         priorityGroup = createGroup("network-priority", 1, pollInterval);
+        searchGroup = createGroup("network-search", 1, searchPollInterval);
     }
 
     public EventLoopGroup getGroup() {
@@ -60,6 +66,14 @@ public final class NetworkThreads implements AutoCloseable {
     /** Returns a loop outside {@link #getGroup}, for small messages that must not wait. Its thread starts on first use. */
     public EventLoop getPriorityLoop() {
         return priorityGroup.next();
+    }
+
+    /**
+     * Returns a loop outside {@link #getGroup} for all steps of all searches, so that none waits for the poll of another
+     * thread and a batch of them runs with warm caches. Its thread starts on first use.
+     */
+    public EventLoop getSearchLoop() {
+        return searchGroup.next();
     }
 
     /** Returns the loop of the calling thread if it is a network thread, which saves a wake-up, or else the next one. */
@@ -119,6 +133,7 @@ public final class NetworkThreads implements AutoCloseable {
     public void close() {
         group.shutdownGracefully(0, 1, TimeUnit.SECONDS);
         priorityGroup.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+        searchGroup.shutdownGracefully(0, 1, TimeUnit.SECONDS);
     }
 
     private static EventLoopGroup createGroup(String name, int threadCount, Duration pollInterval) {

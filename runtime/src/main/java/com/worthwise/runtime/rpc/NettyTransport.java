@@ -20,6 +20,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -94,7 +95,7 @@ public final class NettyTransport implements Transport {
         pipeline.addLast(
                 createFlushConsolidator(),
                 decoder,
-                new ServerConnection(handlers, createHandshake(), decoder, threads.getPriorityLoop()));
+                new ServerConnection(handlers, createHandshake(), decoder, this::findDedicatedLoop));
         inboundChannels.add(pipeline.channel());
         if (draining) {
             pipeline.close();
@@ -166,15 +167,21 @@ public final class NettyTransport implements Transport {
                         _ -> new ClientConnection(
                                 this,
                                 address,
-                                RpcMethod.hasPriority(method.id())
-                                        ? threads.getPriorityLoop()
-                                        : threads.getGroup().next()));
+                                Objects.requireNonNullElseGet(
+                                        findDedicatedLoop(method.id()), threads.getGroup()::next)));
+    }
+
+    private @Nullable EventLoop findDedicatedLoop(int methodId) {
+        if (RpcMethod.hasPriority(methodId)) {
+            return threads.getPriorityLoop();
+        }
+        return RpcMethod.isSearchStep(methodId) ? threads.getSearchLoop() : null;
     }
 
     private <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callLocally(
             RpcMethod<Q, R> method, Q request, Duration timeout) {
         CompletableFuture<R> result = new CompletableFuture<>();
-        EventLoop loop = threads.chooseLoop();
+        EventLoop loop = RpcMethod.isSearchStep(method.id()) ? threads.getSearchLoop() : threads.chooseLoop();
         loop.execute(() -> {
             Future<?> timeoutTask = loop.schedule(
                     () -> result.completeExceptionally(new RpcException(

@@ -5,14 +5,15 @@ import com.google.protobuf.Parser;
 
 /**
  * One remote procedure. {@code id} is its stable number on the wire: 1-99 priority, 100-199 consensus, 200-299 log,
- * 300-399 controller, 400-499 stores, 500-599 vector store.
+ * 300-399 controller, 400-499 stores, 500-599 vector store, 600-699 the steps of a search.
  *
  * <p>Priority methods have a network thread of their own on both nodes, so their messages must be small and
- * their handlers must respond at once.
+ * their handlers must respond at once. Search methods share another such thread.
  */
 public record RpcMethod<Q extends MessageLite, R extends MessageLite>(
         int id, String name, Parser<Q> requestParser, Parser<R> responseParser) {
     private static final int IDS_PER_BLOCK = 100;
+    private static final int SEARCH_BLOCK = 6;
 
     static int getBlock(int id) {
         return id / IDS_PER_BLOCK;
@@ -20,5 +21,9 @@ public record RpcMethod<Q extends MessageLite, R extends MessageLite>(
 
     static boolean hasPriority(int id) {
         return getBlock(id) == 0;
+    }
+
+    static boolean isSearchStep(int id) {
+        return getBlock(id) == SEARCH_BLOCK;
     }
 }

@@ -4,10 +4,15 @@ import com.google.protobuf.MessageLite;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.DefaultChannelPromise;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,10 +24,12 @@ final class ServerConnection extends SimpleChannelInboundHandler<Frame> {
     private final HandlerRegistry handlers;
     private final Handshake handshake;
     private final FrameDecoder decoder;
-    private final EventLoop priorityLoop;
+    private final IntFunction<@Nullable EventLoop> findDedicatedLoop;
     private volatile State state = State.EXPECTING_HELLO;
     private long lastCallId;
-    private boolean hasPriority;
+
+    /** Not empty while the channel moves to another loop. A response written meanwhile could run on either. */
+    private final List<Frame> deferredRequests = new ArrayList<>();
 
     private enum State {
         EXPECTING_HELLO,
@@ -32,11 +39,15 @@ final class ServerConnection extends SimpleChannelInboundHandler<Frame> {
         CLOSING
     }
 
-    ServerConnection(HandlerRegistry handlers, Handshake handshake, FrameDecoder decoder, EventLoop priorityLoop) {
+    ServerConnection(
+            HandlerRegistry handlers,
+            Handshake handshake,
+            FrameDecoder decoder,
+            IntFunction<@Nullable EventLoop> findDedicatedLoop) {
         this.handlers = handlers;
         this.handshake = handshake;
         this.decoder = decoder;
-        this.priorityLoop = priorityLoop;
+        this.findDedicatedLoop = findDedicatedLoop;
     }
 
     @Override
@@ -64,7 +75,7 @@ final class ServerConnection extends SimpleChannelInboundHandler<Frame> {
                 decoder.allowFullMessages();
                 state = State.AUTHENTICATED;
             }
-            case AUTHENTICATED -> serveRequest(context, frame);
+            case AUTHENTICATED -> acceptRequest(context, frame);
             case CLOSING -> {}
         }
     }
@@ -85,7 +96,7 @@ final class ServerConnection extends SimpleChannelInboundHandler<Frame> {
     /** Ends the service of calls. The client closes the channel, because closing it with unread data would reset it. */
     void sendGoAway(Channel channel) {
         if (!channel.eventLoop().inEventLoop()) {
-            // The channel can move to the priority loop before the task runs, so the task checks again.
+            // The channel can move to another loop before the task runs, so the task checks again.
             channel.eventLoop().execute(() -> sendGoAway(channel));
             return;
         }
@@ -97,6 +108,29 @@ final class ServerConnection extends SimpleChannelInboundHandler<Frame> {
         state = State.CLOSING;
     }
 
+    private void acceptRequest(ChannelHandlerContext context, Frame frame) {
+        // A connection carries one block of methods, which is unknown until its first request.
+        EventLoop dedicatedLoop = lastCallId == 0 ? findDedicatedLoop.apply(frame.code()) : null;
+        if (!deferredRequests.isEmpty()) {
+            deferredRequests.add(frame);
+        } else if (dedicatedLoop == null || dedicatedLoop.inEventLoop()) {
+            serveRequest(context, frame);
+        } else {
+            deferredRequests.add(frame);
+            Channel channel = context.channel();
+            ChannelPromise registration = new DefaultChannelPromise(channel, dedicatedLoop);
+            registration.addListener(_ -> serveDeferredRequests(context));
+            channel.deregister().addListener(_ -> dedicatedLoop.register(registration));
+        }
+    }
+
+    private void serveDeferredRequests(ChannelHandlerContext context) {
+        if (state == State.AUTHENTICATED) {
+            deferredRequests.forEach(frame -> serveRequest(context, frame));
+        }
+        deferredRequests.clear();
+    }
+
     private void serveRequest(ChannelHandlerContext context, Frame frame) {
         long callId = frame.callId();
         if (callId <= lastCallId) {
@@ -104,12 +138,6 @@ final class ServerConnection extends SimpleChannelInboundHandler<Frame> {
         }
         lastCallId = callId;
         int methodId = frame.code();
-        if (!hasPriority && RpcMethod.hasPriority(methodId)) {
-            // A connection carries one block of methods, which is unknown until its first request.
-            hasPriority = true;
-            Channel channel = context.channel();
-            channel.deregister().addListener(_ -> priorityLoop.register(channel));
-        }
         boolean expectsResponse = frame.type() == Frame.Type.REQUEST;
         CompletableFuture<? extends MessageLite> result;
         try {

@@ -33,12 +33,15 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NodeServerTest {
     private static final RpcMethod<BytesValue, BytesValue> ECHO = createMethod(101);
     private static final RpcMethod<BytesValue, BytesValue> REFUSE = createMethod(102);
     private static final RpcMethod<BytesValue, BytesValue> IGNORE = createMethod(103);
     private static final RpcMethod<BytesValue, BytesValue> PRIORITY_ECHO = createMethod(1);
+    private static final RpcMethod<BytesValue, BytesValue> SEARCH_ECHO = createMethod(601);
     private static final BytesValue MESSAGE = BytesValue.of(ByteString.copyFromUtf8("hello"));
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
@@ -60,6 +63,7 @@ class NodeServerTest {
             throw new RpcException(RpcStatus.MOVED, "moved", request.getValue());
         });
         transport.registerHandler(PRIORITY_ECHO, CompletableFuture::completedFuture);
+        transport.registerHandler(SEARCH_ECHO, request -> CompletableFuture.supplyAsync(() -> request));
         transport.registerHandler(IGNORE, _ -> new CompletableFuture<>());
         HttpHandler echo = request -> CompletableFuture.completedFuture(HttpResponse.ofJson(200, request.body()));
         server = new NodeServer(
@@ -89,11 +93,13 @@ class NodeServerTest {
                 .isEqualTo(RpcStatus.TIMEOUT);
     }
 
-    @Test
-    void servesPriorityCallsWhileEveryOtherNetworkThreadIsBlocked() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 601})
+    void servesPriorityAndSearchCallsWhileEveryOtherNetworkThreadIsBlocked(int methodId) {
+        RpcMethod<BytesValue, BytesValue> method = createMethod(methodId);
         NettyTransport client = createTransport("one");
         // These are in flight while the server moves the connection to its priority thread.
-        assertThat(Stream.generate(() -> client.call(address, PRIORITY_ECHO, MESSAGE, TIMEOUT))
+        assertThat(Stream.generate(() -> client.call(address, method, MESSAGE, TIMEOUT))
                         .limit(1000)
                         .toList())
                 .allSatisfy(call -> assertThat(call.join()).isEqualTo(MESSAGE));
@@ -108,7 +114,7 @@ class NodeServerTest {
                 blocked.join();
             }
             CompletableFuture<BytesValue> ordinaryCall = client.call(address, ECHO, MESSAGE, TIMEOUT);
-            assertThat(client.call(address, PRIORITY_ECHO, MESSAGE, TIMEOUT))
+            assertThat(client.call(address, method, MESSAGE, TIMEOUT))
                     .succeedsWithin(TIMEOUT)
                     .isEqualTo(MESSAGE);
             assertThat(ordinaryCall).isNotDone();
@@ -116,8 +122,7 @@ class NodeServerTest {
             release.complete(null);
         }
         server.closeConnections(TIMEOUT);
-        assertThat(getFailure(client.call(address, PRIORITY_ECHO, MESSAGE, TIMEOUT))
-                        .getStatus())
+        assertThat(getFailure(client.call(address, method, MESSAGE, TIMEOUT)).getStatus())
                 .isEqualTo(RpcStatus.UNREACHABLE);
     }
 
