@@ -49,7 +49,7 @@ public final class RuntimeSettings {
     /** For the gain and the cost of a shorter one, see journal/search-threads.md. */
     public static final Setting<Duration> SEARCH_POLL_INTERVAL = Setting.ofDuration(
             "network.search_poll_interval",
-            "2ms",
+            "1ms",
             "The same interval for the thread that serves searches. A shorter one lowers their latency and costs CPU.");
 
     public static final Setting<Long> STORAGE_MEMORY = Setting.ofSize(
