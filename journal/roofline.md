@@ -78,7 +78,21 @@ At `4086c40`, with the cheaper scan, reused buffers and a bandwidth budget for c
 708 µs. That run was not profiled, and those changes were not measured apart. Nodes had allocated 185 to 260 KB for an edit, and G1
 had kept their heaps so small that it marked without a break (40 µs at 7,000 edits/s) until `GCTimeRatio=99`.
 
-The next step is [logging patches](storage-page-text.md#logging-only-changed-chunks), which would also halve the disk writes.
+### After deltas
+
+Size `medium` at 25,000 edits/s, 15 s, with [deltas](text-deltas.md), on an otherwise idle 32-core machine. No request failed.
+
+| Part | µs for an edit | Limit | Of which |
+|---|---|---|---|
+| Searches on workers | 152 | 60 | Scans 69, reranks 15, uncached workspaces 12, text reads 32, version checks and metadata 13 |
+| Writes on workers | 58 | 55 | Deltas and compression 20, embedding 17, index maintenance 8, feed 5 |
+| Network threads | 181 | 60 | HTTP requests 40, HTTP responses 25, joins and their JSON 34, socket reads 15, sleeping and waking 11 |
+| Event loops | 123 | 22 | Stores 63, log 50, write-ahead log 7. Row lookups and cache updates are 46 of these |
+| Buffer drains, flushes, compaction, blob collection | 65 | 9 | Drains 29, for about 29 rows an edit; compaction 16; collection 15 |
+| Collector, compiler, timer, index loading | 36 | | Nodes allocate 166 KB for an edit, and no site has over 7% |
+| **Sum** | **615** | **205** | |
+
+The profile is flat: the scan kernel has 39 µs, waking threads 33, and no other leaf over 16.
 
 ## Runs of `01183f4` at size medium
 

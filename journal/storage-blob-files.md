@@ -58,4 +58,4 @@ virtual disk, one `dd` with `oflag=dsync` wrote a new file at 246 MB/s and overw
 
 The runs of `00993c6` were on another machine than the rest. In the fourth row, the write-ahead logs and appended pages were 49% of
 the bytes written, compactions 29%, collections 14% and flushes 8%. So at this rate on one disk, the peak is bought with disk space.
-Reusing the files of collected pages, and [logging patches](storage-page-text.md#logging-only-changed-chunks), were not built.
+[Deltas](text-deltas.md) then removed the limit, so reusing the files of collected pages was not built.

@@ -63,7 +63,7 @@ one thread, alternating three times; it has no log and no stores.
 Separate chunks would add 640 bytes of disk for each chunk and miss the target. A patch did better than we had guessed: we
 estimate that it would save 60 µs for an edit in the cluster and half of the disk writes. But the gateway does not know the
 previous version, so the leader would have to receive plain text and compress it, and a change would no longer be a whole
-document, on which the feed, the state copy and verification rely. It is the most promising step that is not built.
+document, on which the feed, the state copy and verification rely. [It was built later](text-deltas.md).
 
 ## Estimated, not built
 
