@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 public final class LocalDisk implements Disk {
     static final String TEMPORARY_SUFFIX = ".tmp";
 
+    /** The row caches save CPU, but memtables and cached blocks save disk I/O, so those come first. */
+    private static final long PREFERRED_ROCKS_BYTES = 256 << 20;
+
     private static final long WRITE_BACK_BYTES = 4 << 20;
     private static final long MIN_BLOB_FILE_BYTES = 4 << 20;
     private static final long MIN_COLLECTION_INTERVAL_BYTES = 24 << 20;
@@ -53,8 +56,9 @@ public final class LocalDisk implements Disk {
     public LocalDisk(Path root, long memoryBytes) {
         this.root = root.toAbsolutePath();
         this.rootFile = this.root.toFile();
-        rocksMemoryBytes = memoryBytes - memoryBytes / 3;
-        rowMemory = new RowMemory(memoryBytes / 3, memoryBytes / 16);
+        long rowCacheBytes = Math.clamp((memoryBytes - PREFERRED_ROCKS_BYTES) / 2, memoryBytes / 8, memoryBytes / 3);
+        rocksMemoryBytes = memoryBytes - rowCacheBytes;
+        rowMemory = new RowMemory(rowCacheBytes, memoryBytes / 16);
         try {
             createDirectories(this.root);
         } catch (IOException e) {

@@ -9,6 +9,9 @@ import org.rocksdb.Slice;
 
 /** A bounded RocksDB iterator. */
 final class RocksCursor implements DatabaseReader.Cursor, RocksHandle.Dependent {
+    /** RocksDB ends such a read at the upper bound. By default it reads one block, and doubles that from the third on. */
+    private static final long SCAN_READ_BYTES = 256 << 10;
+
     private final RocksHandle handle;
     private final ReadOptions options;
     private final @Nullable Slice upperBound;
@@ -28,6 +31,9 @@ final class RocksCursor implements DatabaseReader.Cursor, RocksHandle.Dependent 
         upperBound = endKey.length == 0 ? null : new Slice(endKey);
         if (upperBound != null) {
             options.setIterateUpperBound(upperBound);
+        }
+        if (table.layout() == Table.Layout.SCANNED_VALUES) {
+            options.setReadaheadSize(SCAN_READ_BYTES);
         }
         iterator = database.newIterator(handle.getFamily(table), options);
     }

@@ -45,9 +45,12 @@ final class RocksResources {
     private final Map<Table.Layout, ColumnFamilyOptions> tableOptions = new EnumMap<>(Table.Layout.class);
 
     RocksResources(long memoryBytes) {
-        // Write buffers are charged to the cache and take at most half of it.
-        Cache cache = new LRUCache(memoryBytes);
-        int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 6);
+        // Write buffers are charged to the cache and take about half of it at most.
+        Cache cache = new LRUCache(memoryBytes - memoryBytes / 32);
+        // Scanned blocks are rarely read again, and in one cache they would evict those of the small rows.
+        Cache scanCache = new LRUCache(memoryBytes / 32);
+        int threadCount =
+                Math.clamp(Math.min(Runtime.getRuntime().availableProcessors() / 2, memoryBytes / (128 * MIB)), 2, 6);
         Env.getDefault()
                 .setBackgroundThreads(threadCount, Priority.LOW)
                 .setBackgroundThreads(threadCount, Priority.HIGH);
@@ -62,6 +65,8 @@ final class RocksResources {
                 .setWriteBufferManager(new WriteBufferManager(memoryBytes / 2, cache))
                 .setRateLimiter(createRateLimiter())
                 .setMaxBackgroundJobs(4)
+                // Each input file of each compaction holds this much of the page cache.
+                .setCompactionReadaheadSize(Math.min(2 * MIB, Long.highestOneBit(memoryBytes / 512)))
                 .setMaxFileOpeningThreads(2)
                 .setBytesPerSync(MIB)
                 .setAllowFAllocate(false)
@@ -72,7 +77,9 @@ final class RocksResources {
                 .setStatsDumpPeriodSec(0)
                 .setStatsPersistPeriodSec(0);
         for (Table.Layout layout : Table.Layout.values()) {
-            tableOptions.put(layout, createTableOptions(layout, cache));
+            tableOptions.put(
+                    layout,
+                    createTableOptions(layout, layout == Table.Layout.SCANNED_VALUES ? scanCache : cache, memoryBytes));
         }
     }
 
@@ -93,20 +100,22 @@ final class RocksResources {
                 true);
     }
 
-    private static ColumnFamilyOptions createTableOptions(Table.Layout layout, Cache cache) {
+    private static ColumnFamilyOptions createTableOptions(Table.Layout layout, Cache cache, long memoryBytes) {
         BlockBasedTableConfig format =
                 new BlockBasedTableConfig().setBlockCache(cache).setFilterPolicy(new BloomFilter(10));
         // Keys and values are mostly hashes, quantized vectors and compressed text, so compression gains little.
         ColumnFamilyOptions options = new ColumnFamilyOptions()
                 .setCompressionType(CompressionType.NO_COMPRESSION)
                 .setWriteBufferSize(64 * MIB)
-                .setArenaBlockSize(MIB / 4)
+                // Each table of each replica has a partly used block.
+                .setArenaBlockSize(Math.clamp(Long.highestOneBit(memoryBytes / 2048), 16 << 10, MIB / 4))
                 .setMaxWriteBufferNumber(4)
                 // Keys are random, so each compaction of level 0 rewrites the whole next level.
                 .setLevel0FileNumCompactionTrigger(8)
                 .setLevel0SlowdownWritesTrigger(30)
                 .setLevel0StopWritesTrigger(50)
-                .setMaxBytesForLevelBase(1024 * MIB);
+                // Small memtables make level 0 small, so the next level must be small too.
+                .setMaxBytesForLevelBase(memoryBytes < 1024 * MIB ? memoryBytes / 2 : 1024 * MIB);
         switch (layout) {
             case SMALL_VALUES, LARGE_VALUES, ARCHIVED_VALUES -> tuneForPointReads(options, format);
             case QUEUE -> format.setBlockSize(4096);
