@@ -44,6 +44,11 @@ import org.slf4j.LoggerFactory;
 public final class VectorStoreFactory implements StoreFactory {
     private static final double DEFAULT_HEAP_SHARE = 0.4;
     private static final double MAX_ESSENTIAL_HEAP_SHARE = 0.6;
+
+    /** A small heap has little page cache beside it, so a miss reads the disk and the cache gets a larger share. */
+    private static final double PREFERRED_CACHE_BYTES = 512 << 20;
+
+    private static final double MIN_REMAINING_HEAP_BYTES = 280 << 20;
     private static final double CLUSTERING_CORE_SHARE = 0.125;
     private static final int MAX_CANDIDATE_COUNT = 1 << 17;
 
@@ -70,12 +75,12 @@ public final class VectorStoreFactory implements StoreFactory {
                 metrics);
         long cacheBytes = settings.get(VectorSettings.INDEX_CACHE_SIZE);
         double heapBytes = (double) Runtime.getRuntime().maxMemory();
+        double maxEssentialBytes = MAX_ESSENTIAL_HEAP_SHARE * heapBytes;
+        double availableBytes = Math.min(maxEssentialBytes, heapBytes - MIN_REMAINING_HEAP_BYTES);
+        double defaultBytes = Math.max(DEFAULT_HEAP_SHARE * heapBytes, Math.min(PREFERRED_CACHE_BYTES, availableBytes));
         IndexCache cache = cacheBytes > 0
                 ? new IndexCache(cacheBytes, cacheBytes, metrics)
-                : new IndexCache(
-                        (long) (DEFAULT_HEAP_SHARE * heapBytes),
-                        (long) (MAX_ESSENTIAL_HEAP_SHARE * heapBytes),
-                        metrics);
+                : new IndexCache((long) defaultBytes, (long) maxEssentialBytes, metrics);
         search = new SearchContext(
                 codec,
                 cache,

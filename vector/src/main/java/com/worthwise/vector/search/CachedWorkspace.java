@@ -113,8 +113,8 @@ final class CachedWorkspace {
             // A read by key costs about eight times as much as loading a row, which bounds the share of loading.
             if (previousCount + readCount >= reservedChunkCount || cache.hasFreeMemory(sizeBytes)) {
                 databaseReadCount.set(0);
-                // The shards of a large workspace are searched equally often, and would evict each other in turn.
-                if (!isEssential() || cache.hasIdleMemory(sizeBytes, firstReadUseCount)) {
+                // Workspaces or shards that are searched equally often would otherwise evict each other in turn.
+                if (cache.hasIdleMemory(sizeBytes, firstReadUseCount)) {
                     replica.getLoop().execute(this::loadFullCodes);
                 }
             }
