@@ -21,6 +21,15 @@ public record NodeResources(long machineMemoryBytes, int coreCount, int nodeCoun
     private static final long MIN_STORAGE_MIB = 32;
     private static final int STORAGE_PERCENTAGE = 20;
 
+    /** A small machine gives the heap up to this much, because cached vectors save the most disk reads for a byte. */
+    private static final long PREFERRED_HEAP_MIB = 1024;
+
+    /** Compiled code, class metadata, collector tables, stacks, network buffers and the free memory of malloc. */
+    private static final long NATIVE_OVERHEAD_MIB = 280;
+
+    /** What a small machine keeps for {@code storage.memory} and the page cache together. */
+    private static final long MIN_FILE_CACHE_MIB = 270;
+
     /** Reads the memory and cores of this machine, or of its container. */
     public static NodeResources measureMachine(int nodeCount) {
         return measureMachine(nodeCount, nodeCount);
@@ -34,7 +43,26 @@ public record NodeResources(long machineMemoryBytes, int coreCount, int nodeCoun
 
     /** Returns the value of the setting {@code storage.memory}. */
     public String computeStorageMemory() {
-        return Math.max(MIN_STORAGE_MIB, computeShareMib(STORAGE_PERCENTAGE)) + "MiB";
+        long fileCacheMib = getMachineMib() - computeTotalHeapMib() - NATIVE_OVERHEAD_MIB;
+        long totalMib = Math.min(getMachineMib() * STORAGE_PERCENTAGE / 100, fileCacheMib * 2 / 5);
+        return Math.max(MIN_STORAGE_MIB, totalMib / nodeCount) + "MiB";
+    }
+
+    /** Returns the options that follow those of {@code bin/node-jvm.options} for the only node of a machine. */
+    List<String> computeSmallMachineOptions() {
+        if (computeProportionalHeapMib() >= PREFERRED_HEAP_MIB) {
+            return List.of();
+        }
+        return List.of(
+                // A percentage, so that either -Xmx or MaxRAMPercentage in WORTHWISE_JAVA_OPTIONS overrides it.
+                HEAP_OPTION + 100 * computeTotalHeapMib() / getMachineMib(),
+                // The index cache fills most of this heap, so a larger collection set would have no space to move to.
+                "-XX:+UnlockExperimentalVMOptions",
+                "-XX:G1MaxNewSizePercent=12",
+                "-XX:G1OldCSetRegionThresholdPercent=3",
+                // Each collector thread leaves partly filled regions.
+                "-XX:ParallelGCThreads=" + Math.min(coreCount, 6),
+                "-XX:TrimNativeHeapInterval=2000");
     }
 
     /** Returns the options of {@code bin/node-jvm.options}, with the heap and the thread pools scaled to the share. */
@@ -42,7 +70,7 @@ public record NodeResources(long machineMemoryBytes, int coreCount, int nodeCoun
         List<String> options = new ArrayList<>();
         for (String option : readDefaultOptions()) {
             if (option.startsWith(HEAP_OPTION)) {
-                long heapMib = computeHeapMib(Integer.parseInt(option.substring(HEAP_OPTION.length())), hasVectorRole);
+                long heapMib = computeHeapMib(hasVectorRole);
                 options.add("-Xmx" + Math.max(MIN_HEAP_MIB, heapMib) + "m");
             } else {
                 options.add(option);
@@ -53,16 +81,29 @@ public record NodeResources(long machineMemoryBytes, int coreCount, int nodeCoun
         return options;
     }
 
-    private long computeHeapMib(int percentage, boolean hasVectorRole) {
-        long shareMib = computeShareMib(percentage);
+    private long computeHeapMib(boolean hasVectorRole) {
+        long shareMib = computeTotalHeapMib() / nodeCount;
         long excessMib = Math.max(0, shareMib - MAX_HEAP_MIB_WITHOUT_VECTORS);
         return hasVectorRole
                 ? shareMib + excessMib * (nodeCount - vectorNodeCount) / Math.max(1, vectorNodeCount)
                 : shareMib - excessMib;
     }
 
-    private long computeShareMib(int percentage) {
-        return (machineMemoryBytes >> 20) * percentage / 100 / nodeCount;
+    private long computeTotalHeapMib() {
+        long availableMib = getMachineMib() - NATIVE_OVERHEAD_MIB - MIN_FILE_CACHE_MIB;
+        return Math.max(computeProportionalHeapMib(), Math.min(PREFERRED_HEAP_MIB, availableMib));
+    }
+
+    private long computeProportionalHeapMib() {
+        String option = readDefaultOptions().stream()
+                .filter(line -> line.startsWith(HEAP_OPTION))
+                .findFirst()
+                .orElseThrow();
+        return getMachineMib() * Integer.parseInt(option.substring(HEAP_OPTION.length())) / 100;
+    }
+
+    private long getMachineMib() {
+        return machineMemoryBytes >> 20;
     }
 
     private static List<String> readDefaultOptions() {

@@ -57,6 +57,15 @@ final class LocalClusterTest {
     }
 
     @Test
+    void givesTheHeapALargerShareOfASmallMachine() {
+        NodeResources small = new NodeResources(1152L << 20, 8, 1, 1);
+        assertThat(small.computeSmallMachineOptions()).contains("-XX:MaxRAMPercentage=52");
+        assertThat(small.computeStorageMemory()).isEqualTo("108MiB");
+        assertThat(new NodeResources(4L << 30, 8, 1, 1).computeSmallMachineOptions())
+                .isEmpty();
+    }
+
+    @Test
     void givesVectorNodesTheHeapThatOtherRolesDoNotNeed() {
         NodeResources resources = new NodeResources(100_000L << 20, 32, 10, 2);
         assertThat(resources.computeJavaOptions(false)).contains("-Xmx2048m");

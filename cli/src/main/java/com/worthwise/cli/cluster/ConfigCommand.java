@@ -34,6 +34,7 @@ public final class ConfigCommand extends PrintingCommand {
             ```
 
             Unless it is given, `storage.memory` is 20% of the machine's memory, divided among the nodes of a local cluster.
+            A small machine or heap gets [other defaults](operations.md#small-machines).
             """;
 
     @Mixin
