@@ -11,10 +11,9 @@ import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.disk.DiskException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -39,7 +38,6 @@ final class CatchUp {
     private final Consumer<Boolean> resultListener;
     private final Set<String> stateAddresses = new LinkedHashSet<>();
     private LogPosition knownCommitted = LogPosition.getDefaultInstance();
-    private final Map<String, Long> appendedBytesBySource = new HashMap<>();
     private long copiedStateBytes;
     private boolean cancelled;
 
@@ -180,6 +178,7 @@ final class CatchUp {
             return;
         }
         String address = new ArrayList<>(stateAddresses).get(failureCount % stateAddresses.size());
+        long requestNanos = context.host().environment.getClock().getMonotonicNanos();
         FetchStateRequest request = FetchStateRequest.newBuilder()
                 .setGroupId(context.groupId())
                 .setMinStateIndex(snapshot.getStateIndex())
@@ -190,26 +189,26 @@ final class CatchUp {
         awaitResult(
                 context.getTransport().call(address, ConsensusMethods.FETCH_STATE, request, STATE_TIMEOUT),
                 response -> {
-                    Duration delay = applyPage(address, response);
+                    Duration delay = applyPage(response, requestNanos);
                     context.loop().schedule(delay, () -> fetchPage(snapshot, failureCount, continuation));
                 },
                 _ -> retry.run());
     }
 
     /** Returns the delay before the next page. */
-    private Duration applyPage(String address, FetchStateResponse response) {
+    private Duration applyPage(FetchStateResponse response, long requestNanos) {
         int pageBytes = response.getPage().size();
         adoptTerm(response.getTerm());
         raiseKnownCommitted(response.getCommitted());
         state.applyCopyPage(response.getPage());
         copiedStateBytes += pageBytes;
         context.host().metrics.copiedStateBytes.increment(pageBytes);
-        // The copy rate applies on top of the group's write rate. Otherwise a copy under faster writes would never end.
-        Long previousBytes = appendedBytesBySource.put(address, response.getAppendedBytes());
-        long writtenBytes = previousBytes == null ? 0 : Math.max(0, response.getAppendedBytes() - previousBytes);
-        return writtenBytes >= pageBytes
-                ? Duration.ZERO
-                : context.host().chargeCopiedBytes((int) (pageBytes - writtenBytes));
+        double share = state.machine.getCopyBacklogShare();
+        HostContext host = context.host();
+        long elapsedNanos = host.environment.getClock().getMonotonicNanos() - requestNanos;
+        return Collections.max(List.of(
+                host.copyThrottle.chargeUnits((long) (share * pageBytes), requestNanos),
+                host.recoveryThrottle.chargeUnits((long) (share * elapsedNanos), requestNanos)));
     }
 
     /** A follower acknowledges its commit index unchecked, so it must refuse every leader from before that commit. */

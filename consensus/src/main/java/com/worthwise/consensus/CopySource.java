@@ -64,7 +64,6 @@ final class CopySource {
                     if (state.getCopiedPageCount() == copiedPageCount) {
                         response.complete(FetchStateResponse.newBuilder()
                                 .setPage(bytes)
-                                .setAppendedBytes(content.getAppendedBytes())
                                 .setTerm(content.getTerm())
                                 .setCommitted(content.getPositionAt(content.getCommitIndex()))
                                 .build());

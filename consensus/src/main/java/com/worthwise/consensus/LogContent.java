@@ -28,7 +28,6 @@ final class LogContent {
     private final NavigableMap<Long, MembershipRecord> membershipsAfterSnapshot = new TreeMap<>();
     private SnapshotManifest snapshot = SnapshotManifest.getDefaultInstance();
     private long retainedBytes;
-    private long appendedBytes;
     private long commitIndex;
     private volatile int term;
 
@@ -91,10 +90,6 @@ final class LogContent {
 
     long getCommitIndex() {
         return commitIndex;
-    }
-
-    long getAppendedBytes() {
-        return appendedBytes;
     }
 
     long getRetainedBytes() {
@@ -214,7 +209,6 @@ final class LogContent {
             membershipsAfterSnapshot.tailMap(index, true).clear();
         }
         entries.add(entry);
-        appendedBytes += entry.getSerializedSize();
         addRetainedBytes(estimateHeapBytes(entry));
         if (entry.hasMembership()) {
             membershipsAfterSnapshot.put(index, entry.getMembership());

@@ -48,6 +48,14 @@ public interface StateMachine {
     boolean applyCopyPage(ByteString page);
 
     /**
+     * Returns the share of the last page, from 0 to 1, that brought the copy closer to its source. The rest made up for
+     * new writes, and is not throttled. Otherwise a copy under faster writes would never end.
+     */
+    default double getCopyBacklogShare() {
+        return 1;
+    }
+
+    /**
      * Returns the command that a forced recovery appends to the survivor's log, or an empty string for none. It is
      * durable before the recovery is, and applies before any later command. An interrupted recovery can repeat it.
      */

@@ -2,6 +2,7 @@ package com.worthwise.consensus;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.protocol.message.Replica;
+import com.worthwise.runtime.CatchUpProgress;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.runtime.disk.Table;
@@ -34,6 +35,8 @@ final class HistoryMachine implements StateMachine {
     private final ApplyListener listener;
     private long appliedIndex;
     private long commandCount;
+    private CatchUpProgress copyProgress = new CatchUpProgress();
+    private double copyBacklogShare;
     private boolean leading;
 
     HistoryMachine(RaftGroup group, Database database, ApplyListener listener) {
@@ -100,6 +103,7 @@ final class HistoryMachine implements StateMachine {
             }
             long endPosition = Math.min(sourceCount, firstPosition + PAGE_ROW_COUNT);
             StringBuilder page = new StringBuilder().append(endPosition == sourceCount ? sourceIndex : -1);
+            page.append('\n').append(sourceCount);
             for (long position = firstPosition; position < endPosition; position++) {
                 page.append('\n')
                         .append(new String(snapshot.getValue(TABLE, encodeLong(position)), StandardCharsets.UTF_8));
@@ -112,13 +116,23 @@ final class HistoryMachine implements StateMachine {
     public boolean applyCopyPage(ByteString page) {
         List<String> lines = page.toStringUtf8().lines().toList();
         WriteBatch batch = new WriteBatch();
-        for (String name : lines.subList(1, lines.size())) {
+        copyBacklogShare =
+                copyProgress.recordBatch(commandCount, commandCount + lines.size() - 2, Long.parseLong(lines.get(1)));
+        for (String name : lines.subList(2, lines.size())) {
             batch.put(TABLE, encodeLong(commandCount++), name.getBytes(StandardCharsets.UTF_8));
         }
         long sourceIndex = Long.parseLong(lines.getFirst());
         appliedIndex = Math.max(appliedIndex, sourceIndex);
         writeProgress(database, batch, appliedIndex);
+        if (sourceIndex >= 0) {
+            copyProgress = new CatchUpProgress();
+        }
         return sourceIndex >= 0;
+    }
+
+    @Override
+    public double getCopyBacklogShare() {
+        return copyBacklogShare;
     }
 
     @Override

@@ -30,6 +30,9 @@ final class NodeRegistry {
     /** A node that restarts under load first has to catch up and to compile its code, so it would be a slow leader. */
     private static final int RESTART_DELAY_FACTOR = 4;
 
+    /** A replica that cannot catch up keeps leadership away from its node for at most this long. */
+    private static final long MAX_CATCH_UP_MILLIS = 60_000;
+
     private static final int MAX_DRAINED_RECORDS = 1000;
 
     private final LeaderContext context;
@@ -79,6 +82,7 @@ final class NodeRegistry {
         }
         boolean isNewProcess = node.descriptor.getIncarnation() != descriptor.getIncarnation();
         if (isNewProcess || !getHealth(node).isUp()) {
+            node.returnMillis = nowMillis;
             node.stableAtMillis = nowMillis + (isNewProcess ? RESTART_DELAY_FACTOR : 1) * balanceDelayMillis;
         }
         replaceDescriptor(node, descriptor);
@@ -87,6 +91,9 @@ final class NodeRegistry {
         node.freeDiskBytes = heartbeat.getFreeDiskBytes();
         node.totalDiskBytes = heartbeat.getTotalDiskBytes();
         node.recordReplicas(heartbeat, nowMillis, loadWindowMillis);
+        if (nowMillis < Math.min(node.stableAtMillis, node.returnMillis + MAX_CATCH_UP_MILLIS) && node.isCatchingUp()) {
+            node.stableAtMillis = Math.max(node.stableAtMillis, nowMillis + balanceDelayMillis);
+        }
         saveNode(node);
     }
 

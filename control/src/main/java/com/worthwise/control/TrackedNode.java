@@ -16,6 +16,7 @@ final class TrackedNode {
 
     boolean saving;
     long heartbeatMillis;
+    long returnMillis;
     long stableAtMillis;
     long freeDiskBytes;
     long totalDiskBytes;
@@ -45,6 +46,12 @@ final class TrackedNode {
     @Nullable
     GroupReplica findGroupReplica(long groupId) {
         return groupReplicas.get(groupId);
+    }
+
+    boolean isCatchingUp() {
+        return groupReplicas.values().stream().anyMatch(replica -> !replica.status.getServing())
+                || storeReplicas.values().stream()
+                        .anyMatch(replica -> replica.status.getState() == StoreReplicaStatus.State.CATCHING_UP);
     }
 
     void recordReplicas(HeartbeatRequest heartbeat, long nowMillis, long loadWindowMillis) {

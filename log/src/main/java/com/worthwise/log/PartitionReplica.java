@@ -166,6 +166,11 @@ final class PartitionReplica implements StateMachine {
         return complete;
     }
 
+    @Override
+    public double getCopyBacklogShare() {
+        return state.getCopyBacklogShare();
+    }
+
     /** Moves the version counter past the versions that the recovery can have lost. */
     @Override
     public ByteString createRecoveryCommand() {

@@ -1,5 +1,7 @@
 package com.worthwise.protocol;
 
+import com.worthwise.runtime.NodeEnvironment;
+import com.worthwise.runtime.Throttle;
 import com.worthwise.runtime.settings.Setting;
 import java.util.List;
 
@@ -10,7 +12,24 @@ public final class ClusterSettings {
             "64MiB",
             "Rate at which one role of a node copies data for splits, moves and repairs.");
 
-    public static final List<Setting<?>> ALL = List.of(COPY_BYTES_PER_SECOND);
+    public static final Setting<Integer> RECOVERY_BUSY_PERCENT = Setting.ofInteger(
+            "recovery.max_busy_percent",
+            150,
+            1,
+            1_000_000,
+            "Time that the store replicas of a node, or its log replicas, spend on the backlog of an outage, as a percentage of one thread. New writes do not count. A higher value restores redundancy sooner, and slows requests meanwhile.");
+
+    public static final List<Setting<?>> ALL = List.of(COPY_BYTES_PER_SECOND, RECOVERY_BUSY_PERCENT);
 
     private ClusterSettings() {}
+
+    /** Returns a throttle whose unit is a byte. */
+    public static Throttle createCopyThrottle(NodeEnvironment environment) {
+        return new Throttle(environment.getClock(), environment.getSettings().get(COPY_BYTES_PER_SECOND));
+    }
+
+    /** Returns a throttle whose unit is a nanosecond of wall time, so a recovery slows down on a busy machine. */
+    public static Throttle createRecoveryThrottle(NodeEnvironment environment) {
+        return new Throttle(environment.getClock(), environment.getSettings().get(RECOVERY_BUSY_PERCENT) * 10_000_000L);
+    }
 }

@@ -22,7 +22,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Fetches the changes of one replica's range with long polls, one at a time, and applies them on the replica's loop.
- * While it is behind its source, it fetches the next batch as it applies one. Otherwise it lingers between fetches.
+ * While it is behind its source, it fetches the next batch as it applies one, unless {@link OutageRecovery}
+ * throttles it. Otherwise it lingers between fetches.
  *
  * <p>A paused source looks like an idle partition. So when a read waits for a version and the poll has not returned, a
  * second member gets the same request, and the first response counts.
@@ -36,6 +37,9 @@ final class FeedFollower {
     private static final long HEDGE_DELAY_MILLIS = 60;
     private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
+    /** Small batches occupy a worker of the source briefly, and are not humongous objects for G1. */
+    private static final int THROTTLED_BATCH_BYTES = 448 << 10;
+
     /** The estimate of log time gives way by one part in this many, in case log time runs slower than this clock. */
     private static final int CLOCK_DRIFT_DIVISOR = 64;
 
@@ -45,6 +49,7 @@ final class FeedFollower {
     private final ReplicaDatabase database;
     private final Store store;
     private final ChangeApplier applier;
+    private final OutageRecovery recovery;
     private final Listener listener;
     private final FeedSources sources;
     private final long lingerMillis;
@@ -100,12 +105,14 @@ final class FeedFollower {
             PartitionTracker tracker,
             ReplicaDatabase database,
             Store store,
+            OutageRecovery recovery,
             Listener listener) {
         this.context = context;
         this.loop = loop;
         this.tracker = tracker;
         this.database = database;
         this.store = store;
+        this.recovery = recovery;
         this.listener = listener;
         WorkspaceDeleter deleter = new WorkspaceDeleter(database, tracker.getRange(), loop);
         deleter.resumeCleanup();
@@ -168,7 +175,7 @@ final class FeedFollower {
                 .setAfterVersion(afterVersion)
                 .setIncludeText(store.needsPageText())
                 .setOmitUnchangedText(hasEveryDocument)
-                .setMaxBytes(batchBytes)
+                .setMaxBytes(recovery.isThrottled() ? Math.min(batchBytes, THROTTLED_BATCH_BYTES) : batchBytes)
                 .setMaxWaitMillis(waitMillis)
                 .setKnownEpoch(tracker.getDescriptor().getEpoch())
                 .build();
@@ -238,7 +245,9 @@ final class FeedFollower {
         behindSource = response.getThroughVersion() < response.getSourceAppliedVersion();
         idle = response.getThroughVersion() == response.getAfterVersion();
         assessSource(route, address, response, tracker.getDescriptor().getEpoch() != knownEpoch);
-        if (behindSource && !idle) {
+        recovery.recordResponse(response, sentMillis);
+        boolean throttled = recovery.isThrottled();
+        if (behindSource && !idle && !throttled) {
             fetchChanges(ChangeApplier.advanceCheckpoint(database.getCheckpoint(), response)
                     .build());
         }
@@ -251,6 +260,8 @@ final class FeedFollower {
             loop.schedule(
                     response.hasPartition() && tracker.getDescriptor().getEpoch() == 0 ? RETRY_DELAY : Duration.ZERO,
                     this::fetchChanges);
+        } else if (throttled) {
+            loop.schedule(recovery.chargeBatch(response, sentMillis * 1_000_000), this::fetchChanges);
         } else if (!behindSource) {
             startLinger(sentMillis + lingerMillis - context.getNowMillis());
         }

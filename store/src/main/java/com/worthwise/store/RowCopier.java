@@ -112,7 +112,7 @@ final class RowCopier {
         progress = Math.max(progress, response.getProgress());
         context.metrics().copiedBytes.increment(response.getSerializedSize());
         storeRows(response);
-        Duration delay = context.copyThrottle().chargeBytes(response.getSerializedSize(), requestNanos);
+        Duration delay = context.copyThrottle().chargeUnits(response.getSerializedSize(), requestNanos);
         lastProgressMillis = context.getNowMillis() + delay.toMillis();
         if (response.hasNextKey()) {
             loop.schedule(delay, this::requestRows);

@@ -4,6 +4,7 @@ import com.worthwise.protocol.ClusterSettings;
 import com.worthwise.routing.NodeContext;
 import com.worthwise.routing.PartitionRouter;
 import com.worthwise.runtime.NodeEnvironment;
+import com.worthwise.runtime.Throttle;
 
 /** What all replicas of one store on a node share. */
 record StoreContext(
@@ -11,17 +12,18 @@ record StoreContext(
         PartitionRouter router,
         StoreFactory factory,
         StoreMetrics metrics,
-        CopyThrottle copyThrottle) {
+        Throttle copyThrottle,
+        Throttle recoveryThrottle) {
 
-    static StoreContext createContext(NodeContext node, StoreFactory factory) {
+    static StoreContext createContext(NodeContext node, StoreFactory factory, Throttle recoveryThrottle) {
         NodeEnvironment environment = node.environment();
         return new StoreContext(
                 environment,
                 node.router(),
                 factory,
                 new StoreMetrics(environment.getMeterRegistry(), factory.getRole()),
-                new CopyThrottle(
-                        environment.getClock(), environment.getSettings().get(ClusterSettings.COPY_BYTES_PER_SECOND)));
+                ClusterSettings.createCopyThrottle(environment),
+                recoveryThrottle);
     }
 
     long getNowMillis() {

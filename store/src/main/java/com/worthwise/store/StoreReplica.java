@@ -35,6 +35,8 @@ import org.slf4j.LoggerFactory;
  *                 ▲▼           ▲
  *            READY_FOR_CUT_OVER (a target of a transition)
  * </pre>
+ *
+ * <p>After an outage, a serving replica returns to CATCHING_UP while a peer serves: see {@link OutageRecovery}.
  */
 final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
     private static final Logger LOGGER = LoggerFactory.getLogger(StoreReplica.class);
@@ -50,6 +52,7 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
     private final PartitionTracker tracker;
     private final WaitingReads waitingReads = new WaitingReads();
     private final BacklogReporter backlogReporter;
+    private final OutageRecovery recovery;
     private final LongAdder readCount = new LongAdder();
     private final LongAdder readNanos = new LongAdder();
     private final WorkSampler workSampler;
@@ -89,6 +92,7 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
         tracker = new PartitionTracker(context, files, manifest, loop, this::handlePartitionChange);
         workSampler = new WorkSampler(context.environment().getClock());
         backlogReporter = new BacklogReporter(context.environment().getClock(), this);
+        recovery = new OutageRecovery(context, this);
         state = database.getCheckpoint().getCopyFinished() ? State.CATCHING_UP : State.COPYING;
         status = describeClosedReplica(manifest).toBuilder().setState(state).build();
         sampleMillis = context.getNowMillis();
@@ -318,7 +322,7 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
         state = State.CATCHING_UP;
         Store openStore = context.factory().openStore(this);
         store = openStore;
-        FeedFollower follower = new FeedFollower(context, loop, tracker, database, openStore, this);
+        FeedFollower follower = new FeedFollower(context, loop, tracker, database, openStore, recovery, this);
         feed = follower;
         follower.fetchChanges();
         updateState(false);
@@ -340,6 +344,7 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
             context.router().refreshDescriptor(getRoute());
         }
         tracker.pollRoute();
+        recovery.checkPeers();
         updateState(false);
         refreshStatus();
         Store openStore = store;
@@ -389,7 +394,7 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
                             >= Math.max(tracker.getStartVersion(), checkpoint.getBarrierVersion());
         }
         readyToServe = readyToServe || (caughtUp && openStore.isReadyToServe());
-        if (!readyToServe) {
+        if (!readyToServe || recovery.leavesReadsToPeer()) {
             return State.CATCHING_UP;
         }
         if (!isTransitionTarget()) {

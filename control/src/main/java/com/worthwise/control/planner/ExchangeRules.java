@@ -151,12 +151,13 @@ final class ExchangeRules {
                 .max(Comparator.comparingLong(exchange -> exchange.computeGain(measure)));
     }
 
-    /** Copies and the cold caches of a new replica distort a node's times. */
+    /** Copies, the reads of a peer that does not serve, and the cold caches of a new replica distort a node's times. */
     private boolean isSettled(NodeLoad node, Measure measure) {
         return !node.isCopying()
                 && (measure == Measure.DATA
-                        || node.movableSets.stream()
-                                .allMatch(set -> set.hasServedFor(4 * round.limits.loadWindowMillis())));
+                        || (node.movableSets.size() == node.replicaCount
+                                && node.movableSets.stream()
+                                        .allMatch(set -> set.hasServedFor(4 * round.limits.loadWindowMillis()))));
     }
 
     private boolean keepsTimeEven(Exchange exchange) {

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -341,6 +342,38 @@ class PlannerTest {
                 .hasSize(8)
                 .doesNotHaveDuplicates();
         IntStream.range(0, 500).forEach(_ -> assertThat(harness.runRound()).isEmpty());
+    }
+
+    @Test
+    void movesNoLoadOffANodeThatServesTheReadsOfAFailedPeer() {
+        PlannerHarness harness = PlannerHarness.createCluster(10, 20);
+        harness.runUntilQuiet();
+        harness.setChunkCounts(_ -> 1_000_000);
+        List<ShardDescriptor> shards = harness.model.listShards().stream()
+                .filter(shard -> shard.getStore() == Role.VECTOR
+                        && Transitions.listAddresses(shard.getReplicasList()).contains("n0"))
+                .toList();
+        ReplicaRates rates = new ReplicaRates(0, 1_500_000, 0);
+        Set<Long> busyIds = shards.stream()
+                .flatMap(shard -> shard.getReplicasList().stream())
+                .map(replica -> replica.getReplicaId())
+                .collect(Collectors.toSet());
+        harness.viewFilter = view -> {
+            view.replicas().replaceAll((replicaId, old) -> {
+                ReplicaRates current = busyIds.contains(replicaId) ? rates : ReplicaRates.IDLE;
+                return new ReplicaView(old.state(), old.chunkCount(), 0, old.sizeBytes(), current, current, 100_000, 0);
+            });
+            return view;
+        };
+        Predicate<Step> relievesFirstNode = step -> step instanceof Step.MoveShard move
+                && shards.contains(move.shard())
+                && !Transitions.listAddresses(move.keptReplicas()).contains("n0");
+        assertThat(harness.planSteps()).anyMatch(relievesFirstNode);
+
+        Transitions.listAddresses(shards.getFirst().getReplicasList()).stream()
+                .filter(address -> !address.equals("n0"))
+                .forEach(address -> harness.setHealth(address, Health.DOWN));
+        assertThat(harness.planSteps()).noneMatch(relievesFirstNode);
     }
 
     @Test

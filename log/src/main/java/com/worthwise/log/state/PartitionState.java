@@ -14,6 +14,7 @@ import com.worthwise.protocol.message.CheckVersionsResponse;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.PartitionDescriptor;
 import com.worthwise.protocol.message.Replica;
+import com.worthwise.runtime.CatchUpProgress;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.WriteBatch;
 import com.worthwise.runtime.rpc.RpcException;
@@ -39,6 +40,8 @@ public final class PartitionState {
     private final Database database;
     private final Listener listener;
     private volatile AppliedState applied;
+    private CatchUpProgress copyProgress = new CatchUpProgress();
+    private double copyBacklogShare;
 
     /** Receives the effects of commands, on the group's event loop. */
     public interface Listener {
@@ -208,12 +211,22 @@ public final class PartitionState {
     /** Writes a page of a state copy, and returns true if it was the last. */
     public boolean applyCopyPage(ByteString page) {
         applied = new AppliedState(applied.position(), applied.partition(), true, applied.copyPageCount() + 1);
-        StateCopy.writePage(database, LogTables.parseMessage(CopyPage.parser(), page));
+        CopyPage parsed = LogTables.parseMessage(CopyPage.parser(), page);
+        copyBacklogShare = copyProgress.recordBatch(
+                StateCopy.readCursor(database).getAfterVersion(),
+                parsed.getThroughVersion(),
+                parsed.getSourcePosition().getAppliedVersion());
+        StateCopy.writePage(database, parsed);
         applied = loadAppliedState(applied.copyPageCount());
         if (!applied.copying()) {
+            copyProgress = new CatchUpProgress();
             listener.onPurgeQueued();
         }
         return !applied.copying();
+    }
+
+    public double getCopyBacklogShare() {
+        return copyBacklogShare;
     }
 
     /** Throws unless the rows that were read since {@code before} are of no state copy and pass {@code rangeCheck}. */

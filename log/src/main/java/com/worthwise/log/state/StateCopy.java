@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * version, which means the same on every replica.
  */
 final class StateCopy {
-    private static final int PAGE_BYTES = 2 << 20;
+    /** A larger page is a humongous object for G1, and causes marking pauses at the source, which leads partitions. */
+    private static final int PAGE_BYTES = 448 << 10;
 
     private StateCopy() {}
 

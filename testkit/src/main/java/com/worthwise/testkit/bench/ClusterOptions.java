@@ -101,7 +101,14 @@ public final class ClusterOptions {
         }
         return ClusterSpec.parseNodes(Objects.requireNonNullElse(nodes, defaultNodes))
                 // Off by default, because it takes 30% of the memory at once. See journal/hot-split-latency.md.
-                .withJavaOptions(preTouch ? List.of("-XX:InitialRAMPercentage=100", "-XX:+AlwaysPreTouch") : List.of())
+                // One thread touches each 4 GiB, so that a restarting node leaves the cores to the others.
+                .withJavaOptions(
+                        preTouch
+                                ? List.of(
+                                        "-XX:InitialRAMPercentage=100",
+                                        "-XX:+AlwaysPreTouch",
+                                        "-XX:PreTouchParallelChunkSize=4g")
+                                : List.of())
                 .withSettings(defaultSettings)
                 .withSettings(settings)
                 .withSetting(EmbedderSettings.DIMENSIONS.key(), Integer.toString(dimensions));

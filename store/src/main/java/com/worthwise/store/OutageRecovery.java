@@ -1,0 +1,128 @@
+package com.worthwise.store;
+
+import com.worthwise.protocol.StoreMethods;
+import com.worthwise.protocol.message.FetchChangesResponse;
+import com.worthwise.protocol.message.Replica;
+import com.worthwise.protocol.message.ReplicaRequest;
+import com.worthwise.protocol.message.Role;
+import com.worthwise.protocol.message.StoreReplicaStatus;
+import com.worthwise.runtime.CatchUpProgress;
+import com.worthwise.runtime.Futures;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Throttles the feed of a replica that is behind after a restart, pause or partition, while a peer serves its shard.
+ * At full speed, all replicas of the node would replay at once, and slow the log leaders that they read from. Confined
+ * to the replica's loop.
+ */
+final class OutageRecovery {
+    /** Above the duration of two idle polls. */
+    private static final long MIN_OUTAGE_MILLIS = 2500;
+
+    /** A backlog that does not shrink for this long is an overload, and only a serving shard can be split. */
+    private static final long MAX_STALL_MILLIS = 10_000;
+
+    private static final Duration PEER_TIMEOUT = Duration.ofMillis(500);
+
+    private enum Phase {
+        INACTIVE,
+        ASKING_PEERS,
+        PEER_SERVES,
+        NO_PEER_SERVES
+    }
+
+    private final StoreContext context;
+    private final ReplicaHandle replica;
+    private Phase phase = Phase.INACTIVE;
+    private boolean checkRunning;
+    private long lastRequestMillis;
+    private long lastProgressMillis;
+    private long outageEndVersion;
+    private CatchUpProgress progress = new CatchUpProgress();
+
+    OutageRecovery(StoreContext context, ReplicaHandle replica) {
+        this.context = context;
+        this.replica = replica;
+        lastRequestMillis = context.getNowMillis() - MIN_OUTAGE_MILLIS;
+    }
+
+    boolean isThrottled() {
+        return phase == Phase.ASKING_PEERS || phase == Phase.PEER_SERVES;
+    }
+
+    boolean leavesReadsToPeer() {
+        return phase == Phase.PEER_SERVES;
+    }
+
+    /** Starts or ends a recovery. Call it before {@code response} is applied. */
+    void recordResponse(FetchChangesResponse response, long requestMillis) {
+        long nowMillis = context.getNowMillis();
+        if (response.getThroughVersion() >= response.getSourceAppliedVersion() || isAwaited()) {
+            phase = Phase.INACTIVE;
+        } else if (phase == Phase.INACTIVE && nowMillis - lastRequestMillis >= MIN_OUTAGE_MILLIS) {
+            phase = Phase.ASKING_PEERS;
+            outageEndVersion = response.getSourceAppliedVersion();
+            progress = new CatchUpProgress();
+            lastProgressMillis = nowMillis;
+        } else if (lastRequestMillis - lastProgressMillis > MAX_STALL_MILLIS) {
+            phase = Phase.INACTIVE;
+        }
+        // A response that waited out a pause in the socket is as old as its request.
+        lastRequestMillis = requestMillis;
+    }
+
+    /**
+     * Charges the time since {@code requestNanos} to the node's budget, and returns the delay of the next fetch. Only the
+     * share of {@code batch} that shortened the backlog counts, so the replica catches up at any write rate.
+     */
+    Duration chargeBatch(FetchChangesResponse batch, long requestNanos) {
+        double share = progress.recordBatch(
+                batch.getAfterVersion(), batch.getThroughVersion(), batch.getSourceAppliedVersion());
+        if (share == 0) {
+            return Duration.ZERO;
+        }
+        lastProgressMillis = context.getNowMillis();
+        long elapsedNanos = context.environment().getClock().getMonotonicNanos() - requestNanos;
+        return context.recoveryThrottle().chargeUnits((long) (share * elapsedNanos), requestNanos);
+    }
+
+    /** Asks the peers whether one of them serves and is ahead. Call it periodically. */
+    void checkPeers() {
+        if (phase == Phase.INACTIVE || checkRunning) {
+            return;
+        }
+        checkRunning = true;
+        List<CompletableFuture<StoreReplicaStatus>> calls = replica.getShard().getReplicasList().stream()
+                .filter(peer -> peer.getReplicaId() != replica.getReplicaId())
+                .map(this::requestStatus)
+                .toList();
+        Futures.collectResults(calls).thenAcceptAsync(this::recordStatuses, replica.getLoop());
+    }
+
+    /** Returns true if a cut-over or the shard's embedding waits for this replica. */
+    private boolean isAwaited() {
+        return replica.isTransitionTarget() || (replica.getShard().getStore() == Role.VECTOR && replica.isOwner());
+    }
+
+    private CompletableFuture<StoreReplicaStatus> requestStatus(Replica peer) {
+        ReplicaRequest request =
+                ReplicaRequest.newBuilder().setReplicaId(peer.getReplicaId()).build();
+        return context.environment()
+                .getTransport()
+                .call(peer.getAddress(), StoreMethods.GET_REPLICA_STATUS, request, PEER_TIMEOUT)
+                .exceptionally(_ -> StoreReplicaStatus.getDefaultInstance());
+    }
+
+    private void recordStatuses(List<StoreReplicaStatus> statuses) {
+        checkRunning = false;
+        if (phase != Phase.INACTIVE) {
+            long minVersion = Math.max(outageEndVersion, replica.getAppliedVersion() + 1);
+            boolean peerServes = statuses.stream()
+                    .anyMatch(status -> status.getState() == StoreReplicaStatus.State.SERVING
+                            && status.getAppliedVersion() >= minVersion);
+            phase = peerServes ? Phase.PEER_SERVES : Phase.NO_PEER_SERVES;
+        }
+    }
+}
