@@ -1,8 +1,10 @@
 package com.worthwise.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.log.message.CopyPage;
 import com.worthwise.log.state.PartitionQueries;
 import com.worthwise.log.write.TextEncoder;
 import com.worthwise.protocol.DocumentText;
@@ -13,6 +15,8 @@ import com.worthwise.protocol.message.WriteOperation;
 import com.worthwise.protocol.message.WriteRequest;
 import com.worthwise.protocol.message.WriteResult.Outcome;
 import com.worthwise.runtime.disk.Disk;
+import com.worthwise.runtime.disk.DiskException;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -119,6 +123,45 @@ final class TextDeltaTest {
         assertThat(replica.fetch(request).getChangesList())
                 .map(TextDeltaTest::decodeText)
                 .containsExactly("other " + BASE, BASE + " third");
+    }
+
+    @Test
+    void feedOmitsTheTextUpToTheCompleteVersionFromMemoryAndFromTheIndex() {
+        long editVersion = replica.write(encodePut(BASE + " edit")).getVersion();
+        replica.write(Operations.createPatch(KEY, "title"));
+        FetchChangesRequest.Builder request =
+                Operations.createFetch(Operations.PARTITION_ID, KeyRanges.ALL_KEYS, editVersion);
+
+        for (int pass = 0; pass < 2; pass++) {
+            assertThat(decodeText(replica.fetch(request.setCompleteVersion(baseVersion - 1))
+                            .getChanges(0)))
+                    .isEqualTo(BASE + " edit");
+            Change withLiterals =
+                    replica.fetch(request.setCompleteVersion(editVersion - 1)).getChanges(0);
+            assertThat(withLiterals.getDelta().hasLiterals()).isTrue();
+            Change withoutText =
+                    replica.fetch(request.setCompleteVersion(editVersion)).getChanges(0);
+            assertThat(withoutText.hasPageText() || withoutText.getDelta().hasLiterals())
+                    .isFalse();
+            replica.reload();
+        }
+    }
+
+    @Test
+    void copyOmitsTheTextThatTheReceiverHas() throws IOException {
+        TestReplica copy = new TestReplica(disk, "copy", Operations.PARTITION_ID);
+        assertCopyIsEqual(copy, 1);
+        for (WriteOperation operation : List.of(encodePut(BASE + " edit"), Operations.createPatch(KEY, "title"))) {
+            replica.write(operation);
+            ByteString page = replica.state.readCopyPage(copy.state.createCopyRequest());
+            CopyPage.Document document = CopyPage.parseFrom(page).getDocuments(0);
+
+            assertThat(document.hasPageText()).isFalse();
+            assertThat(document.hasLiterals()).isEqualTo(operation.hasPut());
+            assertCopyIsEqual(copy, 2);
+            TestReplica empty = new TestReplica(disk, "empty-" + operation.hasPut(), Operations.PARTITION_ID);
+            assertThatThrownBy(() -> empty.state.applyCopyPage(page)).isInstanceOf(DiskException.class);
+        }
     }
 
     @Test

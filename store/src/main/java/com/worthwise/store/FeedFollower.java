@@ -175,6 +175,7 @@ final class FeedFollower {
                 .setAfterVersion(afterVersion)
                 .setIncludeText(store.needsPageText())
                 .setOmitUnchangedText(hasEveryDocument)
+                .setCompleteVersion(checkpoint.getFreshness().getVersion())
                 .setMaxBytes(recovery.isThrottled() ? Math.min(batchBytes, THROTTLED_BATCH_BYTES) : batchBytes)
                 .setMaxWaitMillis(waitMillis)
                 .setKnownEpoch(tracker.getDescriptor().getEpoch())

@@ -95,8 +95,8 @@ final class FakePartition {
                 throughVersion++) {
             Change change = history.get((int) throughVersion);
             if (isInRange(change, request.getRange()) && change.equals(state.get(change.getKey()))) {
-                boolean omitsText =
-                        request.getOmitUnchangedText() && change.getTextVersion() <= request.getAfterVersion();
+                boolean omitsText = change.getTextVersion()
+                        <= (request.getOmitUnchangedText() ? request.getAfterVersion() : request.getCompleteVersion());
                 response.addChanges(
                         request.getIncludeText() && !omitsText
                                 ? change

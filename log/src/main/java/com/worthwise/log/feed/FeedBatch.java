@@ -87,7 +87,8 @@ public final class FeedBatch {
         if (change.getKind() != Change.Kind.DOCUMENT
                 || change.hasPageText()
                 || !request.getIncludeText()
-                || request.getOmitUnchangedText()) {
+                || request.getOmitUnchangedText()
+                || storeHasOmittedText(change)) {
             addChange(change);
             return;
         }
@@ -98,6 +99,12 @@ public final class FeedBatch {
         } else {
             addChange(text.addToChange(change.toBuilder()).build());
         }
+    }
+
+    private boolean storeHasOmittedText(Change change) {
+        long omittedVersion =
+                change.getDelta().hasLiterals() ? change.getDelta().getBaseVersion() : change.getTextVersion();
+        return omittedVersion <= request.getCompleteVersion();
     }
 
     private FetchChangesResponse.Builder addFromIndex(PartitionReader reader) {
@@ -113,7 +120,10 @@ public final class FeedBatch {
 
     private void addIndexChange(PartitionReader reader, long version, ByteString key, DocumentRow row) {
         if (row.getVersion() != 0) {
-            addChange(reader.readChange(key, row, request.getIncludeText()));
+            StoredText text = request.getIncludeText()
+                    ? reader.readTextAfter(key, row, request.getCompleteVersion())
+                    : StoredText.NONE;
+            addChange(Changes.createDocumentChange(key, row, text));
             return;
         }
         WorkspaceRow workspace = reader.readWorkspace(key);

@@ -56,11 +56,19 @@ public final class PartitionReader {
 
     /** Returns the document or tombstone of {@code row}, with all of its text if {@code includeText} is true. */
     public Change readChange(ByteString documentKey, DocumentRow row, boolean includeText) {
-        StoredText text = includeText && row.hasHeader() ? findText(documentKey, row.hasDelta()) : StoredText.NONE;
-        if (text == null) {
-            throw new IllegalStateException("live document has no text: key=" + KeyRanges.formatKey(documentKey));
+        return Changes.createDocumentChange(
+                documentKey, row, includeText ? readTextAfter(documentKey, row, 0) : StoredText.NONE);
+    }
+
+    /** Returns the parts of the text of {@code row} that were written after {@code version}. */
+    public StoredText readTextAfter(ByteString documentKey, DocumentRow row, long version) {
+        if (!row.hasHeader()) {
+            return StoredText.NONE;
         }
-        return Changes.createDocumentChange(documentKey, row, text);
+        byte[] key = documentKey.toByteArray();
+        return new StoredText(
+                Changes.getBaseVersion(row) > version ? readTextValue(key) : null,
+                row.hasDelta() && row.getTextVersion() > version ? readTextValue(TextDeltas.createRowKey(key)) : null);
     }
 
     /** Returns null if the page is absent, or the literals although {@code hasDelta} is true. */
@@ -70,6 +78,15 @@ public final class PartitionReader {
         ByteString page = findTextValue(key);
         ByteString literals = hasDelta ? findTextValue(TextDeltas.createRowKey(key)) : null;
         return page == null || (hasDelta && literals == null) ? null : new StoredText(page, literals);
+    }
+
+    private ByteString readTextValue(byte[] key) {
+        ByteString value = findTextValue(key);
+        if (value == null) {
+            throw new IllegalStateException(
+                    "live document has no text: key=" + KeyRanges.formatKey(ByteString.copyFrom(key)));
+        }
+        return value;
     }
 
     private @Nullable ByteString findTextValue(byte[] key) {

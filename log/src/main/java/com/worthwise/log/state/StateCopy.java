@@ -3,18 +3,20 @@ package com.worthwise.log.state;
 import com.google.protobuf.ByteString;
 import com.worthwise.log.message.CopyCursor;
 import com.worthwise.log.message.CopyPage;
+import com.worthwise.log.message.DocumentRow;
 import com.worthwise.log.message.PositionRow;
 import com.worthwise.log.message.WorkspaceRow;
 import com.worthwise.protocol.Keys;
-import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.PartitionDescriptor;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DatabaseReader;
+import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.WriteBatch;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +41,7 @@ final class StateCopy {
             return LogTables.parseValue(CopyCursor.parser(), stored);
         }
         PositionRow position = new PartitionReader(database).readPosition();
-        return createCursor(position.getAppliedVersion(), position);
+        return createCursor(position.getAppliedVersion(), position, position.getAppliedVersion());
     }
 
     static CopyPage readPage(DatabaseReader snapshot, ByteString request) {
@@ -64,13 +66,8 @@ final class StateCopy {
                         page.addWorkspacesBuilder().setKey(workspaceKey).setRow(reader.readWorkspace(workspaceKey));
                     }
                     if (row.getVersion() != 0) {
-                        Change change = reader.readChange(key, row, true);
-                        CopyPage.Document document = CopyPage.Document.newBuilder()
-                                .setKey(key)
-                                .setRow(row)
-                                .setPageText(change.getPageText())
-                                .setLiterals(change.getDelta().getLiterals())
-                                .build();
+                        CopyPage.Document document =
+                                createDocument(key, row, reader.readTextAfter(key, row, cursor.getCompleteVersion()));
                         page.addDocuments(document);
                         pageBytes[0] += document.getSerializedSize();
                     }
@@ -96,12 +93,8 @@ final class StateCopy {
         List<byte @Nullable []> storedRows = keys.isEmpty() ? List.of() : database.getValues(LogTables.ROWS, keys);
         for (int index = 0; index < keys.size(); index++) {
             CopyPage.Document document = page.getDocuments(index);
-            LogTables.putDocument(
-                    batch,
-                    keys.get(index),
-                    LogTables.decodeDocument(storedRows.get(index)),
-                    document.getRow(),
-                    new StoredText(document.getPageText(), document.getLiterals()));
+            DocumentRow stored = LogTables.decodeDocument(storedRows.get(index));
+            LogTables.putDocument(batch, keys.get(index), stored, document.getRow(), getNewText(document, stored));
         }
         if (page.hasPartition()) {
             if (!page.getPartition().getRange().equals(reader.readPartition().getRange())) {
@@ -117,15 +110,45 @@ final class StateCopy {
                     page.getSourcePosition().toByteArray());
             batch.delete(LogTables.CONTROL, LogTables.COPY_KEY);
         } else {
-            CopyCursor cursor = createCursor(page.getThroughVersion(), page.getSourcePosition());
+            CopyCursor cursor = createCursor(
+                    page.getThroughVersion(),
+                    page.getSourcePosition(),
+                    reader.readPosition().getAppliedVersion());
             batch.put(LogTables.CONTROL, LogTables.COPY_KEY, cursor.toByteArray());
         }
         database.write(batch);
     }
 
-    private static CopyCursor createCursor(long afterVersion, PositionRow position) {
+    private static CopyPage.Document createDocument(ByteString key, DocumentRow row, StoredText text) {
+        CopyPage.Document.Builder document =
+                CopyPage.Document.newBuilder().setKey(key).setRow(row);
+        Optional.ofNullable(text.page()).ifPresent(document::setPageText);
+        Optional.ofNullable(text.literals()).ifPresent(document::setLiterals);
+        return document.build();
+    }
+
+    /** Throws CORRUPT, which rebuilds the replica, if {@code document} omits text that {@code stored} does not have. */
+    private static StoredText getNewText(CopyPage.Document document, DocumentRow stored) {
+        DocumentRow row = document.getRow();
+        boolean hasPage = document.hasPageText()
+                || (stored.hasHeader() && Changes.getBaseVersion(stored) == Changes.getBaseVersion(row));
+        boolean hasLiterals = document.hasLiterals() || stored.getTextVersion() == row.getTextVersion();
+        if ((row.hasHeader() && !hasPage) || (row.hasDelta() && !hasLiterals)) {
+            throw new DiskException(
+                    DiskException.Kind.CORRUPT,
+                    "the state copy omits textVersion=" + row.getTextVersion() + ", but storedTextVersion="
+                            + stored.getTextVersion(),
+                    null);
+        }
+        return new StoredText(
+                document.hasPageText() ? document.getPageText() : null,
+                document.hasLiterals() ? document.getLiterals() : null);
+    }
+
+    private static CopyCursor createCursor(long afterVersion, PositionRow position, long completeVersion) {
         return CopyCursor.newBuilder()
                 .setAfterVersion(afterVersion)
+                .setCompleteVersion(completeVersion)
                 .setMinSourceIndex(position.getAppliedIndex())
                 .build();
     }
