@@ -1,6 +1,7 @@
 package com.worthwise.launcher;
 
 import com.sun.management.OperatingSystemMXBean;
+import com.worthwise.runtime.ProcessEnvironment;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -78,6 +79,7 @@ public record NodeResources(long machineMemoryBytes, int coreCount, int nodeCoun
         }
         // Load is uneven, so a node sizes its pools for four times its share of the cores.
         options.add("-XX:ActiveProcessorCount=" + Math.min(coreCount, Math.max(2, 4 * coreCount / nodeCount)));
+        options.add("-D" + ProcessEnvironment.OWN_CORE_COUNT_PROPERTY + "=" + coreCount / nodeCount);
         return options;
     }
 

@@ -29,6 +29,9 @@ public final class ProcessEnvironment implements NodeEnvironment {
     /** The exit status after {@link #halt}. */
     public static final int HALT_STATUS = 70;
 
+    /** The system property with a node's share of the cores, if its machine runs several nodes. */
+    public static final String OWN_CORE_COUNT_PROPERTY = "worthwise.ownCoreCount";
+
     private static final int MAX_HTTP_CONNECTION_COUNT = 512;
 
     private final String address;
@@ -52,14 +55,7 @@ public final class ProcessEnvironment implements NodeEnvironment {
     public ProcessEnvironment(String address, Settings settings, Path dataDirectory, ClusterSecret nodeSecret) {
         this.address = address;
         this.settings = settings;
-        int coreCount = Runtime.getRuntime().availableProcessors();
-        int threadCount = settings.get(RuntimeSettings.NETWORK_THREAD_COUNT);
-        // Every thread pays for its own polls, so the default is the fewest that can keep the other cores busy.
-        int defaultThreadCount = coreCount <= 4 ? 1 : Math.max(2, coreCount / 16);
-        networkThreads = new NetworkThreads(
-                threadCount > 0 ? threadCount : defaultThreadCount,
-                settings.get(RuntimeSettings.POLL_INTERVAL),
-                settings.get(RuntimeSettings.SEARCH_POLL_INTERVAL));
+        networkThreads = createNetworkThreads(settings);
         serverTls = TlsContexts.createNodeServerContext(settings);
         transport =
                 new NettyTransport(address, networkThreads, nodeSecret, TlsContexts.createNodeClientContext(settings));
@@ -143,7 +139,7 @@ public final class ProcessEnvironment implements NodeEnvironment {
                 networkThreads,
                 MAX_HTTP_CONNECTION_COUNT,
                 findEmbedderCaFile(),
-                networkThreads.getSearchLoop());
+                networkThreads.getSearchGroup());
     }
 
     @Override
@@ -161,10 +157,24 @@ public final class ProcessEnvironment implements NodeEnvironment {
         ProcessHalt.haltProcess(reason, cause);
     }
 
-    /** The search thread first reads the rest of its sockets, so that one wake-up serves all their requests. */
+    /** Every thread pays for its own polls, so the defaults are the fewest that keep the node's other cores busy. */
+    private static NetworkThreads createNetworkThreads(Settings settings) {
+        int coreCount = Runtime.getRuntime().availableProcessors();
+        int ownCoreCount = Integer.getInteger(OWN_CORE_COUNT_PROPERTY, coreCount);
+        int defaultThreadCount = coreCount < 4 ? 1 : Math.max(2, ownCoreCount / 4);
+        int threadCount = settings.get(RuntimeSettings.NETWORK_THREAD_COUNT);
+        int searchThreadCount = settings.get(RuntimeSettings.SEARCH_THREAD_COUNT);
+        return new NetworkThreads(
+                threadCount > 0 ? threadCount : defaultThreadCount,
+                settings.get(RuntimeSettings.POLL_INTERVAL),
+                searchThreadCount > 0 ? searchThreadCount : Math.max(1, ownCoreCount / 8),
+                settings.get(RuntimeSettings.SEARCH_POLL_INTERVAL));
+    }
+
+    /** A search thread first reads the rest of its sockets, so that one wake-up serves all their requests. */
     private void wakeWorker(Runnable worker) {
-        var searchLoop = networkThreads.getSearchLoop();
-        if (searchLoop.inEventLoop()) {
+        var searchLoop = NetworkThreads.findCurrentLoop(networkThreads.getSearchGroup());
+        if (searchLoop != null) {
             searchLoop.execute(() -> workerThreads.execute(worker));
         } else {
             workerThreads.execute(worker);

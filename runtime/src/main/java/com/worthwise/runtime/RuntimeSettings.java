@@ -41,16 +41,23 @@ public final class RuntimeSettings {
             0,
             0,
             256,
-            "Threads for HTTP, writes and replication. Searches have one more. 0: one for up to 4 cores, otherwise two or a sixteenth of the cores.");
+            "Threads for HTTP, writes and replication. 0: a quarter of the node's cores, at least 2 on 4 cores or more.");
     public static final Setting<Duration> POLL_INTERVAL = Setting.ofDuration(
             "network.poll_interval",
             "2ms",
             "Least interval between the polls of a busy network thread. It saves CPU and delays a message by at most this long.");
+    public static final Setting<Integer> SEARCH_THREAD_COUNT = Setting.ofInteger(
+            "network.search_thread_count",
+            0,
+            0,
+            256,
+            "Threads for the RPCs of searches, each for about 4,000 a second. 0: an eighth of the node's cores, at least 1.");
+
     /** For the gain and the cost of a shorter one, see journal/search-threads.md. */
     public static final Setting<Duration> SEARCH_POLL_INTERVAL = Setting.ofDuration(
             "network.search_poll_interval",
             "1ms",
-            "The same interval for the thread that serves searches. A shorter one lowers their latency and costs CPU.");
+            "Least interval between the polls of a busy thread for searches. A shorter one lowers their latency and costs CPU.");
 
     public static final Setting<Long> STORAGE_MEMORY = Setting.ofSize(
             "storage.memory",
@@ -68,6 +75,7 @@ public final class RuntimeSettings {
             EMBEDDER_CA_FILE,
             NETWORK_THREAD_COUNT,
             POLL_INTERVAL,
+            SEARCH_THREAD_COUNT,
             SEARCH_POLL_INTERVAL,
             STORAGE_MEMORY);
 

@@ -8,6 +8,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpClientCodec;
@@ -16,7 +17,6 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.ssl.SslContext;
-import io.netty.util.concurrent.EventExecutor;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
@@ -39,7 +39,7 @@ public final class NettyHttpClient implements HttpClient {
     private final String authority;
     private final InetSocketAddress address;
     private final NetworkThreads threads;
-    private final @Nullable EventLoop fixedLoop;
+    private final EventLoopGroup group;
     private final int maxConnectionCount;
     private final long maxIdleNanos;
     private final @Nullable SslContext tls;
@@ -56,13 +56,13 @@ public final class NettyHttpClient implements HttpClient {
     /** {@code idleTimeout} must be below that of the server. */
     public NettyHttpClient(
             URI origin, NetworkThreads threads, int maxConnectionCount, @Nullable Path caFile, Duration idleTimeout) {
-        this(origin, threads, maxConnectionCount, caFile, idleTimeout, null);
+        this(origin, threads, maxConnectionCount, caFile, idleTimeout, threads.getGroup());
     }
 
-    /** Creates a client whose requests all run on {@code loop}. */
+    /** Creates a client whose requests run on {@code group}. */
     public NettyHttpClient(
-            URI origin, NetworkThreads threads, int maxConnectionCount, @Nullable Path caFile, EventLoop loop) {
-        this(origin, threads, maxConnectionCount, caFile, DEFAULT_IDLE_TIMEOUT, loop);
+            URI origin, NetworkThreads threads, int maxConnectionCount, @Nullable Path caFile, EventLoopGroup group) {
+        this(origin, threads, maxConnectionCount, caFile, DEFAULT_IDLE_TIMEOUT, group);
     }
 
     private NettyHttpClient(
@@ -71,8 +71,8 @@ public final class NettyHttpClient implements HttpClient {
             int maxConnectionCount,
             @Nullable Path caFile,
             Duration idleTimeout,
-            @Nullable EventLoop fixedLoop) {
-        this.fixedLoop = fixedLoop;
+            EventLoopGroup group) {
+        this.group = group;
         this.maxIdleNanos = idleTimeout.toNanos();
         boolean secure = "https".equalsIgnoreCase(origin.getScheme());
         if (origin.getHost() == null || (!secure && !"http".equalsIgnoreCase(origin.getScheme()))) {
@@ -85,8 +85,7 @@ public final class NettyHttpClient implements HttpClient {
         this.threads = threads;
         this.maxConnectionCount = maxConnectionCount;
         this.tls = secure ? TlsContexts.createClientContext(caFile) : null;
-        Iterable<EventExecutor> loops = fixedLoop == null ? threads.getGroup() : List.of(fixedLoop);
-        loops.forEach(loop -> idleConnectionsByLoop.put((EventLoop) loop, new ArrayDeque<>()));
+        group.forEach(loop -> idleConnectionsByLoop.put((EventLoop) loop, new ArrayDeque<>()));
     }
 
     @Override
@@ -97,7 +96,7 @@ public final class NettyHttpClient implements HttpClient {
                     RpcStatus.OVERLOADED, "all " + maxConnectionCount + " connections to " + authority + " are busy"));
         }
         CompletableFuture<HttpResponse> result = new CompletableFuture<>();
-        EventLoop loop = fixedLoop == null ? threads.chooseLoop() : fixedLoop;
+        EventLoop loop = NetworkThreads.chooseLoop(group);
         loop.execute(() -> startRequest(loop, request, timeout, result));
         return result;
     }

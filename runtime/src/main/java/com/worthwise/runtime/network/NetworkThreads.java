@@ -28,6 +28,7 @@ import io.netty.util.concurrent.Promise;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** The Netty event loops of a process, on epoll where it is available. */
 public final class NetworkThreads implements AutoCloseable {
@@ -50,13 +51,13 @@ public final class NetworkThreads implements AutoCloseable {
 
     /** Under load, each thread polls at most once in {@code pollInterval}. */
     public NetworkThreads(int threadCount, Duration pollInterval) {
-        this(threadCount, pollInterval, pollInterval);
+        this(threadCount, pollInterval, 1, pollInterval);
     }
 
-    public NetworkThreads(int threadCount, Duration pollInterval, Duration searchPollInterval) {
+    public NetworkThreads(int threadCount, Duration pollInterval, int searchThreadCount, Duration searchPollInterval) {
         group = createGroup("network", threadCount, pollInterval);
         priorityGroup = createGroup("network-priority", 1, pollInterval);
-        searchGroup = createGroup("network-search", 1, searchPollInterval);
+        searchGroup = createGroup("network-search", searchThreadCount, searchPollInterval);
     }
 
     public EventLoopGroup getGroup() {
@@ -68,22 +69,24 @@ public final class NetworkThreads implements AutoCloseable {
         return priorityGroup.next();
     }
 
-    /**
-     * Returns a loop outside {@link #getGroup} for all steps of all searches, so that none waits for the poll of another
-     * thread and a batch of them runs with warm caches. Its thread starts on first use.
-     */
-    public EventLoop getSearchLoop() {
-        return searchGroup.next();
+    /** Returns the loops outside {@link #getGroup} for the steps of searches. Their threads start on first use. */
+    public EventLoopGroup getSearchGroup() {
+        return searchGroup;
     }
 
-    /** Returns the loop of the calling thread if it is a network thread, which saves a wake-up, or else the next one. */
-    public EventLoop chooseLoop() {
+    /** Returns the loop of the calling thread if it is in {@code group}, which saves a wake-up, or else the next one. */
+    public static EventLoop chooseLoop(EventLoopGroup group) {
+        EventLoop current = findCurrentLoop(group);
+        return current == null ? group.next() : current;
+    }
+
+    public static @Nullable EventLoop findCurrentLoop(EventLoopGroup group) {
         for (EventExecutor loop : group) {
             if (loop.inEventLoop()) {
                 return (EventLoop) loop;
             }
         }
-        return group.next();
+        return null;
     }
 
     /** Opens a connection on {@code loop}. The host is resolved on another thread, because that can block. */

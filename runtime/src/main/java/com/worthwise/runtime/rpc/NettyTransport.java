@@ -71,7 +71,7 @@ public final class NettyTransport implements Transport {
     @Override
     public <Q extends MessageLite> void send(String address, RpcMethod<Q, ?> method, Q message) {
         if (address.equals(ownAddress)) {
-            threads.chooseLoop().execute(() -> dispatchLocally(method, message));
+            NetworkThreads.chooseLoop(threads.getGroup()).execute(() -> dispatchLocally(method, message));
         } else {
             getConnection(address, method).sendMessage(method, message, null);
         }
@@ -175,13 +175,14 @@ public final class NettyTransport implements Transport {
         if (RpcMethod.hasPriority(methodId)) {
             return threads.getPriorityLoop();
         }
-        return RpcMethod.isSearchStep(methodId) ? threads.getSearchLoop() : null;
+        return RpcMethod.isSearchStep(methodId) ? threads.getSearchGroup().next() : null;
     }
 
     private <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callLocally(
             RpcMethod<Q, R> method, Q request, Duration timeout) {
         CompletableFuture<R> result = new CompletableFuture<>();
-        EventLoop loop = RpcMethod.isSearchStep(method.id()) ? threads.getSearchLoop() : threads.chooseLoop();
+        EventLoop loop = NetworkThreads.chooseLoop(
+                RpcMethod.isSearchStep(method.id()) ? threads.getSearchGroup() : threads.getGroup());
         loop.execute(() -> {
             Future<?> timeoutTask = loop.schedule(
                     () -> result.completeExceptionally(new RpcException(

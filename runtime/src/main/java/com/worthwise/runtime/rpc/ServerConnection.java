@@ -110,7 +110,8 @@ final class ServerConnection extends SimpleChannelInboundHandler<Frame> {
 
     private void acceptRequest(ChannelHandlerContext context, Frame frame) {
         // A connection carries one block of methods, which is unknown until its first request.
-        EventLoop dedicatedLoop = lastCallId == 0 ? findDedicatedLoop.apply(frame.code()) : null;
+        EventLoop dedicatedLoop =
+                lastCallId == 0 && deferredRequests.isEmpty() ? findDedicatedLoop.apply(frame.code()) : null;
         if (!deferredRequests.isEmpty()) {
             deferredRequests.add(frame);
         } else if (dedicatedLoop == null || dedicatedLoop.inEventLoop()) {
