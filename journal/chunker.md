@@ -41,3 +41,5 @@ pairs of 700-byte ASCII paragraphs within seconds. With one of them, a put was a
 | XXH3-128 | 0.8 to 1.3 |
 | **SHA-256, truncated to 128 bits** | 5.2 to 6.2 |
 | XXH3, and a comparison with the base page | Not built: the leader would read and decompress a page for each edit |
+
+The digest that tells the retry of a `source_version` from a conflict had the same weakness, and is SHA-256 too.

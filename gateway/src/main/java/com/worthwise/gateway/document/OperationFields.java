@@ -1,12 +1,11 @@
 package com.worthwise.gateway.document;
 
-import com.dynatrace.hash4j.hashing.HashStream128;
-import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.gateway.http.ApiException;
 import com.worthwise.gateway.http.AttributeJson;
 import com.worthwise.gateway.http.JsonInput;
+import com.worthwise.protocol.ChunkHash;
 import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.Chunker;
 import com.worthwise.protocol.PageText;
@@ -126,7 +125,7 @@ final class OperationFields {
             operation.setIfVersion(ifVersion);
         }
         if (sourceVersion != null) {
-            HashStream128 content = hashContent();
+            PutDocument content = normalizeContent();
             operation.setSourceVersion(sourceVersion).setOperationDigest(computeDigest(content, readers));
             if (text != null && (readers == null || readers.equals(DEFAULT_READERS))) {
                 operation.setEquivalentDigest(computeDigest(content, readers == null ? DEFAULT_READERS : null));
@@ -136,15 +135,17 @@ final class OperationFields {
     }
 
     /**
-     * Hashes what the client sent, after defaults, and not the chunks or the compressed page, which a later release can
-     * compute differently. The order of attributes and the notation of numbers do not matter.
+     * Returns what the client sent, after defaults and with a hash for the text, and not the chunks or the compressed
+     * page, which a later release can compute differently. The order of attributes and the notation of numbers do not
+     * matter.
      */
-    private HashStream128 hashContent() {
-        HashStream128 stream = Hashing.xxh3_128().hashStream().putBoolean(text != null);
+    private PutDocument normalizeContent() {
+        PutDocument.Builder content = PutDocument.newBuilder();
         if (text != null) {
-            stream.putByteArray(text);
+            content.setPlainText(ChunkHash.hashText(text, 0, text.length).toBytes());
         }
-        stream.putByteArray(title == null ? new byte[0] : title.toByteArray());
+        DocumentHeader.Builder header =
+                DocumentHeader.newBuilder().setTitleBytes(title == null ? ByteString.EMPTY : title);
 
         List<Attribute> sorted = new ArrayList<>(attributes == null ? List.of() : attributes);
         sorted.sort(Comparator.comparing(Attribute::getName));
@@ -156,16 +157,18 @@ final class OperationFields {
                         .toString();
                 value = AttributeValue.newBuilder().setNumberValue(normalized).build();
             }
-            stream.putString(attribute.getName()).putByteArray(value.toByteArray());
+            header.addAttributes(attribute.toBuilder().setValue(value));
         }
-        return stream.putInt(sorted.size());
+        return content.setHeader(header).build();
     }
 
-    private static ByteString computeDigest(HashStream128 content, @Nullable StringList readers) {
-        HashStream128 stream = content.copy()
-                .putByteArray(readers == null ? new byte[0] : readers.toByteArray())
-                .putBoolean(readers != null);
-        return UnsafeByteOperations.unsafeWrap(stream.get().toByteArray());
+    /** The digest is cryptographic, because a write with an equal one is acknowledged as a retry and has no effect. */
+    private static ByteString computeDigest(PutDocument content, @Nullable StringList readers) {
+        byte[] bytes = (readers == null
+                        ? content
+                        : content.toBuilder().setReaders(readers).build())
+                .toByteArray();
+        return ChunkHash.hashText(bytes, 0, bytes.length).toBytes();
     }
 
     private static void requireAbsent(@Nullable Object value, String name, String operation) {

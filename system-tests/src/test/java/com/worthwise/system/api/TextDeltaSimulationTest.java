@@ -18,6 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Edits of a few paragraphs, which the log and the text store hold as deltas. */
 class TextDeltaSimulationTest {
     private static final int PARAGRAPH_COUNT = 16;
+    private static final String COLLIDING_FORMAT = "%dxxxAaad" + "x".repeat(120) + "%dxxx:-tZ" + "x".repeat(540);
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
@@ -106,7 +107,7 @@ class TextDeltaSimulationTest {
     @Test
     void storesAnEditThatANonCryptographicHashDoesNotDetect() {
         SimulatedApi api = new SimulatedApi(1, Map.of());
-        String format = "x".repeat(24) + "%dxxxAaad" + "x".repeat(120) + "%dxxx:-tZ" + "x".repeat(540);
+        String format = "x".repeat(24) + COLLIDING_FORMAT;
         String suffix = "\n\n" + TestWorkspace.createPage("base", PARAGRAPH_COUNT);
 
         for (String paragraph : List.of(format.formatted(0, 1), format.formatted(1, 0))) {
@@ -114,6 +115,21 @@ class TextDeltaSimulationTest {
             assertThat(api.workspace.searchAllChunks().listHitValues("text")).contains(paragraph);
         }
         assertThat(api.cluster.sumCounter("worthwise.log.deltas")).isEqualTo(1);
+    }
+
+    /** One of the prefixes aligns the two texts for an XXH3-128 collision, whatever the digest hashes before them. */
+    @Test
+    void similarTextWithTheSameSourceVersionIsAConflict() {
+        SimulatedApi api = new SimulatedApi(1, Map.of());
+        for (int prefixBytes = 0; prefixBytes <= 24; prefixBytes++) {
+            String format = "x".repeat(prefixBytes) + COLLIDING_FORMAT;
+            api.workspace
+                    .putDocument("page", Map.of("text", format.formatted(0, 1), "source_version", prefixBytes))
+                    .requireSuccess();
+            api.workspace
+                    .putDocument("page", Map.of("text", format.formatted(1, 0), "source_version", prefixBytes))
+                    .requireProblem(409, "source_version_conflict");
+        }
     }
 
     @ParameterizedTest
