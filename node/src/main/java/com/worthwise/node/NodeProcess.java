@@ -6,6 +6,7 @@ import com.worthwise.runtime.ClusterSecret;
 import com.worthwise.runtime.ProcessEnvironment;
 import com.worthwise.runtime.ProcessHalt;
 import com.worthwise.runtime.RuntimeSettings;
+import com.worthwise.runtime.TimeSlices;
 import com.worthwise.runtime.network.Addresses;
 import com.worthwise.runtime.server.NodeServer;
 import com.worthwise.runtime.settings.Settings;
@@ -63,6 +64,7 @@ public final class NodeProcess {
         NodeServer server = environment.startServer(
                 Addresses.resolveAddress(options.listenAddress()), new NodeEndpoints(environment, node));
         node.start();
+        TimeSlices.startAdjusting();
         LOGGER.info(
                 "node started: name={} roles={} address={}",
                 options.name(),

@@ -10,6 +10,7 @@ import com.worthwise.launcher.ClusterSpec;
 import com.worthwise.launcher.LocalCluster;
 import com.worthwise.launcher.TemporaryCluster;
 import com.worthwise.runtime.Futures;
+import com.worthwise.runtime.TimeSlices;
 import com.worthwise.testkit.bench.Benchmark.FaultSchedule;
 import com.worthwise.testkit.workload.CorpusShape;
 import com.worthwise.testkit.workload.Worker;
@@ -131,6 +132,7 @@ public final class BenchCommand implements Callable<Integer> {
         requireParentDirectory("--state-file", runs.stateFile);
         List<RunPlan> plans = runs.createPlans();
         Worker worker = runs.createWorker();
+        TimeSlices.startAdjusting();
         LoadedCorpus saved = readSavedState(worker);
         CorpusShape shape =
                 saved == null ? corpus.createShape() : saved.pages().getCorpus().getShape();

@@ -1,0 +1,104 @@
+package com.worthwise.runtime;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.io.File;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Pattern;
+
+/**
+ * Gives a short time slice to the threads that a search waits for. From Linux 6.12, such a thread preempts compilation,
+ * compaction and catch-up when it wakes. Its share of the CPU stays the same, so this needs no privilege and starves
+ * nothing. Threads are found by name, because the JVM creates some of them.
+ */
+public final class TimeSlices {
+    private static final Pattern THREAD_NAME =
+            Pattern.compile("\\((network|worker|timer|scheduler|GC Thread|VM Thread)");
+    private static final long SLICE_NANOS = 500_000;
+    private static final long SCAN_INTERVAL_NANOS = 2_000_000_000;
+    private static final String TASK_DIRECTORY = "/proc/self/task";
+    private static final Map<String, Long> SCHED_SETATTR_BY_PLATFORM =
+            Map.of("Linux amd64", 314L, "Linux aarch64", 274L);
+    private static final int SCHED_ATTR_BYTES = 48;
+    private static final long SCHED_FLAG_RESET_ON_FORK = 1;
+
+    // Indexes among the fields of a thread's stat file that follow its name.
+    private static final int NICE_INDEX = 16;
+    private static final int POLICY_INDEX = 38;
+
+    private final MethodHandle syscall;
+    private final long syscallNumber;
+
+    private TimeSlices(MethodHandle syscall, long syscallNumber) {
+        this.syscall = syscall;
+        this.syscallNumber = syscallNumber;
+    }
+
+    /** Starts a daemon thread that adjusts current and future threads. It has no effect on other platforms. */
+    public static void startAdjusting() {
+        Long number =
+                SCHED_SETATTR_BY_PLATFORM.get(System.getProperty("os.name") + " " + System.getProperty("os.arch"));
+        MethodHandle syscall = NativeFunctions.linkFunction("syscall", JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG);
+        if (number != null && syscall != null) {
+            Thread.ofPlatform().name("slice-adjuster").daemon().start(new TimeSlices(syscall, number)::scanThreads);
+        }
+    }
+
+    private void scanThreads() {
+        Set<String> knownIds = Set.of();
+        Set<String> previousIds = Set.of();
+        while (true) {
+            Set<String> threadIds =
+                    Set.copyOf(List.of(Objects.requireNonNullElse(new File(TASK_DIRECTORY).list(), new String[0])));
+            for (String threadId : threadIds) {
+                if (!knownIds.contains(threadId)) {
+                    adjustThread(threadId);
+                }
+            }
+            // Each thread is examined twice, because a new one may not have set its name yet.
+            knownIds = previousIds;
+            previousIds = threadIds;
+            LockSupport.parkNanos(SCAN_INTERVAL_NANOS);
+        }
+    }
+
+    /** Keeps a nice value or a scheduling policy that the operator has set. */
+    private void adjustThread(String threadId) {
+        String stat;
+        try {
+            stat = Files.readString(Path.of(TASK_DIRECTORY, threadId, "stat"));
+        } catch (IOException _) {
+            // The thread has ended.
+            return;
+        }
+        String[] fields = stat.substring(stat.lastIndexOf(')') + 1).strip().split(" ", -1);
+        if (THREAD_NAME.matcher(stat).find() && fields[POLICY_INDEX].equals("0")) {
+            setSlice(Long.parseLong(threadId), Integer.parseInt(fields[NICE_INDEX]));
+        }
+    }
+
+    private void setSlice(long threadId, int nice) {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment attributes = arena.allocate(SCHED_ATTR_BYTES, Long.BYTES);
+            attributes.set(JAVA_INT, 0, SCHED_ATTR_BYTES);
+            attributes.set(JAVA_LONG, 8, SCHED_FLAG_RESET_ON_FORK);
+            attributes.set(JAVA_INT, 16, nice);
+            attributes.set(JAVA_LONG, 24, SLICE_NANOS);
+            syscall.invokeExact(syscallNumber, threadId, attributes, 0L);
+        } catch (Throwable e) {
+            throw new IllegalStateException("cannot call sched_setattr for threadId=" + threadId, e);
+        }
+    }
+}
