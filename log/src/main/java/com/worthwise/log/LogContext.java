@@ -9,6 +9,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** What the partition replicas of one node share. Thread-safe. */
@@ -18,6 +19,8 @@ final class LogContext {
     private final NodeEnvironment environment;
     private final LogMetrics metrics;
     private final WriteContext writeContext;
+    private final LeaderWarmUp leaderWarmUp;
+    private final Executor backlogExecutor;
     private final long feedCacheBytes;
     private final long minFreeDiskBytes;
     private final Set<PartitionReplica> openReplicas = ConcurrentHashMap.newKeySet();
@@ -28,6 +31,8 @@ final class LogContext {
 
     LogContext(NodeEnvironment environment) {
         this.environment = environment;
+        backlogExecutor = environment.createWorkerPool(0.375);
+        leaderWarmUp = new LeaderWarmUp(backlogExecutor);
         Settings settings = environment.getSettings();
         feedCacheBytes = settings.get(LogSettings.FEED_CACHE_BYTES);
         minFreeDiskBytes = settings.get(LogSettings.MIN_FREE_DISK_BYTES);
@@ -54,6 +59,15 @@ final class LogContext {
 
     WriteContext getWriteContext() {
         return writeContext;
+    }
+
+    /** Returns the pool for feed reads from disk, which must not take the threads of version checks. */
+    Executor getBacklogExecutor() {
+        return backlogExecutor;
+    }
+
+    LeaderWarmUp getLeaderWarmUp() {
+        return leaderWarmUp;
     }
 
     void addReplica(PartitionReplica replica) {

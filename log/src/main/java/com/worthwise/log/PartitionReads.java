@@ -105,13 +105,19 @@ final class PartitionReads {
                 || (applied.getAppliedVersion() == afterVersion
                         && applied.partition().getEpoch() > request.getKnownEpoch());
         long maxWaitMillis = Math.min(Integer.toUnsignedLong(request.getMaxWaitMillis()), MAX_WAIT_MILLIS);
-        return readWhen(hasNews, maxWaitMillis, afterVersion, () -> {
+        Supplier<FetchChangesResponse> read = () -> {
             FetchChangesResponse response = FeedBatch.readBatch(state, tail, request)
                     .addAllMemberAddresses(group.getMembership().listAddresses())
                     .build();
             context.getMetrics().recordFeedBatch(response);
             return response;
-        });
+        };
+        if (afterVersion < current.getAppliedVersion() && !tail.hasChangeAfter(afterVersion)) {
+            CompletableFuture<FetchChangesResponse> result = admitRead();
+            context.getBacklogExecutor().execute(() -> runReadAtVersion(result, afterVersion, read));
+            return result;
+        }
+        return readWhen(hasNews, maxWaitMillis, afterVersion, read);
     }
 
     CompletableFuture<FetchDocumentsResponse> fetchDocuments(FetchDocumentsRequest request) {
@@ -169,20 +175,21 @@ final class PartitionReads {
     private <R> CompletableFuture<R> readWhen(
             Predicate<AppliedState> condition, long maxWaitMillis, long minVersion, Supplier<R> read) {
         CompletableFuture<R> result = admitRead();
-        waiters.runWhen(
-                condition,
-                maxWaitMillis,
-                () -> runRead(result, () -> {
-                    long appliedVersion = state.getApplied().getAppliedVersion();
-                    if (!group.isServing() || appliedVersion < minVersion) {
-                        throw new RpcException(
-                                RpcStatus.UNAVAILABLE,
-                                "replica of partitionId=" + group.getGroupId() + " cannot serve version=" + minVersion
-                                        + ": appliedVersion=" + appliedVersion + " serving=" + group.isServing());
-                    }
-                    return read.get();
-                }));
+        waiters.runWhen(condition, maxWaitMillis, () -> runReadAtVersion(result, minVersion, read));
         return result;
+    }
+
+    private <R> void runReadAtVersion(CompletableFuture<R> result, long minVersion, Supplier<R> read) {
+        runRead(result, () -> {
+            long appliedVersion = state.getApplied().getAppliedVersion();
+            if (!group.isServing() || appliedVersion < minVersion) {
+                throw new RpcException(
+                        RpcStatus.UNAVAILABLE,
+                        "replica of partitionId=" + group.getGroupId() + " cannot serve version=" + minVersion
+                                + ": appliedVersion=" + appliedVersion + " serving=" + group.isServing());
+            }
+            return read.get();
+        });
     }
 
     private <R> CompletableFuture<R> admitRead() {

@@ -262,6 +262,8 @@ final class PartitionReplica implements StateMachine {
             LeaderWriter current = writer;
             if (current != null) {
                 current.recordWrites(writes);
+            } else {
+                context.getLeaderWarmUp().offerChanges(state, writes.changes());
             }
         }
 

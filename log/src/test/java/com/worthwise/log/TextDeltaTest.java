@@ -18,6 +18,8 @@ import com.worthwise.runtime.disk.Disk;
 import com.worthwise.runtime.disk.DiskException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -162,6 +164,30 @@ final class TextDeltaTest {
             TestReplica empty = new TestReplica(disk, "empty-" + operation.hasPut(), Operations.PARTITION_ID);
             assertThatThrownBy(() -> empty.state.applyCopyPage(page)).isInstanceOf(DiskException.class);
         }
+    }
+
+    @Test
+    void warmUpRunsOneRoundAtATimeWritesNothingAndEnds() {
+        replica.write(encodePut(BASE + " edit"));
+        Change change = replica.read(reader -> PartitionQueries.getDocument(reader, KEY))
+                .getDocument();
+        List<Change> changes = Collections.nCopies(8, change);
+        Object expectedRows = replica.dumpRows();
+        List<Runnable> tasks = new ArrayList<>();
+        LeaderWarmUp warmUp = new LeaderWarmUp(tasks::add);
+
+        int roundCount = 0;
+        for (int index = 0; index < 3000; index++) {
+            warmUp.offerChanges(replica.state, changes);
+            warmUp.offerChanges(replica.state, changes);
+            assertThat(tasks).hasSizeLessThan(2);
+            roundCount += tasks.size();
+            tasks.forEach(Runnable::run);
+            tasks.clear();
+        }
+
+        assertThat(roundCount).isEqualTo(2000);
+        assertThat(replica.dumpRows()).isEqualTo(expectedRows);
     }
 
     @Test

@@ -46,8 +46,8 @@ final class BalanceRules {
             new ExchangeRules(round, pool).planExchanges();
         }
         if (pool.role == Role.LOG || pool.role == Role.VECTOR) {
-            Set<String> relievedAddresses = new HashSet<>();
-            pool.movableSets.forEach(set -> balanceLeadership(set, relievedAddresses));
+            Set<String> changedAddresses = new HashSet<>();
+            pool.movableSets.forEach(set -> balanceLeadership(set, changedAddresses));
         }
     }
 
@@ -128,7 +128,7 @@ final class BalanceRules {
      * Hands leadership or embedding ownership to a replica whose node has at least two fewer, among the siblings or else
      * in total, once a node a round.
      */
-    private void balanceLeadership(ReplicaSet set, Set<String> relievedAddresses) {
+    private void balanceLeadership(ReplicaSet set, Set<String> changedAddresses) {
         ShardDescriptor shard = set.shard();
         GroupView group = set.partition().group();
         String leaderAddress = shard == null ? group.leaderAddress() : Transitions.getOwnerAddress(shard);
@@ -145,9 +145,13 @@ final class BalanceRules {
         boolean improves = siblingDifference >= 2
                 || (leader.leaderCount - successor.leaderCount >= 2
                         && (siblingDifference == 1 || !set.load().hasSiblings()));
-        if (!improves || !round.isIdle(set) || !relievedAddresses.add(leaderAddress)) {
+        if (!improves
+                || !round.isIdle(set)
+                || changedAddresses.contains(leaderAddress)
+                || !changedAddresses.add(successor.getAddress())) {
             return;
         }
+        changedAddresses.add(leaderAddress);
         int successorIndex = set.addresses().indexOf(successor.getAddress());
         if (shard == null) {
             GroupRules.changeMembership(

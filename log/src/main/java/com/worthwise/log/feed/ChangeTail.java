@@ -45,6 +45,12 @@ public final class ChangeTail {
         }
     }
 
+    /** Returns true if the change that follows {@code version} is in memory. */
+    public boolean hasChangeAfter(long version) {
+        Map.Entry<Long, Segment> next = segmentsByThroughVersion.higherEntry(version);
+        return next != null && next.getValue().afterVersion() <= version;
+    }
+
     public void clear() {
         segmentsByThroughVersion.clear();
         sizeBytes = 0;

@@ -1,0 +1,91 @@
+package com.worthwise.log;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.worthwise.log.state.PartitionState;
+import com.worthwise.log.state.StoredText;
+import com.worthwise.log.write.TextEncoder;
+import com.worthwise.protocol.DocumentText;
+import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.message.Change;
+import com.worthwise.protocol.message.CheckVersionsRequest;
+import com.worthwise.protocol.message.WriteRequest;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs a leader's version checks and text encoding on the changes that a busy follower applies, and discards the
+ * results. A restarted node would otherwise load and compile that code when it first leads, at the full request rate.
+ * It uses one thread at a time, and writes nothing. Thread-safe.
+ */
+final class LeaderWarmUp {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LeaderWarmUp.class);
+    private static final int ROUND_COUNT = 2000;
+    private static final int CHANGES_PER_ROUND = 8;
+
+    private final Executor executor;
+
+    /** Stays true after the last round. It guards {@link #finishedRoundCount}. */
+    private final AtomicBoolean claimed = new AtomicBoolean();
+
+    private int finishedRoundCount;
+
+    LeaderWarmUp(Executor executor) {
+        this.executor = executor;
+    }
+
+    void offerChanges(PartitionState state, List<Change> changes) {
+        if (changes.size() < CHANGES_PER_ROUND || claimed.get() || claimed.getAndSet(true)) {
+            return;
+        }
+        executor.execute(() -> {
+            try {
+                runRound(state, changes.subList(0, CHANGES_PER_ROUND));
+            } catch (InvalidProtocolBufferException | RuntimeException e) {
+                // The replica may have closed, split or begun a state copy.
+                LOGGER.debug("a warm-up round failed", e);
+            }
+            claimed.set(++finishedRoundCount == ROUND_COUNT);
+        });
+    }
+
+    /** Messages are serialized and parsed too, as the transport would. */
+    private static void runRound(PartitionState state, List<Change> changes) throws InvalidProtocolBufferException {
+        WriteRequest.Builder write = WriteRequest.newBuilder();
+        int resultBytes = 0;
+        for (Change change : changes) {
+            CheckVersionsRequest check = CheckVersionsRequest.newBuilder()
+                    .setWorkspaceKey(Keys.getWorkspaceKey(change.getKey()))
+                    .addDocumentKeys(change.getKey())
+                    .build();
+            resultBytes += state.checkVersions(CheckVersionsRequest.parseFrom(check.toByteArray()))
+                    .build()
+                    .toByteArray()
+                    .length;
+            StoredText text = change.hasHeader() ? state.findText(change) : null;
+            if (text != null) {
+                Change document = text.addToChange(change.toBuilder()).build();
+                // The key of an absent document selects a new page instead of a delta.
+                write.addOperationsBuilder()
+                        .setKey(
+                                change.hasDelta()
+                                        ? change.getKey()
+                                        : change.getKey().concat(change.getKey()))
+                        .getPutBuilder()
+                        .setHeader(change.getHeader())
+                        .setPlainText(ByteString.copyFrom(
+                                DocumentText.fromChange(document).readText()));
+            }
+        }
+        WriteRequest request = WriteRequest.parseFrom(write.build().toByteArray());
+        resultBytes += new TextEncoder(state)
+                .encodeTexts(request, CompletableFuture.completedFuture(true))
+                .toByteArray()
+                .length;
+        LOGGER.trace("a warm-up round finished: resultBytes={}", resultBytes);
+    }
+}
