@@ -176,7 +176,10 @@ final class FeedFollower {
                 .setIncludeText(store.needsPageText())
                 .setOmitUnchangedText(hasEveryDocument)
                 .setCompleteVersion(checkpoint.getFreshness().getVersion())
-                .setMaxBytes(recovery.isThrottled() ? Math.min(batchBytes, THROTTLED_BATCH_BYTES) : batchBytes)
+                .setMaxBytes(
+                        recovery.isThrottled() || recovery.isAfterOutage()
+                                ? Math.min(batchBytes, THROTTLED_BATCH_BYTES)
+                                : batchBytes)
                 .setMaxWaitMillis(waitMillis)
                 .setKnownEpoch(tracker.getDescriptor().getEpoch())
                 .build();

@@ -35,21 +35,29 @@ final class OutageRecovery {
 
     private final StoreContext context;
     private final ReplicaHandle replica;
+    private final ReplicaLoop loop;
     private Phase phase = Phase.INACTIVE;
     private boolean checkRunning;
     private long lastRequestMillis;
     private long lastProgressMillis;
     private long outageEndVersion;
+    private long responseNanos;
+    private long chargedBusyNanos;
     private CatchUpProgress progress = new CatchUpProgress();
 
-    OutageRecovery(StoreContext context, ReplicaHandle replica) {
+    OutageRecovery(StoreContext context, ReplicaHandle replica, ReplicaLoop loop) {
         this.context = context;
         this.replica = replica;
+        this.loop = loop;
         lastRequestMillis = context.getNowMillis() - MIN_OUTAGE_MILLIS;
     }
 
     boolean isThrottled() {
         return phase == Phase.ASKING_PEERS || phase == Phase.PEER_SERVES;
+    }
+
+    boolean isAfterOutage() {
+        return context.getNowMillis() - lastRequestMillis >= MIN_OUTAGE_MILLIS;
     }
 
     boolean leavesReadsToPeer() {
@@ -61,8 +69,9 @@ final class OutageRecovery {
         long nowMillis = context.getNowMillis();
         if (response.getThroughVersion() >= response.getSourceAppliedVersion() || isAwaited()) {
             phase = Phase.INACTIVE;
-        } else if (phase == Phase.INACTIVE && nowMillis - lastRequestMillis >= MIN_OUTAGE_MILLIS) {
+        } else if (phase == Phase.INACTIVE && isAfterOutage()) {
             phase = Phase.ASKING_PEERS;
+            chargedBusyNanos = loop.getBusyNanos();
             outageEndVersion = response.getSourceAppliedVersion();
             progress = new CatchUpProgress();
             lastProgressMillis = nowMillis;
@@ -71,20 +80,22 @@ final class OutageRecovery {
         }
         // A response that waited out a pause in the socket is as old as its request.
         lastRequestMillis = requestMillis;
+        responseNanos = context.environment().getClock().getMonotonicNanos();
     }
 
     /**
-     * Charges the time since {@code requestNanos} to the node's budget, and returns the delay of the next fetch. Only the
-     * share of {@code batch} that shortened the backlog counts, so the replica catches up at any write rate.
+     * Charges the fetch of {@code batch} and the recent work of the loop, pulled vectors included, to the node's budget.
+     * Returns the delay of the next fetch.
      */
     Duration chargeBatch(FetchChangesResponse batch, long requestNanos) {
         double share = progress.recordBatch(
                 batch.getAfterVersion(), batch.getThroughVersion(), batch.getSourceAppliedVersion());
+        long elapsedNanos = responseNanos - requestNanos + loop.getBusyNanos() - chargedBusyNanos;
+        chargedBusyNanos = loop.getBusyNanos();
         if (share == 0) {
             return Duration.ZERO;
         }
         lastProgressMillis = context.getNowMillis();
-        long elapsedNanos = context.environment().getClock().getMonotonicNanos() - requestNanos;
         return context.recoveryThrottle().chargeUnits((long) (share * elapsedNanos), requestNanos);
     }
 
@@ -98,7 +109,7 @@ final class OutageRecovery {
                 .filter(peer -> peer.getReplicaId() != replica.getReplicaId())
                 .map(this::requestStatus)
                 .toList();
-        Futures.collectResults(calls).thenAcceptAsync(this::recordStatuses, replica.getLoop());
+        Futures.collectResults(calls).thenAcceptAsync(this::recordStatuses, loop);
     }
 
     /** Returns true if a cut-over or the shard's embedding waits for this replica. */

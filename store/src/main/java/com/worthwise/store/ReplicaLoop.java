@@ -50,11 +50,9 @@ final class ReplicaLoop implements EventLoop {
         return closed;
     }
 
-    /** Returns the time for which tasks have run on the loop since the last call. Call it on the loop. */
-    long takeBusyNanos() {
-        long nanos = busyNanos;
-        busyNanos = 0;
-        return nanos;
+    /** Returns the time for which tasks have run on the loop. Call it on the loop. */
+    long getBusyNanos() {
+        return busyNanos;
     }
 
     void runInBackground(Runnable task) {

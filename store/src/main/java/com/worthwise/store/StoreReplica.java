@@ -69,6 +69,7 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
     private boolean cutOverFlushFinished;
     private long sampleMillis;
     private long sampledChangeCount;
+    private long sampledBusyNanos;
 
     /** Learns, on the replica's loop, that the replica has closed itself. */
     interface Listener {
@@ -92,7 +93,7 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
         tracker = new PartitionTracker(context, files, manifest, loop, this::handlePartitionChange);
         workSampler = new WorkSampler(context.environment().getClock());
         backlogReporter = new BacklogReporter(context.environment().getClock(), this);
-        recovery = new OutageRecovery(context, this);
+        recovery = new OutageRecovery(context, this, loop);
         state = database.getCheckpoint().getCopyFinished() ? State.CATCHING_UP : State.COPYING;
         status = describeClosedReplica(manifest).toBuilder().setState(state).build();
         sampleMillis = context.getNowMillis();
@@ -212,10 +213,11 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
             next.setSizeBytes(getDatabase().getSizeBytes())
                     .setChangesPerSecond((int) ((changeCount - sampledChangeCount) * 1000 / elapsedMillis))
                     .setReadsPerSecond((int) (readCount.sumThenReset() * 1000 / elapsedMillis))
-                    .setLoopMicrosPerSecond((int) (loop.takeBusyNanos() / elapsedMillis))
+                    .setLoopMicrosPerSecond((int) ((loop.getBusyNanos() - sampledBusyNanos) / elapsedMillis))
                     .setReadMicrosPerSecond(Math.clamp(readNanos.sumThenReset() / elapsedMillis, 0, Integer.MAX_VALUE));
             sampleMillis += elapsedMillis;
             sampledChangeCount = changeCount;
+            sampledBusyNanos = loop.getBusyNanos();
         }
         status = next.build();
         return status;

@@ -35,6 +35,7 @@ final class PeerGroup {
     private static final Logger LOGGER = LoggerFactory.getLogger(PeerGroup.class);
     private static final RpcMethod<PullVectorsRequest, PullVectorsResponse> METHOD = PullServer.PULL_VECTORS;
     private static final Duration PROBE_INTERVAL = Duration.ofMillis(250);
+    private static final Duration PAUSE_MARGIN = Duration.ofSeconds(1);
     private static final long NEVER = Long.MAX_VALUE;
 
     /** What this replica does about a chunk that no peer has. */
@@ -182,6 +183,12 @@ final class PeerGroup {
             ownerSilentSinceMillis = NEVER;
             changeMode(Mode.FOLLOWER);
             return;
+        }
+        long nowMillis = clock.getMonotonicMillis();
+        if (nowMillis - startMillis
+                > peers.size() * context.ownerTimeout().plus(PAUSE_MARGIN).toMillis()) {
+            // The pull outlasted its timeouts, so this process was paused, and the owner may have answered.
+            ownerActiveMillis = nowMillis;
         }
         // Pulls overlap, so this one can have begun before another saw the owner advance.
         ownerSilentSinceMillis = Math.min(ownerSilentSinceMillis, Math.max(startMillis, ownerActiveMillis));
