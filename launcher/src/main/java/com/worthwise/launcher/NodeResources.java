@@ -25,6 +25,8 @@ public record NodeResources(long machineMemoryBytes, int coreCount, int nodeCoun
     /** A small machine gives the heap up to this much, because cached vectors save the most disk reads for a byte. */
     private static final long PREFERRED_HEAP_MIB = 1024;
 
+    private static final int MAX_HEAP_PERCENTAGE = 53;
+
     /** Compiled code, class metadata, collector tables, stacks, network buffers and the free memory of malloc. */
     private static final long NATIVE_OVERHEAD_MIB = 280;
 
@@ -92,7 +94,9 @@ public record NodeResources(long machineMemoryBytes, int coreCount, int nodeCoun
     }
 
     private long computeTotalHeapMib() {
-        long availableMib = getMachineMib() - NATIVE_OVERHEAD_MIB - MIN_FILE_CACHE_MIB;
+        long availableMib = Math.min(
+                getMachineMib() * MAX_HEAP_PERCENTAGE / 100,
+                getMachineMib() - NATIVE_OVERHEAD_MIB - MIN_FILE_CACHE_MIB);
         return Math.max(computeProportionalHeapMib(), Math.min(PREFERRED_HEAP_MIB, availableMib));
     }
 

@@ -61,6 +61,8 @@ final class LocalClusterTest {
         NodeResources small = new NodeResources(1152L << 20, 8, 1, 1);
         assertThat(small.computeSmallMachineOptions()).contains("-XX:MaxRAMPercentage=52");
         assertThat(small.computeStorageMemory()).isEqualTo("108MiB");
+        assertThat(new NodeResources(1400L << 20, 8, 1, 1).computeSmallMachineOptions())
+                .contains("-XX:MaxRAMPercentage=53");
         assertThat(new NodeResources(4L << 30, 8, 1, 1).computeSmallMachineOptions())
                 .isEmpty();
     }

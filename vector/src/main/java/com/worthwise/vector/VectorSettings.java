@@ -23,7 +23,7 @@ public final class VectorSettings {
     public static final Setting<Long> INDEX_CACHE_SIZE = Setting.ofSize(
             "vector.index_cache_size",
             "0",
-            "Heap for the sign codes of large workspaces, and with the rest the vectors of searched ones. 0 selects 40% of the heap, or up to 60% if the heap is below 1.25 GiB or those sign codes need it.");
+            "Heap for the sign codes of large workspaces, and with the rest the vectors of searched ones. 0 selects 40% of the heap, or up to 60% if the heap is below 960 MiB or those sign codes need it.");
     public static final Setting<Integer> CACHE_THRESHOLD = Setting.ofInteger(
             "vector.cache_threshold_chunks",
             2000,

@@ -46,7 +46,7 @@ public final class VectorStoreFactory implements StoreFactory {
     private static final double MAX_ESSENTIAL_HEAP_SHARE = 0.6;
 
     /** A small heap has little page cache beside it, so a miss reads the disk and the cache gets a larger share. */
-    private static final double PREFERRED_CACHE_BYTES = 512 << 20;
+    private static final double PREFERRED_CACHE_BYTES = 384 << 20;
 
     private static final double MIN_REMAINING_HEAP_BYTES = 280 << 20;
     private static final double CLUSTERING_CORE_SHARE = 0.125;
