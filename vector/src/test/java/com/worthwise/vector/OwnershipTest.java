@@ -106,6 +106,19 @@ class OwnershipTest {
     }
 
     @Test
+    void followerDoesNotCountItsOwnPauseAsTheSilenceOfTheOwner() {
+        // The owner is paused too, so that a pull is in flight and its timeout precedes its response.
+        cluster.getReplica(1).node.pause();
+        writeDocumentsFor(500);
+        cluster.getReplica(2).node.pause();
+        cluster.runFor(8000);
+        cluster.getReplica(1).node.resume();
+        cluster.getReplica(2).node.resume();
+        assertEachChunkWasEmbeddedOnce();
+        assertThat(cluster.getReplica(2).getMeter("owner.timeouts")).isZero();
+    }
+
+    @Test
     void ownerThatResumesDuringABacklogTakesItsWorkBack() {
         cluster.embedder.serviceTime = Duration.ofMillis(50);
         cluster.importDocuments("w", 900, 8);
