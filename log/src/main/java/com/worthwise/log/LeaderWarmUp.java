@@ -2,6 +2,7 @@ package com.worthwise.log;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.worthwise.consensus.RaftHost;
 import com.worthwise.log.state.PartitionState;
 import com.worthwise.log.state.StoredText;
 import com.worthwise.log.write.TextEncoder;
@@ -10,6 +11,7 @@ import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.CheckVersionsRequest;
 import com.worthwise.protocol.message.WriteRequest;
+import com.worthwise.runtime.ClassPreloader;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -26,6 +28,8 @@ final class LeaderWarmUp {
     private static final Logger LOGGER = LoggerFactory.getLogger(LeaderWarmUp.class);
     private static final int ROUND_COUNT = 2000;
     private static final int CHANGES_PER_ROUND = 8;
+    private static final List<String> PRELOADED_JAR_CLASSES = List.of(
+            LeaderWarmUp.class.getName(), RaftHost.class.getName(), Change.class.getName(), "io.microraft.RaftNode");
 
     private final Executor executor;
 
@@ -43,6 +47,9 @@ final class LeaderWarmUp {
             return;
         }
         executor.execute(() -> {
+            if (finishedRoundCount == 0) {
+                PRELOADED_JAR_CLASSES.forEach(ClassPreloader::preloadJar);
+            }
             try {
                 runRound(state, changes.subList(0, CHANGES_PER_ROUND));
             } catch (InvalidProtocolBufferException | RuntimeException e) {

@@ -12,9 +12,11 @@ import com.worthwise.runtime.server.NodeServer;
 import com.worthwise.runtime.settings.Settings;
 import com.worthwise.vector.VectorStoreFactory;
 import java.lang.ref.Reference;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileLock;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -35,6 +37,8 @@ public final class NodeProcess {
      * @throws IllegalArgumentException if an option, a setting or the data directory is unusable
      */
     public static void runNode(NodeOptions options) {
+        // Loading these subclasses under load would invalidate all compiled code that uses a buffer.
+        List.of(ByteBuffer.allocate(0), ByteBuffer.allocateDirect(0)).forEach(ByteBuffer::asReadOnlyBuffer);
         Settings settings = HeapBudgets.applyDefaults(
                 options.settings(), Runtime.getRuntime().maxMemory());
         ClusterSecret secret = loadSecret(settings);
