@@ -8,6 +8,7 @@ import com.worthwise.routing.PartitionRoute;
 import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DiskException;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** What a {@link Store} sees of its replica. Thread-safe. Values change only in tasks of the replica's loop. */
@@ -59,6 +60,9 @@ public interface ReplicaHandle {
 
     /** Runs {@code task} on the background pool. A {@link DiskException} from it goes to {@link #reportFailure}. */
     void runInBackground(Runnable task);
+
+    /** The same on {@code executor}. */
+    void runOnExecutor(Executor executor, Runnable task);
 
     /** Closes the replica and reopens it from its last flush, or rebuilds it if it is corrupt. Ignores CLOSED. */
     void reportFailure(DiskException failure);

@@ -56,7 +56,11 @@ final class ReplicaLoop implements EventLoop {
     }
 
     void runInBackground(Runnable task) {
-        backgroundExecutor.execute(() -> runTask(task));
+        runOnExecutor(backgroundExecutor, task);
+    }
+
+    void runOnExecutor(Executor executor, Runnable task) {
+        executor.execute(() -> runTask(task));
     }
 
     /** Runs {@code task} on the background pool and then, unless it failed, {@code onCompletion} on the loop. */

@@ -20,6 +20,7 @@ import com.worthwise.runtime.settings.Settings;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -299,6 +300,11 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
     @Override
     public void runInBackground(Runnable task) {
         loop.runInBackground(task);
+    }
+
+    @Override
+    public void runOnExecutor(Executor executor, Runnable task) {
+        loop.runOnExecutor(executor, task);
     }
 
     @Override

@@ -50,6 +50,10 @@ public final class VectorStoreFactory implements StoreFactory {
 
     private static final double MIN_REMAINING_HEAP_BYTES = 280 << 20;
     private static final double CLUSTERING_CORE_SHARE = 0.125;
+
+    /** After a start or the failure of a peer, searches miss thousands of workspaces at once. */
+    private static final double INDEX_LOAD_CORE_SHARE = 0.25;
+
     private static final int MAX_CANDIDATE_COUNT = 1 << 17;
 
     private final NodeEnvironment environment;
@@ -87,6 +91,7 @@ public final class VectorStoreFactory implements StoreFactory {
                 settings.get(VectorSettings.CACHE_THRESHOLD),
                 settings.get(VectorSettings.CLUSTERING_THRESHOLD),
                 environment.createWorkerPool(CLUSTERING_CORE_SHARE),
+                environment.createWorkerPool(INDEX_LOAD_CORE_SHARE),
                 environment.getClock(),
                 metrics);
         openStores = new OpenStores(settings.get(VectorSettings.MAX_RESIDENT_CHUNKS));

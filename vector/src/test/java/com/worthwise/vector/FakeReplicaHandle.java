@@ -101,6 +101,11 @@ final class FakeReplicaHandle implements ReplicaHandle {
     public void recheckWaitingReads() {}
 
     @Override
+    public void runOnExecutor(Executor executor, Runnable task) {
+        runInBackground(task);
+    }
+
+    @Override
     public void runInBackground(Runnable task) {
         backgroundExecutor.execute(task);
     }

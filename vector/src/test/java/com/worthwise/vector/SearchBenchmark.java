@@ -104,6 +104,7 @@ public final class SearchBenchmark {
                     method.equals("scan") ? Integer.MAX_VALUE : 1,
                     Settings.DEFAULTS.get(VectorSettings.CLUSTERING_THRESHOLD),
                     loop,
+                    loop,
                     new SystemClock(),
                     metrics);
             ReplicaIndexes indexes = new ReplicaIndexes(context, new FakeReplicaHandle(1, loop, loop, database));

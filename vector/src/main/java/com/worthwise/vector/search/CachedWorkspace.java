@@ -151,7 +151,7 @@ final class CachedWorkspace {
         reserveMemory(reservedChunkCount, reservedSignBytes);
         if (index.keepsFullCodes()) {
             Database.Snapshot snapshot = replica.getDatabase().createPrefixSnapshot(workspaceKey.toByteArray());
-            replica.runInBackground(() -> {
+            replica.runOnExecutor(context.loadExecutor(), () -> {
                 try (snapshot) {
                     index.fillFullCodes(target, snapshot);
                 }
@@ -163,7 +163,7 @@ final class CachedWorkspace {
     private void loadNextDocuments(Runnable onCompletion) {
         Database.Snapshot snapshot = replica.getDatabase().createPrefixSnapshot(workspaceKey.toByteArray());
         index.discardUnloadedChanges();
-        replica.runInBackground(() -> {
+        replica.runOnExecutor(context.loadExecutor(), () -> {
             try (snapshot) {
                 index.loadDocuments(snapshot, CHUNKS_PER_LOAD_STEP);
             }

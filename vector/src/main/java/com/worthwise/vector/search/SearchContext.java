@@ -17,5 +17,6 @@ public record SearchContext(
         int cacheThreshold,
         int clusteringThreshold,
         Executor clusteringExecutor,
+        Executor loadExecutor,
         Clock clock,
         VectorMetrics metrics) {}
