@@ -89,6 +89,7 @@ final class ChangeApplier {
             next.setBarrierVersion(Math.max(previous.getBarrierVersion(), batch.getSourceAppliedVersion()));
         }
         if (next.getAppliedVersion() >= next.getBarrierVersion()) {
+            next.setCompleteVersion(next.getAppliedVersion());
             next.setFreshness(Freshness.newBuilder()
                     .setVersion(next.getAppliedVersion())
                     .setLogTimeMillis(

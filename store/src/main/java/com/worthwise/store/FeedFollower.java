@@ -175,7 +175,7 @@ final class FeedFollower {
                 .setAfterVersion(afterVersion)
                 .setIncludeText(store.needsPageText())
                 .setOmitUnchangedText(hasEveryDocument)
-                .setCompleteVersion(checkpoint.getFreshness().getVersion())
+                .setCompleteVersion(checkpoint.getCompleteVersion())
                 .setMaxBytes(
                         recovery.isThrottled() || recovery.isAfterOutage()
                                 ? Math.min(batchBytes, THROTTLED_BATCH_BYTES)

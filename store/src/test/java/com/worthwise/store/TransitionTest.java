@@ -15,6 +15,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.worthwise.protocol.ClusterSettings;
 import com.worthwise.protocol.message.CopyRowsRequest;
+import com.worthwise.protocol.message.FetchChangesRequest;
 import com.worthwise.protocol.message.GetMetadataResponse;
 import com.worthwise.protocol.message.PartitionDescriptor;
 import com.worthwise.protocol.message.Role;
@@ -130,6 +131,27 @@ class TransitionTest {
         finishMove();
         assertThat(KEYS.indexOf(startKeys.getFirst())).isGreaterThan(10);
         assertThat(cluster.getCounter(3, "applied.changes")).isEqualTo(2);
+    }
+
+    /** The feed can replay an earlier delta or patch of that document, which then needs its page. */
+    @Test
+    void copyRequestsTheTextOfADocumentThatWasDeletedBeforeItWasCopied() {
+        prepareMove();
+        waitForCopiedBytes(2000);
+        cluster.log.deleteDocument(KEYS.getLast());
+        long deletionVersion = cluster.log.getPartition(MIDDLE_KEY).getVersion();
+        List<Long> completeVersions = new ArrayList<>();
+        cluster.simulation.getNetwork().setInterceptor((message, deliver) -> {
+            if (message.payload() instanceof FetchChangesRequest request
+                    && message.sender().equals(getAddress(3))) {
+                completeVersions.add(request.getCompleteVersion());
+            }
+            deliver.accept(message.payload());
+        });
+
+        finishMove();
+
+        assertThat(completeVersions).containsOnly(0L, deletionVersion);
     }
 
     @Test
