@@ -8,10 +8,12 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
+import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -25,8 +27,10 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
+import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +40,12 @@ public final class NetworkThreads implements AutoCloseable {
     // Without it, retransmission backs off for minutes during a partition and the link stays dead after it heals.
     private static final int UNACKNOWLEDGED_DATA_TIMEOUT_MILLIS = 5000;
     private static final int ACCEPT_BACKLOG = 4096;
+
+    /**
+     * The time for which a thread runs tasks before it polls its sockets. With Netty's 1 s, a client that falls behind
+     * reads no response, so it opens a connection for each request and falls further behind.
+     */
+    private static final long TASK_QUANTUM_MILLIS = 20;
 
     static {
         ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
@@ -144,7 +154,18 @@ public final class NetworkThreads implements AutoCloseable {
         return new MultiThreadIoEventLoopGroup(
                 threadCount,
                 new DefaultThreadFactory(name, true),
-                executor -> new PacedIoHandler(handlers.newHandler(executor), pollInterval));
+                executor -> new PacedIoHandler(handlers.newHandler(executor), pollInterval)) {
+            @Override
+            protected IoEventLoop newChild(Executor executor, IoHandlerFactory factory, Object... arguments) {
+                return new SingleThreadIoEventLoop(
+                        this,
+                        executor,
+                        factory,
+                        Integer.MAX_VALUE,
+                        RejectedExecutionHandlers.reject(),
+                        TASK_QUANTUM_MILLIS);
+            }
+        };
     }
 
     /** A buffer that holds a typical page makes a request one read call. */
