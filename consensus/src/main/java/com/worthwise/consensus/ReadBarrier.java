@@ -5,8 +5,10 @@ import com.worthwise.consensus.message.Member;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +42,11 @@ final class ReadBarrier {
     private final Supplier<RpcException> notLeaderSupplier;
     private List<CompletableFuture<@Nullable Void>> waitingCallers = new ArrayList<>();
     private @Nullable Round round;
+
+    /** Rounds that have a majority and still wait for the loop. They do not delay the next round. */
+    private final Queue<Round> confirmedRounds = new ArrayDeque<>();
+
+    private int callerCount;
     private List<Member> voters = List.of();
     private int leaderTerm;
 
@@ -59,6 +66,9 @@ final class ReadBarrier {
         List<CompletableFuture<@Nullable Void>> callers = new ArrayList<>();
         synchronized (this) {
             leaderTerm = 0;
+            callerCount = 0;
+            confirmedRounds.forEach(confirmed -> callers.addAll(confirmed.callers));
+            confirmedRounds.clear();
             if (round != null) {
                 callers.addAll(round.callers);
             }
@@ -76,11 +86,12 @@ final class ReadBarrier {
             if (leaderTerm == 0) {
                 return CompletableFuture.failedFuture(notLeaderSupplier.get());
             }
-            if (waitingCallers.size() + (round == null ? 0 : round.callers.size()) >= MAX_CALLER_COUNT) {
+            if (callerCount >= MAX_CALLER_COUNT) {
                 return CompletableFuture.failedFuture(new RpcException(
                         RpcStatus.OVERLOADED, MAX_CALLER_COUNT + " reads are waiting: " + context.describeReplica()));
             }
             waitingCallers.add(caller);
+            callerCount++;
             started = round == null ? startRound() : null;
         }
         if (started != null) {
@@ -113,7 +124,7 @@ final class ReadBarrier {
     }
 
     private void runRound(Round started) {
-        context.loop().execute(() -> updateRound(started, () -> started.applied = true));
+        context.loop().execute(() -> updateRounds(() -> started.applied = true));
         askVoters(started);
     }
 
@@ -139,30 +150,36 @@ final class ReadBarrier {
     }
 
     private void recordConfirmation(Round asked, Member voter) {
-        updateRound(asked, () -> asked.confirmedVoters.add(voter));
+        updateRounds(() -> asked.confirmedVoters.add(voter));
     }
 
-    /** Runs {@code update} under the lock, and completes the callers if nothing else is outstanding. */
-    private void updateRound(Round confirmed, Runnable update) {
-        Round next;
+    /** Runs {@code update} under the lock, and completes the callers of each round that has nothing outstanding. */
+    private void updateRounds(Runnable update) {
+        List<CompletableFuture<@Nullable Void>> callers = new ArrayList<>();
+        Round next = null;
         synchronized (this) {
-            if (confirmed != round) {
-                return;
-            }
             update.run();
-            int confirmedCount = 0;
-            for (Member current : voters) {
-                confirmedCount += confirmed.confirmedVoters.contains(current) ? 1 : 0;
+            if (round != null && hasMajority(round)) {
+                confirmedRounds.add(round);
+                round = null;
+                next = waitingCallers.isEmpty() ? null : startRound();
             }
-            if (!confirmed.applied || confirmedCount <= voters.size() / 2) {
-                return;
+            while (!confirmedRounds.isEmpty() && confirmedRounds.element().applied) {
+                callers.addAll(confirmedRounds.remove().callers);
             }
-            round = null;
-            next = waitingCallers.isEmpty() ? null : startRound();
+            callerCount -= callers.size();
         }
         if (next != null) {
             runRound(next);
         }
-        confirmed.callers.forEach(caller -> caller.complete(null));
+        callers.forEach(caller -> caller.complete(null));
+    }
+
+    private boolean hasMajority(Round asked) {
+        int confirmedCount = 0;
+        for (Member voter : voters) {
+            confirmedCount += asked.confirmedVoters.contains(voter) ? 1 : 0;
+        }
+        return confirmedCount > voters.size() / 2;
     }
 }
