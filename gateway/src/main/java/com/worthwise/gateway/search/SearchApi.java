@@ -30,6 +30,7 @@ public final class SearchApi {
 
     private final SearchContext context;
     private final QueryEmbedder queryEmbedder;
+    private final SearchThrottle throttle = new SearchThrottle();
     private final int dimensions;
     private final String model;
 
@@ -59,10 +60,24 @@ public final class SearchApi {
                 .setFilter(query.buildFilter())
                 .setModel(model)
                 .setExact(query.isExact());
+        throttle.admitSearch(context.getNowMillis());
         return resolveVector(query, deadlineMillis)
-                .thenCompose(vector -> executeSearch(
-                        query, template.setQueryVector(encodeVector(vector)).build(), deadlineMillis, null))
+                .thenCompose(vector -> executeAndRecordSearch(
+                        query, template.setQueryVector(encodeVector(vector)).build(), deadlineMillis))
+                .whenComplete((_, _) -> throttle.releaseSearch())
                 .thenCompose(this::createResponse);
+    }
+
+    private CompletableFuture<SearchResult> executeAndRecordSearch(
+            SearchQuery query, SearchVectorsRequest template, long deadlineMillis) {
+        long startMillis = context.getNowMillis();
+        return executeSearch(query, template, deadlineMillis, null).thenApply(result -> {
+            if (!result.partial() && !query.isExact() && query.getMinVersion() == 0) {
+                long nowMillis = context.getNowMillis();
+                throttle.recordResult(nowMillis - startMillis, nowMillis);
+            }
+            return result;
+        });
     }
 
     private CompletableFuture<float[]> resolveVector(SearchQuery query, long deadlineMillis) {

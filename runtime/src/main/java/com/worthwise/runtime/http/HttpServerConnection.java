@@ -172,11 +172,7 @@ final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject>
     private boolean isExcessRequest(ChannelHandlerContext context) {
         long nowMillis = getNowMillis();
         if (load.startProbe(nowMillis)) {
-            context.executor()
-                    .schedule(
-                            () -> load.finishProbe(getNowMillis()),
-                            ThreadLoad.PROBE_INTERVAL_MILLIS,
-                            TimeUnit.MILLISECONDS);
+            server.scheduleProbe(context.executor(), () -> load.finishProbe(getNowMillis()));
         }
         return load.countRequest(nowMillis);
     }

@@ -8,11 +8,14 @@ import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.EventExecutorGroup;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** What the HTTP connections of one server share: the handler, the memory budgets and the load of threads. */
 public final class HttpServerConnections {
@@ -20,6 +23,7 @@ public final class HttpServerConnections {
     private static final int MAX_HEAD_BYTES = 32 << 10;
 
     private final HttpHandler handler;
+    private final @Nullable EventExecutorGroup searchThreads;
     private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
     private final long maxBufferedBytes =
             Math.max(2L * HttpHandler.MAX_BODY_BYTES, Runtime.getRuntime().maxMemory() / 8);
@@ -29,7 +33,9 @@ public final class HttpServerConnections {
     private final Map<EventExecutor, ThreadLoad> loadsByThread = new ConcurrentHashMap<>();
     private volatile boolean draining;
 
-    public HttpServerConnections(HttpHandler handler) {
+    /** The delay of {@code searchThreads}, if there are any, counts as that of the thread that reads a request. */
+    public HttpServerConnections(HttpHandler handler, @Nullable EventExecutorGroup searchThreads) {
+        this.searchThreads = searchThreads;
         this.handler = handler;
     }
 
@@ -60,6 +66,16 @@ public final class HttpServerConnections {
     /** Closes the remaining connections, so that no client sends a request on one while the process exits. */
     public void closeConnections(Duration timeout) {
         channels.close().awaitUninterruptibly(timeout.toMillis());
+    }
+
+    /** Runs {@code probe} on {@code thread} after the probe interval. It is late if a search thread is late, too. */
+    void scheduleProbe(EventExecutor thread, Runnable probe) {
+        if (searchThreads == null) {
+            thread.schedule(probe, ThreadLoad.PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        } else {
+            searchThreads.schedule(
+                    () -> thread.execute(probe), ThreadLoad.PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        }
     }
 
     HttpHandler getHandler() {

@@ -34,7 +34,7 @@ public final class NodeServer implements AutoCloseable {
             @Nullable SslContext tls,
             HttpHandler handler,
             @Nullable NettyTransport transport) {
-        this.httpConnections = new HttpServerConnections(handler);
+        this.httpConnections = new HttpServerConnections(handler, transport == null ? null : threads.getSearchGroup());
         this.transport = transport;
         ChannelFuture binding = threads.createServerBootstrap()
                 .childHandler(new ChannelInitializer<>() {
