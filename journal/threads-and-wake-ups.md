@@ -42,6 +42,8 @@ Runs at 2,000 edits/s nearly saturated the VM, where no thread sleeps, so pacing
 We also suspected code that was not yet compiled by C2. Annotated profiles said no: 722 µs in C2 code, 50 in C1 and 10 in the
 interpreter. Lower compile thresholds and `-XX:-TieredCompilation` gained nothing (2,327 against 2,231, and 2,100 against 1,904).
 
+[search-threads.md](search-threads.md) has later measurements of the number of network threads.
+
 ## Group commit and linger across partitions
 
 A gateway flushes all its partition queues on the same multiple of its linger, and a leader proposes on a multiple of its
