@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Spreads requests over the gateways as a load balancer would: each goes to the less busy of two random gateways, and
@@ -26,10 +27,17 @@ final class GatewayBalancer implements AutoCloseable {
     /** Keeps the connections of one burst for the next, as a load balancer does. */
     private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(50);
 
+    /** An unreachable gateway is the least busy one, so without this every request would first try to connect to it. */
+    private static final long AVOIDANCE_NANOS = 100_000_000;
+
     private final List<Gateway> gateways;
     private final String authorization;
 
-    private record Gateway(HttpClient client, AtomicInteger activeCount) {}
+    private record Gateway(HttpClient client, AtomicInteger activeCount, AtomicLong avoidanceEndNanos) {
+        int getLoad() {
+            return System.nanoTime() - avoidanceEndNanos.get() < 0 ? Integer.MAX_VALUE : activeCount.get();
+        }
+    }
 
     GatewayBalancer(ClusterAccess access, NetworkThreads threads) {
         gateways = access.gatewayUrls().stream()
@@ -41,7 +49,8 @@ final class GatewayBalancer implements AutoCloseable {
                                         / access.gatewayUrls().size(),
                                 access.caFile(),
                                 IDLE_TIMEOUT),
-                        new AtomicInteger()))
+                        new AtomicInteger(),
+                        new AtomicLong(System.nanoTime())))
                 .toList();
         authorization = "Bearer " + access.apiKey();
     }
@@ -52,10 +61,7 @@ final class GatewayBalancer implements AutoCloseable {
         int first = ThreadLocalRandom.current().nextInt(gateways.size());
         int second =
                 (first + 1 + ThreadLocalRandom.current().nextInt(Math.max(1, gateways.size() - 1))) % gateways.size();
-        int index = gateways.get(first).activeCount.get()
-                        <= gateways.get(second).activeCount.get()
-                ? first
-                : second;
+        int index = gateways.get(first).getLoad() <= gateways.get(second).getLoad() ? first : second;
         return sendAttempt(
                 new HttpRequest(method, uri, headers, body), System.nanoTime() + timeout.toNanos(), index, 1);
     }
@@ -72,10 +78,14 @@ final class GatewayBalancer implements AutoCloseable {
         return gateway.client
                 .sendRequest(request, Duration.ofNanos(Math.max(1, deadlineNanos - System.nanoTime())))
                 .whenComplete((_, _) -> gateway.activeCount.decrementAndGet())
-                .exceptionallyCompose(failure -> attemptCount < gateways.size()
-                                && Futures.unwrapFailure(failure) instanceof RpcException cause
-                                && cause.getStatus() == RpcStatus.UNREACHABLE
-                        ? sendAttempt(request, deadlineNanos, (index + 1) % gateways.size(), attemptCount + 1)
-                        : CompletableFuture.failedFuture(failure));
+                .exceptionallyCompose(failure -> {
+                    if (attemptCount < gateways.size()
+                            && Futures.unwrapFailure(failure) instanceof RpcException cause
+                            && cause.getStatus() == RpcStatus.UNREACHABLE) {
+                        gateway.avoidanceEndNanos.set(System.nanoTime() + AVOIDANCE_NANOS);
+                        return sendAttempt(request, deadlineNanos, (index + 1) % gateways.size(), attemptCount + 1);
+                    }
+                    return CompletableFuture.failedFuture(failure);
+                });
     }
 }
