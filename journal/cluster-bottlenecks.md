@@ -66,6 +66,9 @@ overlapped the following faults. Waiting for `STABLE` would stop only the first:
 the slow start and the averages distort the busy times for about 30 s. On 24 machines, an exchange for data also undid one for load
 within 2 s, when the traffic ended.
 
+Exchanges for load now skip a node while a peer of its shards does not serve, and a resumed replica catches up before it serves
+again, which restarts the 40 s wait. Only `PlannerTest` checks this.
+
 ### Messages shrink as the cluster grows
 
 Rates for each machine, at 1,300, 1,000 and 1,000 edits/s a machine, at `45cc391`:
@@ -86,6 +89,7 @@ work. Separate roles batch better: five gateways and 20 partitions had 4.9 edits
 In the load of 102 million chunks, a follower of the largest workspace's partition fell behind the leader's log. It copied
 state for about 7 minutes at 9 to 17 MB/s, far below `copy.max_bytes_per_second`, and the partition had two serving replicas meanwhile.
 The copy has one page in flight; it was not profiled. The three machines of that partition also held 13 to 15 GB against 10 on the others.
+A copy now omits the pages that the receiver has. It still has one page in flight, and was not measured again on separate machines.
 
 ### Equal shards split at the same time
 

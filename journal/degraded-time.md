@@ -50,15 +50,55 @@ The 34 failed searches were not reproduced on real processes. The first row is t
   This corpus has no workspace above 100,000 chunks, so a larger one may differ.
 - **G1's pause goal.** `-XX:MaxGCPauseMillis=30 -XX:MaxTenuringThreshold=2` gained nothing over pre-touching alone.
 
+## At the peak
+
+`bench --faults all --size small --rate 25000 --duration 200s --pre-touch --recall-samples 20` on 32 idle cores, one run each. A sampler
+recorded each thread's CPU time and run-queue delay, and a temporary patch logged the slow RPCs of the second run. That build also has
+text deltas and a cheaper search: the nodes used 14.6 cores instead of 16.3. Neither run had a violation. An earlier attempt at `00993c6`
+ended when the generator ran out of file descriptors, with a fifth of all searches failed or slow.
+
+| Build | Log | Text and metadata | Vector | Failed searches, without gateway faults | Seconds until a restarted log, text and vector node served |
+|---|---|---|---|---|---|
+| `1f12bbb` | 3.4, 5.4 | 4.4, 12 | 0.6, 2.4 | 1,032 | 13, 10, 14 |
+| The changes below, up to `0e65c25` | 0.9, 0.1 | 0, 0 | 0, 0.7 | 0 | 18, 18, 21 |
+
+The machine was not out of cores, as we had thought: at least 4.8 were idle in every second. But threads waited in the kernel's run queues
+for about as long as they ran, and twice as long during a catch-up, and a search passes through many threads.
+
+These runs used `--size 600000` on 12 pinned cores of a shared machine, whose disk other work kept busy. All had the throttle and ZGC.
+
+| Edits/s | Build | Log | Text and metadata | Vector |
+|---|---|---|---|---|
+| 11,000, which saturated the cores | | 1.8, 15.7 | 14.8, 5.4 | 10.9, 15.5 |
+| 8,500 | With text deltas | 0.5, 0.2 | 1.6, 1.5 | 1.3, 0.4 |
+| 8,500 | The same, with short slices and nice 10 for background threads, set from outside | No report. 693 slow searches in 144 s, against about 2,740 in the row above | | |
+| 8,500 | Default slices, omitted pages, a search thread | 0.6, 0.2 | 3.7, 0 | 0.3, 0.3 |
+
+| Cause | Evidence | Change |
+|---|---|---|
+| All replicas of a node caught up at once | A restarted text node used up to 4.6 cores for 7 s, and each log node up to one more | A time budget for each node. It delays the return of redundancy |
+| A catch-up read and sent the base page of every changed document | By reading | Pages that the receiver has are omitted. The first version made a copied replica rebuild itself, which `be2ac4e` fixes |
+| A restarted log node's first leadership | Version checks stalled for 0.4, 0.5 and 1.1 s. The JIT's log showed class loading and mass deoptimization. It caused the 3.7 s above, because the transfer fell into the next fault | `LeaderWarmUp`, and one transfer to a node at a time. At the peak, no stall of 70 ms was logged |
+| Feed reads from disk shared the workers of version checks | Checks stalled for 340 ms when a text node resumed | A pool of their own, and a small first batch |
+| The generator's G1 pauses | Two a second, of up to 109 ms. Send delay p99 64 ms | ZGC: 9 ms, for 0.6 more cores |
+| Pre-touching a restarted vector node's heap | 7 to 8.5 cores for 3 s | 3 cores for 6 s |
+| A resumed vector follower took its own pause for the owner's silence | Its log showed substitutions | A pull that outlasts its timeouts does not count |
+| Netty runs queued tasks for 1 s before it polls | In the 0.7 s above, no gateway had a search over 200 ms, a sixth of the searches were slow, and the generator, which has six network threads, opened connections | 20 ms. `NetworkThreadsTest` ran 5,112 tasks before a poll without it. **The peak was not run again** |
+| The generator tried to connect to a dead gateway for every request | 7 cores instead of 3.5, and 14.6 degraded seconds in the second run | It avoids that gateway for 100 ms. Not measured |
+
+Time slices were measured alone, by switching every 6 s in one run of 120 s at 9,000 edits/s without faults:
+
+| | Default | Nice 10 for background threads | Slices of 0.5 ms | Both |
+|---|---|---|---|---|
+| Searches over 50 ms at the gateway | 4.6% | 3.3% | 2.4% | 1.8% |
+
+Only the slices were kept. A nice value could starve compaction on a saturated machine, and new threads inherit it.
+An AOT cache was not pursued: with the incubating Vector API, JDK 25 declined to archive the heap, and a useful profile needs a training run under load.
+
 ## Open
 
-Run 5 misses the vector node's target by one window. The ranking of replicas and the limit on a peer's reads came after it; a run
-with them was stopped during its warm-up.
-
-A restarted gateway degrades searches for over a second. It uses three cores for about 10 s, against 0.7 afterwards, and the
-generator gives it as many requests in flight as a warm one as soon as it listens. Only a load balancer can give it a slow start.
-
-At the peak, one machine has no headroom for a recovery. `bench --faults all --size small --rate 25000 --pre-touch` at `00993c6`, on
-32 cores, had 623 slow searches in the 20 s after a log node's pause. But the restart of a log node and both faults of a vector node
-each saturated the machine for 15 s or more, and a fifth of all searches failed or were slow. The generator then ran out of file
-descriptors before it printed its figures, probably through idle connections, which `7ed2067` bounds.
+- Each figure at the peak is from one run. The only replica of a shard cannot be hedged, so one long collection there can still degrade a window.
+- A restarted gateway degrades searches for several seconds. It uses five cores for about 8 s at the peak, and the generator gives it as
+  many requests in flight as a warm one. Only a load balancer can give it a slow start.
+- The fixes were not run on separate machines, where the peer of a large vector shard [has no headroom](cluster-bottlenecks.md).
+- `bench` reports a resumed store node as recovered before its replicas have stopped serving to catch up.
