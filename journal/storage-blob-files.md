@@ -59,3 +59,27 @@ virtual disk, one `dd` with `oflag=dsync` wrote a new file at 246 MB/s and overw
 The runs of `00993c6` were on another machine than the rest. In the fourth row, the write-ahead logs and appended pages were 49% of
 the bytes written, compactions 29%, collections 14% and flushes 8%. So at this rate on one disk, the peak is bought with disk space.
 [Deltas](text-deltas.md) then removed the limit, so reusing the files of collected pages was not built.
+
+## Power loss
+
+The simulator replaces the blob files and `kill -9` keeps the page cache, so no whole-cluster test had depended on their fsyncs.
+One run at `832b78f` with `be2ac4e` did, on three machines of 2 cores; [the manual](../docs/performance-cluster.md#durability) has the
+command. The scenario requested 29 splits and 28 compactions, which run collections, and the log grew from 2 partitions to 7.
+The nodes restarted 6 s after each power loss.
+
+| Power loss | Packed files on a machine | Appended files that became shorter | MB lost from them |
+|---|---|---|---|
+| One machine | 12 | 12 | 6.8 |
+| All | 15; 16; 15 | 13; 13; 11 | 6.3; 7.1; 6.2 |
+| Another machine | 19 | 13 | 4.3 |
+| All | 21; 21; 18 | 14; 14; 12 | 5.8; 7.8; 6.6 |
+| All | 22; 23; 20 | 15; 18; 14 | 7.3; 6.8; 8.5 |
+
+Sizes were sampled about twice a second, so the losses are lower bounds.
+
+- There was no violation in 370,856 operations, and `verify` found no difference in 11,153 documents. The leaders proposed at least
+  53,077 deltas. The counters of corruptions, disk failures and rebuilds stayed at 0, and no node logged an error.
+- Only the last power loss interrupted the writing of a packed file, on one machine.
+- The machines were saturated: 16% of the writes got 429.
+- The run cannot detect a missing fsync of a directory, because on these machines any fsync makes all creations and renames durable.
+  They also never tear a 4 KiB block.

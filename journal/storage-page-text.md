@@ -70,3 +70,17 @@ document, on which the feed, the state copy and verification rely. [It was built
 - **One feed call for each node and interval.** A replica polls 25 times a second. With 36 replicas that is 0.6 calls for
   an edit at 1,500 edits/s, but 0.04 at 25,000. Sending a request and handling the wait took about 23 µs for an edit at
   the lower rate, so little is left to gain at the peak. It would lower the fixed cost of a lightly loaded node.
+
+## Independent review of deltas
+
+| Finding | Effect | Fix |
+|---|---|---|
+| XXH3 collides when two digits are swapped | An acknowledged edit was lost | [SHA-256](chunker.md#the-chunk-hash) |
+| Requests that waited for a leader's worker had a byte limit of their own, and no age limit | Twice the configured memory, and no refusal after 2 s | They count in the write queue |
+| The feed skipped every superseded delta for a store behind its barrier | The barrier kept rising on a hot page | It skips one only if the base was replaced |
+| A catch-up omitted the text up to the store's freshness version, also after a copy | A document deleted during the copy is absent, so replaying its earlier delta rebuilt the replica | The checkpoint has a complete version, which a copy does not inherit |
+
+We had guessed that the pages of the fault simulations were too small for deltas. In fact 18 to 31% of their writes were deltas. The gap
+was elsewhere: a replica that lacks a base rebuilds itself, so every answer stays right. `DeltaFaultsSimulationTest` counts rebuilds. It
+reproduced the last finding, and failed on three of four seeds when we made the prefetch ignore the barrier, which
+`StoreFaultsSimulationTest` and `TextDeltaSimulationTest` both passed.
