@@ -96,3 +96,18 @@ Yet the same doubling and draining under `bench`, at 8,000 edits/s, had no faile
 the difference is not isolated. The scenario starts its traffic at the full rate, on nodes that have never served a search, at the
 moment when three more JVMs start, whereas `bench` ramps up first. It also sends exact searches, whose scans took at least 0.85 cores
 at 1,000 writes/s. The scenario was left as it is.
+
+### The failures are a cold start
+
+Two more runs at 1,000 writes/s, on 12 pinned cores of a shared machine with heaps of 3 GiB, read the gateways' counters every 2 s.
+Both were stopped during the audit, so neither has a verdict.
+
+| Build | Failed writes | Longest collection of a node | Search p99 |
+|---|---|---|---|
+| Unchanged index loads | 644 | 1,162 ms | 2,807 ms |
+| Index loads on a quarter of the cores (`0e65c25`), and `--pre-touch` | 0 | under 200 ms | 2,113 ms |
+
+In the first, the writes failed in the first 10 s of the traffic, before the first copy was prepared. The first searches missed every
+cache, and about 20 threads of a node scanned or loaded indexes at once. Each node then had a collection of 0.4 to 1.2 s, which exceeds
+the leader timeout, and the elections that followed coincided with the 504 and 429 responses. The second run has both changes, so
+their separate gains are unknown. The cores were saturated during most of the doubling, and higher rates were not run again.
