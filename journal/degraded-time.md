@@ -54,7 +54,8 @@ The 34 failed searches were not reproduced on real processes. The first row is t
 
 `bench --faults all --size small --rate 25000 --duration 200s --pre-touch --recall-samples 20` on 32 idle cores, one run each. A sampler
 recorded each thread's CPU time and run-queue delay, and a temporary patch logged the slow RPCs of the second run. That build also has
-text deltas and a cheaper search: the nodes used 14.6 cores instead of 16.3. Neither run had a violation. An earlier attempt at `00993c6`
+text deltas and a cheaper search: the nodes used 14.6 cores instead of 16.3. Its generator stalls less too, so the difference
+is not that of the nodes alone. Neither run had a violation. An earlier attempt at `00993c6`
 ended when the generator ran out of file descriptors, with a fifth of all searches failed or slow.
 
 | Build | Log | Text and metadata | Vector | Failed searches, without gateway faults | Seconds until a restarted log, text and vector node served |
@@ -84,7 +85,7 @@ These runs used `--size 600000` on 12 pinned cores of a shared machine, whose di
 | Pre-touching a restarted vector node's heap | 7 to 8.5 cores for 3 s | 3 cores for 6 s |
 | A resumed vector follower took its own pause for the owner's silence | Its log showed substitutions | A pull that outlasts its timeouts does not count |
 | Netty runs queued tasks for 1 s before it polls | In the 0.7 s above, no gateway had a search over 200 ms, a sixth of the searches were slow, and the generator, which has six network threads, opened connections | 20 ms. `NetworkThreadsTest` ran 5,112 tasks before a poll without it. **The peak was not run again** |
-| The generator tried to connect to a dead gateway for every request | 7 cores instead of 3.5, and 14.6 degraded seconds in the second run | It avoids that gateway for 100 ms. Not measured |
+| The generator tried to connect to a dead gateway for every request | 7 cores instead of 3.5, and 14.6 degraded seconds in the second run | It avoids that gateway for 100 ms. Not measured, and the other gateway's one search thread may have been saturated too |
 
 Time slices were measured alone, by switching every 6 s in one run of 120 s at 9,000 edits/s without faults:
 

@@ -110,4 +110,5 @@ Both were stopped during the audit, so neither has a verdict.
 In the first, the writes failed in the first 10 s of the traffic, before the first copy was prepared. The first searches missed every
 cache, and about 20 threads of a node scanned or loaded indexes at once. Each node then had a collection of 0.4 to 1.2 s, which exceeds
 the leader timeout, and the elections that followed coincided with the 504 and 429 responses. The second run has both changes, so
-their separate gains are unknown. The cores were saturated during most of the doubling, and higher rates were not run again.
+their separate gains are unknown. The cores were saturated during most of the doubling, and higher rates were not run again. By mistake,
+another cluster shared the cores of the second run for its first 3 minutes, so its latency is not comparable.
