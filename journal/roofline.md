@@ -114,4 +114,4 @@ Three nodes in one memory cgroup on an 8-core VM, size `small`, 5 minutes each, 
 | 200 bytes a chunk | the same | 500 | 8,157 | No errors, but search p99 in the large workspace was 537 ms |
 | 1,500 bytes a chunk | 900 MiB, 450 MiB | 1,500 | 2,933 | Search p99 206 ms, and 253 ms in the large workspace |
 
-So the CPU figures were bought with memory, and the target of 200 bytes is missed.
+So the CPU figures were bought with memory, and the target of 200 bytes was missed. [memory-limit.md](memory-limit.md) continues from here.
