@@ -54,7 +54,7 @@ public final class ClusterOptions {
     @Option(
             names = "--pre-touch",
             description =
-                    "Commit the heaps of the temporary cluster, and 6 GiB for a scenario itself, at start. It shortens garbage collections in virtual machines.")
+                    "Commit the heaps of the temporary cluster, and 6 to 8 GiB for the load generator, at start. It shortens garbage collections in virtual machines.")
     private boolean preTouch;
 
     @Option(names = "--dimensions", paramLabel = "N", description = "Dimensions of the cluster's vectors.")
