@@ -93,6 +93,9 @@ final class VectorStore implements Store {
 
     /** Thread-safe, and it never blocks. */
     ReadCost estimateSearchCost(SearchVectorsRequest request) {
+        if (request.getStandby()) {
+            return ReadCost.SHORT_SCAN;
+        }
         return request.getCandidateCount() == 0
                 ? ReadCost.LOOKUP
                 : indexes.estimateSearchCost(request.getWorkspaceKey(), request.getExact());
@@ -105,6 +108,8 @@ final class VectorStore implements Store {
                         pendingSet.readWorkspaceAge(request.getWorkspaceKey()).limitFreshness(freshness));
         if (request.getCandidateCount() > 0) {
             new VectorSearch(search, replica.getDatabase(), indexes, request, deadlineMillis).findCandidates(response);
+        } else if (request.getStandby()) {
+            indexes.loadStandbyWorkspace(request.getWorkspaceKey());
         }
         return response.build();
     }

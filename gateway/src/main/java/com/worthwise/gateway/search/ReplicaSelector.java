@@ -19,7 +19,7 @@ import java.util.function.Supplier;
 /**
  * Orders the replicas of a shard for a read. Thread-safe.
  *
- * <p>A workspace keeps to one replica, so that each replica caches its share of the workspaces only. One that spans
+ * <p>A workspace keeps to one replica, so that each replica needs to cache its share of them only. One that spans
  * vector shards goes to the node with the fewest reads in flight instead: every replica holds its index, and each
  * search waits for its slowest shard.
  *
@@ -41,6 +41,7 @@ final class ReplicaSelector {
     /** Replicas and shards are replaced over time. The state is a hint, so a full map is simply cleared. */
     private static final int MAX_ENTRY_COUNT = 65_536;
 
+    private static final int SCANS_PER_STANDBY_HINT = 16;
     private static final int READS_PER_HEDGE = 20;
     private static final int MAX_HEDGE_CREDIT = 512 * READS_PER_HEDGE;
 
@@ -48,6 +49,7 @@ final class ReplicaSelector {
     private final Map<String, NodeState> nodesByAddress = new ConcurrentHashMap<>();
     private final Map<Long, Long> avoidanceEndMillisByReplicaId = new ConcurrentHashMap<>();
     private final Map<Long, ShardState> shardsById = new ConcurrentHashMap<>();
+    private final AtomicInteger scanCount = new AtomicInteger();
     private final AtomicInteger hedgeCredit = new AtomicInteger(MAX_HEDGE_CREDIT);
 
     private static final class NodeState {
@@ -105,6 +107,17 @@ final class ReplicaSelector {
             }
         }
         return ordered;
+    }
+
+    /** For a sample of the calls, returns the responsive replicas that get the workspace's scans only after a failure. */
+    List<Replica> sampleStandbys(ShardDescriptor shard, ByteString workspaceKey) {
+        if (scanCount.incrementAndGet() % SCANS_PER_STANDBY_HINT != 0) {
+            return List.of();
+        }
+        Replica preferred = getReplica(shard, computeRotation(shard, workspaceKey));
+        return shard.getReplicasList().stream()
+                .filter(replica -> !replica.equals(preferred) && !getNode(replica.getAddress()).silent)
+                .toList();
     }
 
     /** Counts a read as in flight on the node of {@code replica} until {@code response} completes, and returns it. */

@@ -100,6 +100,7 @@ final class SearchExecution {
                 .setCandidateCount(candidateCount)
                 .setTimeoutMillis((int) Math.max(1, getRemainingMillis()))
                 .build();
+        plan.notifyStandbys(shard);
         return plan.readShard(shard, ShardRequest.forVectors(request), query.getMinVersion(), scanDeadlineMillis);
     }
 

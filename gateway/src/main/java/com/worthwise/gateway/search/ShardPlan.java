@@ -6,9 +6,13 @@ import com.worthwise.gateway.metrics.GatewayMetrics;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.ShardTables;
+import com.worthwise.protocol.StoreMethods;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.PartitionDescriptor;
+import com.worthwise.protocol.message.ReadTarget;
+import com.worthwise.protocol.message.Replica;
 import com.worthwise.protocol.message.Role;
+import com.worthwise.protocol.message.SearchVectorsRequest;
 import com.worthwise.protocol.message.ShardDescriptor;
 import com.worthwise.routing.PartitionRoute;
 import com.worthwise.routing.PartitionRouter;
@@ -100,6 +104,27 @@ record ShardPlan(
             ShardRequest<?, ?> request =
                     ShardRequest.forFreshness(shard.getStore(), workspaceKey, PROBE_TIMEOUT_MILLIS);
             new ShardRead<>(this, shard, request, version, context.getNowMillis() + PROBE_TIMEOUT_MILLIS).startProbe();
+        }
+    }
+
+    /** Tells the other replicas of the vector {@code shard} about a sample of its scans, and ignores their answers. */
+    void notifyStandbys(ShardDescriptor shard) {
+        for (Replica replica : context.selector().sampleStandbys(shard, workspaceKey)) {
+            SearchVectorsRequest request = SearchVectorsRequest.newBuilder()
+                    .setTarget(ReadTarget.newBuilder()
+                            .setReplicaId(replica.getReplicaId())
+                            .setShardEpoch(shard.getEpoch())
+                            .setMaxQueueMillis(PROBE_TIMEOUT_MILLIS))
+                    .setWorkspaceKey(workspaceKey)
+                    .setStandby(true)
+                    .build();
+            context.environment()
+                    .getTransport()
+                    .call(
+                            replica.getAddress(),
+                            StoreMethods.SEARCH_VECTORS,
+                            request,
+                            Duration.ofMillis(PROBE_TIMEOUT_MILLIS));
         }
     }
 

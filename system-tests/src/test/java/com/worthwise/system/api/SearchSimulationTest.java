@@ -59,6 +59,26 @@ class SearchSimulationTest {
                 .containsExactly("far7");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"vector-1", "vector-2"})
+    void failoverFindsAFrequentlySearchedWorkspaceCached(String pausedNode) {
+        for (String prefix : List.of("a", "b")) {
+            workspace.writeOperations(
+                    1000, index -> workspace.createOperation("put", prefix + index, "text", "apple" + index));
+        }
+        api.waitUntilSettled();
+        for (int count = 0; count < 40; count++) {
+            workspace.searchDocuments("{'query': 'apple7'}").requireSuccess();
+        }
+        long scanCount = api.cluster.sumCounter("worthwise.vector.searches.scan");
+
+        api.cluster.pauseNode(pausedNode);
+
+        assertThat(workspace.searchDocuments("{'query': 'apple7'}").listHitValues("document_id"))
+                .contains("a7", "b7");
+        assertThat(api.cluster.sumCounter("worthwise.vector.searches.scan")).isEqualTo(scanCount);
+    }
+
     @Test
     void documentKeepsOneVersionAcrossRefillRounds() {
         String page = "apple banana ".repeat(55) + "\n\n" + "apple other words ".repeat(40);

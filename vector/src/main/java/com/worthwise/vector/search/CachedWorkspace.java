@@ -121,6 +121,15 @@ final class CachedWorkspace {
         }
     }
 
+    /** Loads the full codes for a failover, if memory is plentiful. */
+    void loadStandbyCodes() {
+        if (index.isLoaded()
+                && !index.keepsFullCodes()
+                && cache.hasStandbyMemory(reservedChunkCount * index.getBytesPerFullCode())) {
+            replica.getLoop().execute(this::loadFullCodes);
+        }
+    }
+
     void dropIndex() {
         synchronized (cache) {
             if (!index.isDropped()) {

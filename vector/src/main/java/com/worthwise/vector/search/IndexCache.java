@@ -57,6 +57,11 @@ public final class IndexCache {
         return sizeBytes <= capacityBytes - usedBytes;
     }
 
+    /** Returns true if half of the capacity would stay free for the workspaces that this node is asked to search. */
+    synchronized boolean hasStandbyMemory(long sizeBytes) {
+        return hasFreeMemory(sizeBytes + capacityBytes / 2);
+    }
+
     synchronized long getUseCount() {
         return useCount;
     }

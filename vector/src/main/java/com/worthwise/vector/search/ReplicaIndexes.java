@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
+import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.store.ReadCost;
 import com.worthwise.store.ReplicaHandle;
@@ -29,6 +30,7 @@ import org.slf4j.LoggerFactory;
 public final class ReplicaIndexes {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaIndexes.class);
     private static final int MAX_LOAD_COUNT = 8;
+    private static final int MAX_STANDBY_LOAD_COUNT = 2;
 
     /** A target takes over with at most this many unclustered entries, plus a sixteenth of all. Every search scans them. */
     private static final int MAX_CUT_OVER_UNCLUSTERED_COUNT = 1 << 16;
@@ -150,6 +152,30 @@ public final class ReplicaIndexes {
         });
     }
 
+    /**
+     * Loads a workspace that another replica searches, if memory is plentiful. Otherwise the failure of that replica
+     * would make this one scan all its workspaces from the database at once. Thread-safe.
+     */
+    public void loadStandbyWorkspace(ByteString workspaceKey) {
+        CachedWorkspace cached = workspaces.get(workspaceKey);
+        if (cached != null) {
+            cached.loadStandbyCodes();
+            return;
+        }
+        long chunkCount = context.cache().hasStandbyMemory(0) ? estimateChunkCount(workspaceKey) : 0;
+        if (chunkCount == 0) {
+            return;
+        }
+        ByteString key = UnsafeByteOperations.unsafeWrap(workspaceKey.toByteArray());
+        replica.getLoop().execute(() -> {
+            if (loadCount.get() < MAX_STANDBY_LOAD_COUNT
+                    && isLoadable(key)
+                    && context.cache().hasStandbyMemory(CachedWorkspace.estimateTotalBytes(context, chunkCount))) {
+                startLoad(key, chunkCount, true);
+            }
+        });
+    }
+
     private boolean hasMemoryForFullCodes(long chunkCount) {
         return context.cache().hasFreeMemory(CachedWorkspace.estimateTotalBytes(context, chunkCount));
     }
@@ -194,8 +220,9 @@ public final class ReplicaIndexes {
 
     private long estimateChunkCount(ByteString workspaceKey) {
         long sampleCount = 0;
-        try (DatabaseReader.Cursor cursor =
-                VectorTables.openPrefixCursor(replica.getDatabase(), VectorTables.SAMPLES, workspaceKey)) {
+        try (Database.Snapshot snapshot = replica.getDatabase().createPrefixSnapshot(workspaceKey.toByteArray());
+                DatabaseReader.Cursor cursor =
+                        VectorTables.openPrefixCursor(snapshot, VectorTables.SAMPLES, workspaceKey)) {
             while (cursor.advance()) {
                 sampleCount++;
             }
