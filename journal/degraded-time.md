@@ -62,6 +62,8 @@ ended when the generator ran out of file descriptors, with a fifth of all search
 |---|---|---|---|---|---|
 | `1f12bbb` | 3.4, 5.4 | 4.4, 12 | 0.6, 2.4 | 1,032 | 13, 10, 14 |
 | The changes below, up to `0e65c25` | 0.9, 0.1 | 0, 0 | 0, 0.7 | 0 | 18, 18, 21 |
+| `625c3af`, which polls the network after 20 ms | 0.9, 0 | 0, 0 | 0.7, 0 | 0 | 19, 18, 19 |
+| `ebbd260`, which [warms the standby](#a-cold-standby) | 0.5, 0 | 0, 0 | 0, 0 | 0 | 15, 19, 17 |
 
 The machine was not out of cores, as we had thought: at least 4.8 were idle in every second. But threads waited in the kernel's run queues
 for about as long as they ran, and twice as long during a catch-up, and a search passes through many threads.
@@ -84,8 +86,8 @@ These runs used `--size 600000` on 12 pinned cores of a shared machine, whose di
 | The generator's G1 pauses | Two a second, of up to 109 ms. Send delay p99 64 ms | ZGC: 9 ms, for 0.6 more cores |
 | Pre-touching a restarted vector node's heap | 7 to 8.5 cores for 3 s | 3 cores for 6 s |
 | A resumed vector follower took its own pause for the owner's silence | Its log showed substitutions | A pull that outlasts its timeouts does not count |
-| Netty runs queued tasks for 1 s before it polls | In the 0.7 s above, no gateway had a search over 200 ms, a sixth of the searches were slow, and the generator, which has six network threads, opened connections | 20 ms. `NetworkThreadsTest` ran 5,112 tasks before a poll without it. **The peak was not run again** |
-| The generator tried to connect to a dead gateway for every request | 7 cores instead of 3.5, and 14.6 degraded seconds in the second run | It avoids that gateway for 100 ms. Not measured, and the other gateway's one search thread may have been saturated too |
+| Netty runs queued tasks for 1 s before it polls | In the 0.7 s above, no gateway had a search over 200 ms, a sixth of the searches were slow, and the generator, which has six network threads, opened connections | 20 ms. `NetworkThreadsTest` ran 5,112 tasks before a poll without it. |
+| The generator tried to connect to a dead gateway for every request | 7 cores instead of 3.5, and 14.6 degraded seconds in the second run | It avoids that gateway for 100 ms. The next run had 1.4 s |
 
 Time slices were measured alone, by switching every 6 s in one run of 120 s at 9,000 edits/s without faults:
 
@@ -96,10 +98,25 @@ Time slices were measured alone, by switching every 6 s in one run of 120 s at 9
 Only the slices were kept. A nice value could starve compaction on a saturated machine, and new threads inherit it.
 An AOT cache was not pursued: with the incubating Vector API, JDK 25 declined to archive the heap, and a useful profile needs a training run under load.
 
+## A cold standby
+
+In the third run, a third of the searches were slow for 0.7 s from the moment that a vector node was paused. The kill 23 s later, when
+the survivor had already served every workspace, degraded nothing. We inferred that the survivor was scanning its peer's workspaces
+from the database, so cold caches do matter at this size and rate. We have no profile of that moment.
+
+| Option | Outcome |
+|---|---|
+| Send each workspace to both replicas | Halves the cache when memory is scarce. Not built |
+| Load a workspace when it is edited | An import would fill the cache. Not built |
+| **Report one scan in 16 to the standby, which loads while its cache is under half full** | The fourth run. Its vector nodes used 4.25 cores, against 4.39 |
+
+The second run had no degraded window at that pause either, so one clean run does not prove the fix. With a cache that is over half full,
+the standby stays cold.
+
 ## Open
 
 - Each figure at the peak is from one run. The only replica of a shard cannot be hedged, so one long collection there can still degrade a window.
-- A restarted gateway degrades searches for several seconds. It uses five cores for about 8 s at the peak, and the generator gives it as
+- A restarted gateway degrades searches for over a second. It uses five cores for about 8 s at the peak, and the generator gives it as
   many requests in flight as a warm one. Only a load balancer can give it a slow start.
 - The fixes were not run on separate machines, where the peer of a large vector shard [has no headroom](cluster-bottlenecks.md).
 - `bench` reports a resumed store node as recovered before its replicas have stopped serving to catch up.

@@ -92,7 +92,28 @@ Size `medium` at 25,000 edits/s, 15 s, with [deltas](text-deltas.md), on an othe
 | Collector, compiler, timer, index loading | 36 | | Nodes allocate 166 KB for an edit, and no site has over 7% |
 | **Sum** | **615** | **205** | |
 
-The profile is flat: the scan kernel has 39 µs, waking threads 33, and no other leaf over 16.
+The profile is flat: the scan kernel has 39 µs, waking threads 33, and no other leaf over 16. With
+[fewer network threads](search-threads.md), the passing run at the peak took 587 µs. Those and the other changes from `4d05093` to `b96f107`
+were also timed alternately at size `small`, overloaded by 40,000 edits/s: 589, 605 and 581 µs before, and 554, 550 and 538 after. About
+32,000 edits/s were served.
+
+Not tried: fewer rows for an edit, a drain that does not copy each row, and deltas for batches.
+
+## Disk space
+
+Bytes for a live chunk at size `medium`, from the sizes of the files.
+
+| | After the load | After 6 minutes at the peak |
+|---|---|---|
+| Pages and deltas, five copies | 1,579 | 2,796 |
+| Vector tables, two copies | 1,363 | 1,656 |
+| Other tables | 233 | 511 |
+| Write-ahead logs | 148 | 127 |
+
+The growth is mostly garbage. Those 6 minutes edit each page 9 times on average, and the three nodes share one disk. Holding the pages'
+garbage at 15% [had saturated that disk](storage-blob-files.md#the-disk-was-the-next-limit) before deltas, and was not tried again: by our
+estimate it would still leave 4,400 bytes. [Compaction settings](storage-compaction.md), [dictionaries](storage-page-text.md) and
+[shorter codes](vector-codes.md) were tried earlier.
 
 ## Runs of `01183f4` at size medium
 
