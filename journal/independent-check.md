@@ -76,3 +76,7 @@ reopening and scoped keys. No response was unsafe or a 500.
 | An empty backlog with a bound of 200 accepts one document of 563 chunks | The bound is tested before the put, so one document can exceed it |
 | `PUT W` on a live workspace returns its latest version, and ignores a wrong `If-Match` | The documentation says only that it leaves the workspace alone |
 | A range with a number and a string as bounds gets 200 with no hits | Not documented |
+
+## After deltas
+
+The full form (`--seed 7 --rounds 3 --pause-ms 40000 --timing`, eleven nodes) passed all 33 checks at `ebbd260`, over 63,558 requests.
