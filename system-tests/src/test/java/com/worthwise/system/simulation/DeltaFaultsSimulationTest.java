@@ -28,8 +28,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 @Execution(ExecutionMode.CONCURRENT)
 class DeltaFaultsSimulationTest {
     static LongStream listSeeds() {
-        long firstSeed = Long.getLong("simulation.first_seed", 1);
-        return LongStream.range(firstSeed, firstSeed + Long.getLong("simulation.seed_count", 6));
+        return SimulationSeeds.listSeeds(6);
     }
 
     @ParameterizedTest(name = "seed {0}")

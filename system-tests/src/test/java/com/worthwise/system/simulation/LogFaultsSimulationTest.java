@@ -42,8 +42,7 @@ class LogFaultsSimulationTest {
             FaultKind.OLD_DISK);
 
     static LongStream listSeeds() {
-        long firstSeed = Long.getLong("simulation.first_seed", 1);
-        return LongStream.range(firstSeed, firstSeed + Long.getLong("simulation.seed_count", 4));
+        return SimulationSeeds.listSeeds(4);
     }
 
     @ParameterizedTest(name = "seed {0}")

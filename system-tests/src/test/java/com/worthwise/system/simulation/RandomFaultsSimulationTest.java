@@ -31,8 +31,7 @@ class RandomFaultsSimulationTest {
             List.of("all=3", SimulatedCluster.SEPARATE_ROLES, "all=5", "log=4,text=3,metadata=3,vector=3,gateway=2");
 
     static LongStream listSeeds() {
-        long firstSeed = Long.getLong("simulation.first_seed", 1);
-        return LongStream.range(firstSeed, firstSeed + Long.getLong("simulation.seed_count", 24));
+        return SimulationSeeds.listSeeds(24);
     }
 
     @ParameterizedTest(name = "seed {0}")

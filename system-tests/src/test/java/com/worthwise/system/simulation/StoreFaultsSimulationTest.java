@@ -35,8 +35,7 @@ class StoreFaultsSimulationTest {
             "copy.max_bytes_per_second", "32KiB");
 
     static LongStream listSeeds() {
-        long firstSeed = Long.getLong("simulation.first_seed", 1);
-        return LongStream.range(firstSeed, firstSeed + Long.getLong("simulation.seed_count", 4));
+        return SimulationSeeds.listSeeds(4);
     }
 
     @ParameterizedTest(name = "seed {0}")
