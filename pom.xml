@@ -13,25 +13,25 @@
   </licenses>
 
   <modules>
-    <module>runtime</module>
-    <module>simulator</module>
-    <module>protocol</module>
-    <module>routing</module>
-    <module>consensus</module>
-    <module>log</module>
-    <module>control</module>
-    <module>embedder</module>
-    <module>store</module>
-    <module>index</module>
-    <module>vector</module>
-    <module>gateway</module>
-    <module>node</module>
-    <module>client</module>
-    <module>launcher</module>
-    <module>testkit</module>
-    <module>cli</module>
+    <module>server/runtime</module>
+    <module>server/protocol</module>
+    <module>server/routing</module>
+    <module>server/consensus</module>
+    <module>server/log</module>
+    <module>server/control</module>
+    <module>server/embedder</module>
+    <module>server/store</module>
+    <module>server/index</module>
+    <module>server/vector</module>
+    <module>server/gateway</module>
+    <module>server/node</module>
+    <module>clients/java</module>
+    <module>tools/launcher</module>
+    <module>tools/cli</module>
+    <module>testing/simulator</module>
+    <module>testing/testkit</module>
+    <module>testing/system-tests</module>
     <module>benchmarks</module>
-    <module>system-tests</module>
   </modules>
 
   <properties>
@@ -253,7 +253,7 @@
     <profile>
       <id>real-embedder</id>
       <modules>
-        <module>real-embedder-tests</module>
+        <module>testing/real-embedder-tests</module>
       </modules>
     </profile>
     <profile>

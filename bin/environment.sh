@@ -34,7 +34,7 @@ select_utf8_locale() {
 
 is_build_current() {
   [ -f "$root/target/lib/build-start" ] &&
-    [ -z "$(find "$root"/pom.xml "$root"/*/pom.xml "$root"/*/src/main "$root"/bin/node-jvm.options \
+    [ -z "$(find "$root"/pom.xml "$root"/*/*/pom.xml "$root"/*/*/src/main "$root"/bin/node-jvm.options \
       -newer "$root/target/lib/build-start" -print -quit)" ]
 }
 
@@ -48,15 +48,15 @@ build_if_needed() {
     if command -v flock >/dev/null; then flock 9; fi
     is_build_current && exit
     echo "Building Worthwise..." >&2
-    rm -rf target/lib.new cli/target/lib
+    rm -rf target/lib.new tools/cli/target/lib
     mkdir target/lib.new
     touch target/lib.new/build-start
-    if ! mvn -B -q -T 1C -pl cli -am -Dmaven.test.skip=true package >target/build.log 2>&1 </dev/null; then
+    if ! mvn -B -q -T 1C -pl tools/cli -am -Dmaven.test.skip=true package >target/build.log 2>&1 </dev/null; then
       tail -n 40 target/build.log >&2
       fail "the build failed; its output is in $root/target/build.log"
     fi
     # Running nodes keep the files that they have open, so the jars are replaced and never overwritten.
-    cp cli/target/lib/*.jar cli/target/worthwise-cli-*.jar target/lib.new/
+    cp tools/cli/target/lib/*.jar tools/cli/target/worthwise-cli-*.jar target/lib.new/
     rm -rf target/lib
     mv target/lib.new target/lib
   ) 9>"$root/target/build.lock"
