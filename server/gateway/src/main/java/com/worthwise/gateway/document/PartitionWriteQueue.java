@@ -2,7 +2,6 @@ package com.worthwise.gateway.document;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.gateway.metrics.GatewayMetrics;
-import com.worthwise.gateway.partition.FlushTrigger;
 import com.worthwise.gateway.partition.PartitionReader;
 import com.worthwise.protocol.LogMethods;
 import com.worthwise.protocol.message.GetPartitionRequest;
@@ -16,6 +15,7 @@ import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
+import com.worthwise.runtime.timing.LingerPolicy;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -57,7 +57,7 @@ final class PartitionWriteQueue {
     private final GatewayMetrics metrics;
     private final Duration timeout;
     private final BiConsumer<PendingWrite, RpcException> onFailure;
-    private final FlushTrigger trigger;
+    private final LingerPolicy trigger;
     private final EventLoop timer;
     private final PutThrottle throttle;
 
@@ -84,7 +84,8 @@ final class PartitionWriteQueue {
         reader = new PartitionReader(context);
         timer = context.environment().getTimer();
         throttle = new PutThrottle(context.environment().getClock());
-        trigger = new FlushTrigger(context.environment(), linger, this::flushQueue);
+        trigger = new LingerPolicy(
+                context.environment().getTimer(), context.environment().getClock(), linger, this::flushQueue);
     }
 
     /** See {@link PutThrottle#requireCapacity}. */

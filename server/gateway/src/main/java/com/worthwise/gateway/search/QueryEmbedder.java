@@ -5,11 +5,11 @@ import com.worthwise.embedder.Embedder;
 import com.worthwise.embedder.EmbeddingException;
 import com.worthwise.gateway.http.ApiException;
 import com.worthwise.gateway.http.ErrorCode;
-import com.worthwise.gateway.partition.FlushTrigger;
 import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.NodeEnvironment;
+import com.worthwise.runtime.timing.LingerPolicy;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -31,7 +31,7 @@ final class QueryEmbedder {
     private final Clock clock;
     private final EventLoop timer;
     private final CheckTimer checkTimer;
-    private final FlushTrigger trigger;
+    private final LingerPolicy trigger;
     private final Deque<Query> queue = new ArrayDeque<>();
     private int runningCallCount;
 
@@ -59,7 +59,7 @@ final class QueryEmbedder {
         clock = environment.getClock();
         this.embedder = embedder;
         timer = environment.getTimer();
-        trigger = new FlushTrigger(environment, linger, this::flushQueue);
+        trigger = new LingerPolicy(environment.getTimer(), environment.getClock(), linger, this::flushQueue);
     }
 
     CompletableFuture<float[]> embedQuery(ByteString text, long deadlineMillis) {
