@@ -24,7 +24,7 @@
   <build>
     <resources>
       <resource>
-        <directory>../bin</directory>
+        <directory>../../bin</directory>
         <targetPath>com/worthwise/launcher</targetPath>
         <includes>
           <include>node-jvm.options</include>
