@@ -2,6 +2,7 @@ package com.worthwise.consensus;
 
 import com.worthwise.consensus.message.Member;
 import com.worthwise.consensus.message.MembershipRecord;
+import com.worthwise.consensus.message.RaftEnvelope;
 import com.worthwise.runtime.EventLoop;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftRole;
@@ -9,7 +10,10 @@ import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.RaftState;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +34,7 @@ final class Elections {
     private final PeerContacts contacts;
     private final StickinessClock clock;
     private final Consumer<Runnable> taskRunner;
+    private final Map<Long, RaftEnvelope> votesByReplicaId = new TreeMap<>();
     private EventLoop.@Nullable ScheduledTask timer;
     private int lastTermWithLeader;
     private boolean campaignsAllowed = true;
@@ -86,6 +91,28 @@ final class Elections {
                     : drawRetryDelayMillis();
             scheduleCampaign(delayMillis);
         }
+    }
+
+    /** MicroRaft cannot discard a vote that it has counted, so it gets the granted votes only once they are a majority. */
+    void handleVoteResponse(RaftEnvelope response) {
+        if (!response.getVoteGranted()) {
+            node.handle(MicroRaftMessages.toMessage(response));
+            return;
+        }
+        List<Member> voters = context.getContent().getLatestMembership().getVotersList();
+        if (response.getTerm() != state.term() || !voters.contains(response.getSender())) {
+            return;
+        }
+        votesByReplicaId.values().removeIf(vote -> vote.getTerm() != state.term());
+        votesByReplicaId.put(response.getSender().getReplicaId(), response);
+        if (votesByReplicaId.size() + 1 > voters.size() / 2) {
+            votesByReplicaId.values().forEach(vote -> node.handle(MicroRaftMessages.toMessage(vote)));
+            votesByReplicaId.clear();
+        }
+    }
+
+    void discardVotes(LongPredicate replicaIds) {
+        votesByReplicaId.keySet().removeIf(replicaIds::test);
     }
 
     /** Restarts the timer after this replica asked for votes or granted one. */

@@ -65,14 +65,15 @@ final class MemberReports {
     }
 
     /**
-     * Returns the nodes whose report the restart rule still needs: the voters of the newest committed membership and of
+     * Returns the nodes whose report the restart rule still needs: the possible voters of the newest committed membership and of
      * all later ones. A replica without a log also needs its seeds, which can be newer than those, unless a leader has
      * answered.
      */
     List<String> listMissingAddresses() {
         Set<String> addresses = new LinkedHashSet<>();
         listCurrentMemberships()
-                .forEach(membership -> addresses.addAll(Memberships.listAddresses(membership.getVotersList())));
+                .forEach(membership ->
+                        addresses.addAll(Memberships.listAddresses(Memberships.listPossibleVoters(membership))));
         if (getReport(self.getAddress()).getLast().getIndex() == 0 && !hasLeader()) {
             addresses.addAll(seedAddresses);
         }

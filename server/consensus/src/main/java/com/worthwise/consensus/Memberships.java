@@ -45,6 +45,14 @@ final class Memberships {
                 .toList();
     }
 
+    /**
+     * Returns the members that can be part of a quorum without the knowledge of any voter but one. One of two voters can
+     * commit the promotion of a learner with that learner alone.
+     */
+    static List<Member> listPossibleVoters(MembershipRecord record) {
+        return record.getVotersCount() <= 2 ? listMembers(record) : record.getVotersList();
+    }
+
     static List<String> listAddresses(List<Member> members) {
         return members.stream().map(Member::getAddress).toList();
     }

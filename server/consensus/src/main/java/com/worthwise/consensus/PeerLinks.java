@@ -12,24 +12,38 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each replica draws a nonce for each peer and accepts only messages that echo it. It draws new nonces when it starts,
  * and a new one for a peer that is starting. An earlier incarnation has ended by then, so it never learns that nonce.
+ *
+ * <p>A starting replica asks its peers at different times. A response that it has forgotten must not form a quorum with
+ * one that a peer sends after its report. So that peer changes its generation, and a replica that sees the change draws
+ * all nonces again and discards the responses that it has counted.
  */
 final class PeerLinks {
     private static final class Link {
+        final Endpoint peer;
         long expectedNonce;
         long peerNonce;
+        long peerGeneration;
         RaftEnvelope.@Nullable Builder lastElectionRequest;
+
+        Link(Endpoint peer, long expectedNonce) {
+            this.peer = peer;
+            this.expectedNonce = expectedNonce;
+        }
     }
 
     private final ReplicaContext context;
     private final Map<Long, Link> linksByReplicaId = new HashMap<>();
+    private final Map<Long, Long> incarnationsByReplicaId = new HashMap<>();
+    private long generation;
 
     PeerLinks(ReplicaContext context) {
         this.context = context;
+        this.generation = drawToken();
     }
 
     /** Sends an append request at once, in parallel with the leader's fsync, and any other message after the fsync. */
     void sendEnvelope(Endpoint peer, RaftEnvelope.Builder builder) {
-        Link link = getLink(peer.replicaId());
+        Link link = getLink(peer);
         if (builder.hasPreVoteRequest() || builder.hasVoteRequest() || builder.hasTriggerElection()) {
             link.lastElectionRequest = builder;
         }
@@ -38,6 +52,7 @@ final class PeerLinks {
                 .setRecipientId(peer.replicaId())
                 .setRecipientNonce(link.peerNonce)
                 .setSenderNonce(link.expectedNonce)
+                .setGeneration(generation)
                 .build();
         Runnable send = () -> context.getTransport().send(peer.address(), ConsensusMethods.RAFT_MESSAGE, envelope);
         if (envelope.hasAppendRequest()) {
@@ -48,36 +63,69 @@ final class PeerLinks {
     }
 
     /**
+     * Call it before {@link #acceptEnvelope}. Returns true if the sender's generation has changed. The caller must then
+     * discard the acknowledgments and votes that it has counted.
+     */
+    boolean updateGeneration(RaftEnvelope envelope) {
+        Link link = getLink(MicroRaftModels.toEndpoint(envelope.getSender()));
+        if (link.peerGeneration == envelope.getGeneration()) {
+            return false;
+        }
+        link.peerGeneration = envelope.getGeneration();
+        linksByReplicaId.values().forEach(other -> other.expectedNonce = drawToken());
+        return true;
+    }
+
+    /**
      * Returns true if {@code envelope} has the right nonce or announces one. Otherwise it tells the sender the right one.
      */
     boolean acceptEnvelope(RaftEnvelope envelope) {
-        Endpoint sender = MicroRaftModels.toEndpoint(envelope.getSender());
-        Link link = getLink(sender.replicaId());
+        Link link = getLink(MicroRaftModels.toEndpoint(envelope.getSender()));
         if (envelope.getBodyCase() == RaftEnvelope.BodyCase.BODY_NOT_SET) {
             boolean changed = link.peerNonce != envelope.getSenderNonce();
             link.peerNonce = envelope.getSenderNonce();
-            if (changed && link.lastElectionRequest != null) {
-                sendEnvelope(sender, link.lastElectionRequest);
+            if (changed) {
+                resendElectionRequest(link);
             }
             return changed;
         }
         if (envelope.getRecipientNonce() != link.expectedNonce) {
-            sendEnvelope(sender, RaftEnvelope.newBuilder());
+            sendEnvelope(link.peer, RaftEnvelope.newBuilder());
             return false;
         }
         link.peerNonce = envelope.getSenderNonce();
         return true;
     }
 
-    void ignoreEarlierIncarnations(long replicaId) {
+    /** Call it before reporting to a replica that asks under the restart rule. */
+    void ignoreEarlierIncarnations(long replicaId, long incarnation) {
         linksByReplicaId.remove(replicaId);
+        Long previousIncarnation = incarnationsByReplicaId.put(replicaId, incarnation);
+        if (previousIncarnation == null || previousIncarnation != incarnation) {
+            generation = drawToken();
+        }
     }
 
-    private Link getLink(long replicaId) {
-        return linksByReplicaId.computeIfAbsent(replicaId, _ -> {
-            Link link = new Link();
-            link.expectedNonce = context.random().nextLong() | 1;
-            return link;
-        });
+    void resendElectionRequests() {
+        linksByReplicaId.values().forEach(this::resendElectionRequest);
+    }
+
+    void clearElectionRequests() {
+        linksByReplicaId.values().forEach(link -> link.lastElectionRequest = null);
+    }
+
+    private void resendElectionRequest(Link link) {
+        if (link.lastElectionRequest != null) {
+            sendEnvelope(link.peer, link.lastElectionRequest);
+        }
+    }
+
+    private Link getLink(Endpoint peer) {
+        return linksByReplicaId.computeIfAbsent(peer.replicaId(), _ -> new Link(peer, drawToken()));
+    }
+
+    /** Returns a random value other than 0. */
+    private long drawToken() {
+        return context.random().nextLong() | 1;
     }
 }

@@ -170,7 +170,8 @@ final class RaftEngine {
                 case APPEND_REQUEST -> handleAppendRequest(envelope);
                 case PRE_VOTE_REQUEST -> handlePreVoteRequest(envelope);
                 case PRE_VOTE_GRANTED -> handlePreVoteResponse(envelope);
-                case VOTE_REQUEST, VOTE_GRANTED -> node.handle(MicroRaftMessages.toMessage(envelope));
+                case VOTE_REQUEST -> node.handle(MicroRaftMessages.toMessage(envelope));
+                case VOTE_GRANTED -> elections.handleVoteResponse(envelope);
                 case TRIGGER_ELECTION -> {
                     if (elections.canCampaign()) {
                         node.handle(MicroRaftMessages.toMessage(envelope));
@@ -179,6 +180,25 @@ final class RaftEngine {
                 case BODY_NOT_SET -> replication.resendAppendRequest(MicroRaftModels.toEndpoint(envelope.getSender()));
             }
         });
+    }
+
+    /** Discards all acknowledgments and votes that are not part of a complete quorum yet, and asks for them again. */
+    void discardResponses() {
+        runTask(() -> {
+            elections.discardVotes(_ -> true);
+            replication.forgetProgress(_ -> true);
+            if (isLeader()) {
+                replication.resendAppendRequests();
+            } else {
+                links.resendElectionRequests();
+            }
+        });
+    }
+
+    /** Discards the acknowledgments and the vote of a replica that is starting. */
+    void discardResponsesOf(long replicaId) {
+        elections.discardVotes(id -> id == replicaId);
+        replication.forgetProgress(id -> id == replicaId);
     }
 
     void checkTimeout() {
@@ -314,6 +334,7 @@ final class RaftEngine {
             contacts.publishRole(new PeerContacts.Role(state.term(), isLeader(), leaderAddress, membership));
             if (!leaderAddress.isEmpty()) {
                 elections.recordLeaderKnown();
+                links.clearElectionRequests();
             }
         }
     }

@@ -122,9 +122,13 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
 
     void handleEnvelope(RaftEnvelope envelope) {
         boolean idleLearner = trusted && catchUp == null && content.isEmpty();
-        if (envelope.getRecipientId() != context.self().getReplicaId()
-                || (engine == null && !idleLearner)
-                || !links.acceptEnvelope(envelope)) {
+        if (envelope.getRecipientId() != context.self().getReplicaId() || (engine == null && !idleLearner)) {
+            return;
+        }
+        if (links.updateGeneration(envelope) && engine != null) {
+            engine.discardResponses();
+        }
+        if (!links.acceptEnvelope(envelope)) {
             return;
         }
         RaftEnvelope.AppendRequest append = envelope.getAppendRequest();
@@ -146,9 +150,9 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
     /** Completes {@code response} once what it reports is durable. */
     void answerReportRequest(ReportRequest request, CompletableFuture<ReplicaReport> response) {
         if (request.getStartingReplicaId() != 0) {
-            links.ignoreEarlierIncarnations(request.getStartingReplicaId());
+            links.ignoreEarlierIncarnations(request.getStartingReplicaId(), request.getIncarnation());
             if (engine != null) {
-                engine.replication.forgetProgress(request.getStartingReplicaId());
+                engine.discardResponsesOf(request.getStartingReplicaId());
             }
         }
         ReplicaReport report =

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -149,11 +150,15 @@ final class Replication {
         }
     }
 
-    /** Forgets what a starting replica had acknowledged. MicroRaft never lowers a match index by itself. */
-    void forgetProgress(long replicaId) {
+    void resendAppendRequests() {
+        listOtherMembers().forEach(member -> resendAppendRequest(MicroRaftModels.toEndpoint(member)));
+    }
+
+    /** Forgets what the replicas in {@code replicaIds} acknowledged. MicroRaft never lowers a match index by itself. */
+    void forgetProgress(LongPredicate replicaIds) {
         for (Member member : listOtherMembers()) {
             FollowerState follower = findFollower(MicroRaftModels.toEndpoint(member));
-            if (follower != null && member.getReplicaId() == replicaId) {
+            if (follower != null && replicaIds.test(member.getReplicaId())) {
                 follower.matchIndex(0);
                 follower.nextIndex(context.getContent().getLastIndex() + 1);
                 contacts.setReplicatedIndex(0);

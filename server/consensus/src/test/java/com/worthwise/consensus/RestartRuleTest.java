@@ -12,6 +12,8 @@ import com.google.protobuf.MessageLite;
 import com.worthwise.consensus.message.RaftEnvelope;
 import com.worthwise.consensus.message.ReplicaReport;
 import com.worthwise.consensus.message.ReportRequest;
+import com.worthwise.protocol.message.ChangeMembershipRequest.Action;
+import com.worthwise.protocol.message.Replica;
 import com.worthwise.runtime.rpc.RpcStatus;
 import com.worthwise.runtime.settings.Settings;
 import com.worthwise.simulator.SimulatedDisk;
@@ -137,6 +139,61 @@ final class RestartRuleTest {
         assertThat(proposal).as("a command that only the leader has").isNotDone();
         cluster.network.removeInterceptor();
         cluster.awaitConvergence(GROUP);
+    }
+
+    @Test
+    void doesNotCombineAForgottenAcknowledgmentWithALaterOne() {
+        cluster.moveLeadership(GROUP, B);
+        cluster.writeCommands(GROUP, 1);
+        cluster.awaitConvergence(GROUP);
+        SimulatedDisk oldDiskOfA = cluster.simulation.getDisk(A).createCopy();
+        SimulatedDisk oldDiskOfC = cluster.simulation.getDisk(C).createCopy();
+        cluster.setWalStalled(B, true);
+        cluster.network.blockLink(B, A);
+        cluster.proposeCommand(GROUP, B, 0);
+        cluster.runFor(30);
+
+        // C has acknowledged the command. It loses it, and A reports a log without it.
+        cluster.network.blockLink(C, B);
+        cluster.restartWithDisk(C, oldDiskOfC);
+        cluster.runFor(30);
+        cluster.network.healPartitions();
+        cluster.network.isolateMachine(C);
+        cluster.runFor(300);
+
+        // A has acknowledged it too. B loses it, since it never fsynced, and completes the reports of C.
+        cluster.network.healPartitions();
+        cluster.network.isolateMachine(A);
+        cluster.restartNode(B);
+        cluster.waitUntil("C serves", () -> cluster.isServing(GROUP, C));
+        cluster.restartWithDisk(A, oldDiskOfA);
+        cluster.network.healPartitions();
+
+        assertThat(cluster.awaitConvergence(GROUP)).hasSize(1);
+    }
+
+    @Test
+    void asksALearnerThatOneOfTwoVotersCanHavePromoted() {
+        cluster.removeMember(GROUP, C);
+        cluster.startNode(D);
+        Replica learner =
+                cluster.simulation.waitForResult(cluster.getReplicas(D).createLearner(GROUP, List.of(A, B)));
+        cluster.changeMembership(GROUP, Action.ADD_LEARNER, learner);
+        cluster.awaitConvergence(GROUP);
+        SimulatedDisk oldDisk = cluster.simulation.getDisk(A).createCopy();
+        cluster.network.isolateMachine(B);
+        cluster.changeMembership(GROUP, Action.PROMOTE_LEARNER, learner);
+        cluster.writeCommands(GROUP, 5);
+
+        cluster.network.healPartitions();
+        cluster.network.isolateMachine(D);
+        cluster.restartWithDisk(A, oldDisk);
+        cluster.runFor(5000);
+
+        assertThat(cluster.findLeader(GROUP)).isNull();
+        assertThat(cluster.getGroup(A).getStatus().waitReason()).contains(D);
+        cluster.network.healPartitions();
+        assertThat(cluster.awaitConvergence(GROUP)).hasSize(5);
     }
 
     @Test
