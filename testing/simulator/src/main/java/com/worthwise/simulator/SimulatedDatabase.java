@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
@@ -103,6 +104,17 @@ final class SimulatedDatabase implements Database {
     public void compactRange(Table table, byte[] startKey, byte[] endKey) {
         checkReadable();
         flush();
+    }
+
+    @Override
+    public CompletableFuture<Void> eraseObsoleteData() {
+        try {
+            checkReadable();
+            flush();
+            return CompletableFuture.allOf();
+        } catch (DiskException e) {
+            return CompletableFuture.failedFuture(e);
+        }
     }
 
     @Override

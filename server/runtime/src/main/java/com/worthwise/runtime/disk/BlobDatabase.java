@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
@@ -95,11 +96,7 @@ final class BlobDatabase implements Database {
 
     @Override
     public synchronized void write(WriteBatch batch) {
-        DiskException earlierFailure = failure;
-        if (earlierFailure != null) {
-            throw new DiskException(
-                    earlierFailure.getKind(), String.valueOf(earlierFailure.getMessage()), earlierFailure);
-        }
+        checkNotFailed();
         List<byte[]> values = new ArrayList<>();
         long byteCount = 0;
         for (WriteBatch.Mutation mutation : batch.getMutations()) {
@@ -143,11 +140,16 @@ final class BlobDatabase implements Database {
     @Override
     public void compactRange(Table table, byte[] startKey, byte[] endKey) {
         if (BlobReader.hasBlobs(table)) {
-            collectionPermit.acquireUninterruptibly();
-            budget.beginCollection();
-            beginCollection(MAX_GARBAGE_RATIO_AFTER_COMPACTION).run();
+            collectGarbage(MAX_GARBAGE_RATIO_AFTER_COMPACTION);
         }
         delegate.compactRange(table, startKey, endKey);
+    }
+
+    /** A reader that keeps a deleted blob file open also has a snapshot of the delegate, whose erasure waits for it. */
+    @Override
+    public CompletableFuture<Void> eraseObsoleteData() {
+        return CompletableFuture.runAsync(() -> collectGarbage(0), executor)
+                .thenCompose(_ -> delegate.eraseObsoleteData());
     }
 
     @Override
@@ -176,6 +178,21 @@ final class BlobDatabase implements Database {
         }
         collectionPermit.acquireUninterruptibly();
         collectionPermit.release();
+    }
+
+    private void collectGarbage(double maxGarbageRatio) {
+        collectionPermit.acquireUninterruptibly();
+        budget.beginCollection();
+        beginCollection(maxGarbageRatio).run();
+        checkNotFailed();
+    }
+
+    private void checkNotFailed() {
+        DiskException earlierFailure = failure;
+        if (earlierFailure != null) {
+            throw new DiskException(
+                    earlierFailure.getKind(), String.valueOf(earlierFailure.getMessage()), earlierFailure);
+        }
     }
 
     private static WriteBatch replaceValues(WriteBatch batch, Iterator<BlobReference> references) {

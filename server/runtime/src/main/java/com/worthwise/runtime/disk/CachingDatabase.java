@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReentrantLock;
@@ -170,6 +171,11 @@ final class CachingDatabase implements Database {
     @Override
     public void compactRange(Table table, byte[] startKey, byte[] endKey) {
         getDrainedDelegate().compactRange(table, startKey, endKey);
+    }
+
+    @Override
+    public CompletableFuture<Void> eraseObsoleteData() {
+        return CompletableFuture.runAsync(this::drainBuffer, executor).thenCompose(_ -> delegate.eraseObsoleteData());
     }
 
     @Override

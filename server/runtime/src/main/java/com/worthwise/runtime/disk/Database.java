@@ -1,5 +1,6 @@
 package com.worthwise.runtime.disk;
 
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,13 @@ public interface Database extends DatabaseReader, AutoCloseable {
 
     /** Blocks while the range is compacted, which releases the space of deleted rows. Empty keys are unbounded. */
     void compactRange(Table table, byte[] startKey, byte[] endKey);
+
+    /**
+     * Flushes and rewrites the database in the background. The result completes, on any thread, once none of its files
+     * holds a key or value that was deleted or replaced before this call. That includes waiting until the snapshots and
+     * cursors that can read them are closed. A checkpoint is a separate database, and is not affected.
+     */
+    CompletableFuture<Void> eraseObsoleteData();
 
     /** Returns the approximate bytes of the range, blob files excluded. An empty {@code endKey} is unbounded. */
     long estimateRangeBytes(Table table, byte[] startKey, byte[] endKey);

@@ -38,7 +38,7 @@ public final class LocalDisk implements Disk {
     private static final long WRITE_BACK_BYTES = 4 << 20;
     private static final long MIN_BLOB_FILE_BYTES = 4 << 20;
     private static final long MIN_COLLECTION_INTERVAL_BYTES = 24 << 20;
-    private static final Executor EXECUTOR = Executors.newCachedThreadPool(Thread.ofPlatform()
+    static final Executor EXECUTOR = Executors.newCachedThreadPool(Thread.ofPlatform()
             .name("disk-", 1)
             .daemon()
             .uncaughtExceptionHandler(

@@ -11,12 +11,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractEventListener;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
 import org.rocksdb.DBOptions;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.Range;
@@ -31,7 +33,7 @@ import org.rocksdb.TableFileCreationReason;
 
 /** A RocksDB database with one column family for each table. The default column family holds the format version. */
 final class RocksDatabase implements Database {
-    private static final Table FORMAT_TABLE = new Table("default", Table.Layout.SMALL_VALUES);
+    static final Table FORMAT_TABLE = new Table("default", Table.Layout.SMALL_VALUES);
     private static final byte[] FORMAT_KEY = "format_version".getBytes(StandardCharsets.UTF_8);
     private static final byte[] NO_KEY = {};
     // IDs are UTF-8, which has no byte 0xFF, so every key is below this one.
@@ -46,6 +48,7 @@ final class RocksDatabase implements Database {
     private final RocksResources resources;
     private final RocksHandle handle;
     private final RocksReader reader;
+    private final RocksEraser eraser;
     private final Map<String, Integer> familyIds = new HashMap<>();
 
     private static final class FlushListener extends AbstractEventListener {
@@ -70,6 +73,7 @@ final class RocksDatabase implements Database {
         this.resources = resources;
         this.handle = handle;
         reader = new RocksReader(handle, resources.readOptions, null);
+        eraser = new RocksEraser(this, handle, tables);
         for (Table table : tables) {
             familyIds.put(table.name(), handle.getFamily(table).getID());
         }
@@ -181,15 +185,24 @@ final class RocksDatabase implements Database {
     @Override
     public synchronized void compactRange(Table table, byte[] startKey, byte[] endKey) {
         flush();
+        compactFiles(table, startKey, endKey, BottommostLevelCompaction.kForceOptimized);
+    }
+
+    void compactFiles(Table table, byte[] startKey, byte[] endKey, BottommostLevelCompaction lastLevelMode) {
         handle.runGuarded(database -> {
             ColumnFamilyHandle family = handle.getFamily(table);
             try (CompactRangeOptions options = new CompactRangeOptions()
                     .setExclusiveManualCompaction(false)
-                    .setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForceOptimized)) {
+                    .setBottommostLevelCompaction(lastLevelMode)) {
                 database.compactRange(
                         family, startKey.length == 0 ? null : startKey, endKey.length == 0 ? null : endKey, options);
             }
         });
+    }
+
+    @Override
+    public CompletableFuture<Void> eraseObsoleteData() {
+        return CompletableFuture.runAsync(eraser::eraseObsoleteRows, LocalDisk.EXECUTOR);
     }
 
     @Override

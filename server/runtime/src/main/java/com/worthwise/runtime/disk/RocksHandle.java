@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractEventListener;
@@ -17,7 +18,10 @@ import org.rocksdb.Status;
 
 /** Guards the native objects of one database: using one after it was freed would crash the process. */
 final class RocksHandle {
-    private final Path directory;
+    private static final long POLL_INTERVAL_NANOS = 10_000_000;
+
+    final Path directory;
+
     private final RocksDB database;
     private final Map<String, ColumnFamilyHandle> families;
     private final List<AbstractEventListener> listeners;
@@ -111,6 +115,19 @@ final class RocksHandle {
             }
         } finally {
             sharedLock.unlock();
+        }
+    }
+
+    /** Blocks until the cursors and snapshots that are open now are closed. */
+    void awaitOpenDependents() {
+        List<Dependent> openDependents = List.copyOf(dependents);
+        waitUntil(_ -> openDependents.stream().noneMatch(dependents::contains));
+    }
+
+    /** Polls {@code condition}, and fails with {@code CLOSED} if the database is closed first. */
+    void waitUntil(Operation<Boolean> condition) {
+        while (!callGuarded(condition)) {
+            LockSupport.parkNanos(POLL_INTERVAL_NANOS);
         }
     }
 

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Properties;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
@@ -54,7 +55,7 @@ final class RocksResources {
         Env.getDefault()
                 .setBackgroundThreads(threadCount, Priority.LOW)
                 .setBackgroundThreads(threadCount, Priority.HIGH);
-        databaseOptions = new DBOptions()
+        databaseOptions = createManifestOptions()
                 .setCreateIfMissing(true)
                 .setCreateMissingColumnFamilies(true)
                 .setAtomicFlush(true)
@@ -70,7 +71,6 @@ final class RocksResources {
                 .setMaxFileOpeningThreads(2)
                 .setBytesPerSync(MIB)
                 .setAllowFAllocate(false)
-                .setMaxManifestFileSize(4 * MIB)
                 .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
                 .setMaxLogFileSize(MIB)
                 .setKeepLogFileNum(2)
@@ -85,6 +85,17 @@ final class RocksResources {
 
     ColumnFamilyOptions getTableOptions(Table.Layout layout) {
         return Objects.requireNonNull(tableOptions.get(layout));
+    }
+
+    /**
+     * A manifest has the first and last key of every file that it ever listed. With these options each flush or
+     * compaction starts a new manifest, which lists only the files before and after that change.
+     */
+    private static DBOptions createManifestOptions() {
+        Properties properties = new Properties();
+        properties.setProperty("max_manifest_file_size", "1");
+        properties.setProperty("max_manifest_space_amp_pct", "0");
+        return Objects.requireNonNull(DBOptions.getDBOptionsFromProps(properties));
     }
 
     /**
