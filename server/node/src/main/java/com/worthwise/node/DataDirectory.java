@@ -1,13 +1,13 @@
 package com.worthwise.node;
 
 import com.worthwise.runtime.disk.DiskException;
+import com.worthwise.runtime.disk.DurableFiles;
 import com.worthwise.runtime.disk.LocalDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -23,7 +23,7 @@ final class DataDirectory {
     /** Creates {@code directory}, readable by its owner only, if it is missing. The caller must retain the lock. */
     static FileLock lockDirectory(Path directory) {
         try {
-            Files.createDirectories(
+            DurableFiles.createDirectories(
                     directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
             FileChannel channel =
                     FileChannel.open(directory.resolve(LOCK_PATH), StandardOpenOption.CREATE, StandardOpenOption.WRITE);

@@ -1,5 +1,6 @@
 package com.worthwise.runtime;
 
+import com.worthwise.runtime.disk.DurableFiles;
 import com.worthwise.runtime.settings.Settings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -7,7 +8,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.util.HexFormat;
@@ -30,6 +30,9 @@ public final class ClusterSecret {
         try {
             if (!Files.exists(file)) {
                 createSecretFile(file.toAbsolutePath());
+            }
+            if (Files.isRegularFile(file)) {
+                DurableFiles.syncWithAncestors(file);
             }
             String secret = Files.readString(file).replace("\uFEFF", "").strip();
             if (secret.length() < SECRET_BYTES) {
@@ -77,14 +80,10 @@ public final class ClusterSecret {
     private static void createSecretFile(Path file) throws IOException {
         byte[] secret = new byte[SECRET_BYTES];
         new SecureRandom().nextBytes(secret);
-        Path temporaryFile = Files.createTempFile(Files.createDirectories(file.resolveSibling(".")), "secret", null);
         try {
-            Files.writeString(temporaryFile, HexFormat.of().formatHex(secret) + "\n", StandardOpenOption.SYNC);
-            Files.createLink(file, temporaryFile);
+            DurableFiles.createFile(file, HexFormat.of().formatHex(secret) + "\n");
         } catch (FileAlreadyExistsException _) {
             // Another node on this machine created it first.
-        } finally {
-            Files.delete(temporaryFile);
         }
     }
 }

@@ -1,12 +1,11 @@
 package com.worthwise.launcher;
 
 import com.worthwise.client.Json;
+import com.worthwise.runtime.disk.DurableFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Comparator;
 import java.util.function.Supplier;
@@ -36,11 +35,7 @@ public final class StateFiles {
     /** Replaces {@code file} with one of mode 600. */
     static void writeText(Path file, String text) {
         try {
-            Path directory = Files.createDirectories(file.toAbsolutePath().getParent());
-            Path temporaryFile = Files.createTempFile(directory, ".write-", ".tmp");
-            Files.writeString(
-                    temporaryFile, text, StandardCharsets.UTF_8, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
-            Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+            DurableFiles.replaceFile(file, text, "rw-------");
         } catch (IOException e) {
             throw new LaunchException("cannot write " + file, e);
         }

@@ -2,12 +2,12 @@ package com.worthwise.cli.cluster;
 
 import com.worthwise.cli.terminal.CommandException;
 import com.worthwise.runtime.RuntimeSettings;
+import com.worthwise.runtime.disk.DurableFiles;
 import java.io.IOException;
+import java.io.StringWriter;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
@@ -157,13 +157,11 @@ final class CertificateAuthority {
         }
     }
 
-    /** A temporary file has mode 600, so a key is never readable by others. */
     private static void writePem(Path file, Object value, String permissions) throws IOException {
-        Path temporaryFile = Files.createTempFile(file.resolveSibling("."), ".write-", ".tmp");
-        try (JcaPEMWriter writer = new JcaPEMWriter(Files.newBufferedWriter(temporaryFile))) {
+        StringWriter text = new StringWriter();
+        try (JcaPEMWriter writer = new JcaPEMWriter(text)) {
             writer.writeObject(value);
         }
-        Files.setPosixFilePermissions(temporaryFile, PosixFilePermissions.fromString(permissions));
-        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        DurableFiles.replaceFile(file, text.toString(), permissions);
     }
 }
