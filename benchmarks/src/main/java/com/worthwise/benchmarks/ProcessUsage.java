@@ -43,7 +43,7 @@ final class ProcessUsage {
         for (Server server : servers) {
             diskBytes += sumFileSizes(server.dataDirectory(), logDirectoryName);
         }
-        return new ResourceUsage(cpuSeconds, null, embeddedChunkCount, 0, diskBytes, 0);
+        return new ResourceUsage(cpuSeconds, null, embeddedChunkCount, 0, diskBytes, 0, Map.of());
     }
 
     /** Reads again if a child exited meanwhile, because its time would count twice or not at all. */

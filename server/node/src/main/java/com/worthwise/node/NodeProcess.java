@@ -65,6 +65,7 @@ public final class NodeProcess {
         }
         Node node = new Node(environment, descriptor, options.seedAddresses(), secret.deriveAdministratorKey(settings));
         ProcessMetrics.registerMeters(environment, node);
+        DiskIoMetrics.registerMeters(environment.getMeterRegistry(), options.dataDirectory());
         NodeServer server = environment.startServer(
                 Addresses.resolveAddress(options.listenAddress()), new NodeEndpoints(environment, node));
         node.start();

@@ -59,6 +59,7 @@ public final class ProcessEnvironment implements NodeEnvironment {
         serverTls = TlsContexts.createNodeServerContext(settings);
         transport =
                 new NettyTransport(address, networkThreads, nodeSecret, TlsContexts.createNodeClientContext(settings));
+        transport.registerMeters(meterRegistry);
         disk = new LocalDisk(dataDirectory, settings.get(RuntimeSettings.STORAGE_MEMORY));
     }
 

@@ -26,6 +26,7 @@ import java.nio.charset.StandardCharsets;
 public record Frame(Type type, int code, long callId, byte[] payload) {
     public static final int HEADER_BYTES = 15;
 
+    private static final int TYPE_OFFSET = 4;
     private static final int CALL_ID_OFFSET = 7;
     private static final int MAX_FAILURE_MESSAGE_LENGTH = 2000;
     private static final Type[] TYPES = Type.values();
@@ -73,6 +74,14 @@ public record Frame(Type type, int code, long callId, byte[] payload) {
             throw new UncheckedIOException("cannot serialize a message of method " + code, e);
         }
         return buffer.writerIndex(HEADER_BYTES + payloadBytes);
+    }
+
+    /** Returns the method ID of a request or response, and 0 for a frame of another type. */
+    static int getMethodId(ByteBuf encodedFrame) {
+        return switch (TYPES[encodedFrame.getByte(TYPE_OFFSET)]) {
+            case REQUEST, ONE_WAY, RESPONSE -> encodedFrame.getUnsignedShort(TYPE_OFFSET + 1);
+            default -> 0;
+        };
     }
 
     static void setCallId(ByteBuf encodedFrame, long callId) {

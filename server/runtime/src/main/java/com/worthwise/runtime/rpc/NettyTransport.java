@@ -4,6 +4,7 @@ import com.google.protobuf.MessageLite;
 import com.worthwise.runtime.ClusterSecret;
 import com.worthwise.runtime.network.Addresses;
 import com.worthwise.runtime.network.NetworkThreads;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
@@ -47,6 +48,7 @@ public final class NettyTransport implements Transport {
     private final Map<String, String> loggedFailuresByAddress = new ConcurrentHashMap<>();
     private final List<Consumer<String>> disconnectListeners = new CopyOnWriteArrayList<>();
     private final ChannelGroup inboundChannels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
+    private final TrafficMeters meters = new TrafficMeters();
     private volatile boolean draining;
 
     private record ConnectionKey(String address, int methodBlock) {}
@@ -88,11 +90,16 @@ public final class NettyTransport implements Transport {
         disconnectListeners.add(listener);
     }
 
+    public void registerMeters(MeterRegistry registry) {
+        meters.bindTo(registry);
+    }
+
     /** Makes {@code pipeline} serve an inbound connection from another node. */
     public void addServerHandlers(ChannelPipeline pipeline) {
         FrameDecoder decoder = new FrameDecoder(Handshake.MAX_PAYLOAD_BYTES);
         pipeline.channel().config().setWriteBufferWaterMark(RESPONSE_QUEUE_BYTES);
         pipeline.addLast(
+                meters.createHandler(),
                 createFlushConsolidator(),
                 decoder,
                 new ServerConnection(handlers, createHandshake(), decoder, this::findDedicatedLoop));
@@ -141,7 +148,11 @@ public final class NettyTransport implements Transport {
                             .addLast(clientTls.newHandler(channel.alloc(), peer.getHostString(), peer.getPort()));
                 }
                 channel.pipeline()
-                        .addLast(createFlushConsolidator(), new FrameDecoder(MAX_MESSAGE_BYTES), responseHandler);
+                        .addLast(
+                                meters.createHandler(),
+                                createFlushConsolidator(),
+                                new FrameDecoder(MAX_MESSAGE_BYTES),
+                                responseHandler);
             }
         });
     }

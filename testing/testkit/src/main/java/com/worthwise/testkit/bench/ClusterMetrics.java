@@ -12,9 +12,12 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalDouble;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -70,7 +73,22 @@ final class ClusterMetrics implements AutoCloseable {
                         .sum(),
                 nodes.stream().mapToLong(node -> node.residentBytes).sum(),
                 nodes.stream().mapToLong(node -> node.diskBytes).sum(),
-                (int) nodes.stream().filter(node -> !node.isReachable).count());
+                (int) nodes.stream().filter(node -> !node.isReachable).count(),
+                sumIoCounts(nodes));
+    }
+
+    /** Nodes on one machine that report the reads of the same device or cgroup count them once. */
+    private static Map<IoCounter, Double> sumIoCounts(List<ProcessMetrics> nodes) {
+        Map<IoCounter, Double> counts = new EnumMap<>(IoCounter.class);
+        Set<String> readSources = new HashSet<>();
+        for (ProcessMetrics node : nodes) {
+            node.ioCounters.forEach((counter, value) -> {
+                if (counter != IoCounter.DISK_READS || readSources.add(node.readSource)) {
+                    counts.merge(counter, value.total, Double::sum);
+                }
+            });
+        }
+        return counts;
     }
 
     @Override
@@ -116,6 +134,8 @@ final class ClusterMetrics implements AutoCloseable {
         private final HttpClient client;
         private final RestartingCounter cpuSeconds = new RestartingCounter();
         private final RestartingCounter embeddedChunks = new RestartingCounter();
+        private final Map<IoCounter, RestartingCounter> ioCounters = new EnumMap<>(IoCounter.class);
+        private String readSource = "";
         private long residentBytes;
         private long diskBytes;
         private boolean isReachable;
@@ -143,9 +163,28 @@ final class ClusterMetrics implements AutoCloseable {
             if (!embedders.contains(this)) {
                 residentBytes = (long) requireValue(text, RESIDENT_BYTES);
                 diskBytes = (long) requireValue(text, DISK_BYTES);
+                parseIoCounters(text);
                 if (roles.equals(ALL_ROLES) || roles.contains("vector")) {
                     embeddedChunks.updateValue(requireValue(text, EMBEDDED_CHUNKS));
                 }
+            }
+        }
+
+        private void parseIoCounters(String text) {
+            for (IoCounter counter : IoCounter.values()) {
+                double sum = 0;
+                for (String line : text.lines()
+                        .filter(line -> line.startsWith(counter.metricName))
+                        .toList()) {
+                    int valueIndex = line.lastIndexOf(' ');
+                    sum += Double.parseDouble(line.substring(valueIndex));
+                    if (counter == IoCounter.DISK_READS) {
+                        readSource = origin.getHost() + line.substring(0, valueIndex);
+                    }
+                }
+                ioCounters
+                        .computeIfAbsent(counter, _ -> new RestartingCounter())
+                        .updateValue(sum);
             }
         }
 

@@ -5,7 +5,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The resources of all server processes. CPU times and the embedded chunk count are cumulative.
+ * The resources of all server processes. CPU times, the embedded chunk count and {@code ioCounts} are cumulative.
  *
  * @param cpuSecondsByRole by the roles of a process, joined by {@code +}, or {@code all}
  * @param embedderCpuSeconds null if the embedder's address is unknown
@@ -17,7 +17,8 @@ public record ResourceUsage(
         long embeddedChunkCount,
         long residentBytes,
         long diskBytes,
-        int unreachableNodeCount) {
+        int unreachableNodeCount,
+        Map<IoCounter, Double> ioCounts) {
     double sumCpuSeconds() {
         return cpuSecondsByRole.values().stream()
                 .mapToDouble(Double::doubleValue)
@@ -28,6 +29,8 @@ public record ResourceUsage(
     ResourceUsage subtractUsage(ResourceUsage earlier) {
         Map<String, Double> cpuSeconds = new TreeMap<>(cpuSecondsByRole);
         earlier.cpuSecondsByRole.forEach((role, seconds) -> cpuSeconds.merge(role, -seconds, Double::sum));
+        Map<IoCounter, Double> counts = new TreeMap<>(ioCounts);
+        earlier.ioCounts.forEach((counter, count) -> counts.merge(counter, -count, Double::sum));
         return new ResourceUsage(
                 cpuSeconds,
                 embedderCpuSeconds == null || earlier.embedderCpuSeconds == null
@@ -36,6 +39,7 @@ public record ResourceUsage(
                 embeddedChunkCount - earlier.embeddedChunkCount,
                 residentBytes,
                 diskBytes,
-                Math.max(unreachableNodeCount, earlier.unreachableNodeCount));
+                Math.max(unreachableNodeCount, earlier.unreachableNodeCount),
+                counts);
     }
 }

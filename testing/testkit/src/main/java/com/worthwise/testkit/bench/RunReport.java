@@ -96,6 +96,11 @@ public record RunReport(
                             "resident_bytes_per_chunk",
                             (double) server.measured().residentBytes() / chunkCount)
                     .addCount("live_chunk_count", chunkCount);
+            double editCount = editRate * server.measuredSeconds();
+            server.measured()
+                    .ioCounts()
+                    .forEach((counter, count) ->
+                            figures.addValue(counter.figureName, count / counter.figureDivisor / editCount));
         }
         figures.addValue("server_cores", cores);
         server.measured()

@@ -56,7 +56,7 @@ final class FaultReportTest {
 
     private RunReport createReport(InjectedFault... faults) {
         IntStream.range(0, 300).forEach(window -> recorder.addToWindow(Series.SEARCHES, window, 1000));
-        ResourceUsage usage = new ResourceUsage(Map.of("all", 1.0), null, 0, 1, 1, 0);
+        ResourceUsage usage = new ResourceUsage(Map.of("all", 1.0), null, 0, 1, 1, 0, Map.of());
         return RunReport.fromMeasurements(
                 recorder.createMeasurements(START_MILLIS, List.of(faults), new ServerUsage(usage, 30, usage)), true);
     }

@@ -109,7 +109,7 @@ final class InMemorySystem implements SystemUnderTest {
 
     @Override
     public synchronized ResourceUsage readUsage() {
-        return new ResourceUsage(Map.of("all", version / 1000.0), null, embeddedChunkCount, 1, 1, 0);
+        return new ResourceUsage(Map.of("all", version / 1000.0), null, embeddedChunkCount, 1, 1, 0, Map.of());
     }
 
     @Override

@@ -1,0 +1,64 @@
+package com.worthwise.runtime.rpc;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
+import io.netty.util.collection.IntObjectHashMap;
+
+/** Counts the frames, bytes and socket writes that a node sends to other nodes. */
+final class TrafficMeters {
+    private final CompositeMeterRegistry registry = new CompositeMeterRegistry();
+    private final Counter socketWrites = Counter.builder("worthwise.rpc.socket.writes")
+            .description("Flushes of one or more frames to another node")
+            .register(registry);
+
+    private record MethodCounters(Counter frames, Counter bytes) {}
+
+    void bindTo(MeterRegistry target) {
+        registry.add(target);
+    }
+
+    /** Returns the handler for one channel. It must be nearer to the socket than the consolidation of flushes. */
+    ChannelHandler createHandler() {
+        return new ChannelOutboundHandlerAdapter() {
+            private final IntObjectHashMap<MethodCounters> countersByMethodId = new IntObjectHashMap<>();
+
+            @Override
+            public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+                ByteBuf frame = (ByteBuf) message;
+                int methodId = Frame.getMethodId(frame);
+                MethodCounters counters = countersByMethodId.get(methodId);
+                if (counters == null) {
+                    counters = registerCounters(Integer.toString(methodId));
+                    countersByMethodId.put(methodId, counters);
+                }
+                counters.frames.increment();
+                counters.bytes.increment(frame.readableBytes());
+                context.write(message, promise);
+            }
+
+            @Override
+            public void flush(ChannelHandlerContext context) {
+                socketWrites.increment();
+                context.flush();
+            }
+        };
+    }
+
+    private MethodCounters registerCounters(String methodId) {
+        return new MethodCounters(
+                Counter.builder("worthwise.rpc.sent.frames")
+                        .description("Requests and responses sent to other nodes; method 0 is failures and handshakes")
+                        .tag("method", methodId)
+                        .register(registry),
+                Counter.builder("worthwise.rpc.sent")
+                        .baseUnit("bytes")
+                        .tag("method", methodId)
+                        .register(registry));
+    }
+}

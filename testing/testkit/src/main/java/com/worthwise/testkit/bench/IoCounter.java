@@ -1,0 +1,21 @@
+package com.worthwise.testkit.bench;
+
+/** A count of the nodes' disk or network work, which a report gives for one edit. */
+public enum IoCounter {
+    DISK_READS("worthwise_disk_reads_total", "disk_reads_per_edit", 1),
+    DISK_READ_BYTES("worthwise_disk_read_bytes_total", "disk_kb_read_per_edit", 1000),
+    DISK_WRITE_BYTES("worthwise_disk_write_bytes_total", "disk_kb_written_per_edit", 1000),
+    RPC_FRAMES("worthwise_rpc_sent_frames_total", "rpc_frames_per_edit", 1),
+    RPC_BYTES("worthwise_rpc_sent_bytes_total", "rpc_kb_per_edit", 1000),
+    SOCKET_WRITES("worthwise_rpc_socket_writes_total", "socket_writes_per_edit", 1);
+
+    final String metricName;
+    final String figureName;
+    final int figureDivisor;
+
+    IoCounter(String metricName, String figureName, int figureDivisor) {
+        this.metricName = metricName;
+        this.figureName = figureName;
+        this.figureDivisor = figureDivisor;
+    }
+}
