@@ -98,9 +98,10 @@ export class Actor {
     const source_version = random.nextChance(80)
       ? ++hint.sourceVersion
       : Math.max(0, hint.sourceVersion - random.nextInteger(2));
+    // The checks model one source version for a document, and a delayed put can set `readers` alone.
     const operation: Operation = random.nextChance(12)
       ? { op: "delete", ...key, source_version }
-      : { ...this.generator.createPut(key, this.generator.editText(hint.text)), source_version };
+      : { ...this.generator.createPut(key, this.generator.editText(hint.text)), readers: undefined, source_version };
     for (let attemptCount = 0; attemptCount < 3; attemptCount++) {
       const { status } = await this.client.sendRequest("write", operation);
       if (!isIndeterminate(status) && random.nextChance(60)) return;

@@ -101,10 +101,23 @@ final class RouteTable {
         WriteApi api = new WriteApi(writer);
         Group puts = new Group(ApiKey.Scope.WRITE, putPool);
         Group updates = new Group(ApiKey.Scope.WRITE, updatePool);
-        puts.addRoute("put_document", "PUT", DOCUMENT, api::putDocument, ApiRequest.IF_MATCH);
-        updates.addRoute("patch_document", "PATCH", DOCUMENT, api::patchDocument, ApiRequest.IF_MATCH);
+        puts.addRoute(
+                "put_document", "PUT", DOCUMENT, api::putDocument, ApiRequest.IF_MATCH, WriteApi.IF_DELETED_VERSION);
         updates.addRoute(
-                "delete_document", "DELETE", DOCUMENT, api::deleteDocument, ApiRequest.IF_MATCH, "source_version");
+                "patch_document",
+                "PATCH",
+                DOCUMENT,
+                api::patchDocument,
+                ApiRequest.IF_MATCH,
+                WriteApi.IF_DELETED_VERSION);
+        updates.addRoute(
+                "delete_document",
+                "DELETE",
+                DOCUMENT,
+                api::deleteDocument,
+                ApiRequest.IF_MATCH,
+                WriteApi.IF_DELETED_VERSION,
+                "source_version");
         updates.addRoute("put_workspace", "PUT", WORKSPACE, api::putWorkspace, ApiRequest.IF_MATCH);
         updates.addRoute("delete_workspace", "DELETE", WORKSPACE, api::deleteWorkspace);
         puts.addRouteWithPermissions("batch", "POST", "/v1/batch", new BatchApi(writer, metrics)::writeBatch);

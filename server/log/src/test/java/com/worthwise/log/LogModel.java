@@ -7,12 +7,13 @@ import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.DocumentHeader;
 import com.worthwise.protocol.message.KeyRange;
-import com.worthwise.protocol.message.PatchDocument;
+import com.worthwise.protocol.message.PutDocument;
 import com.worthwise.protocol.message.WorkspaceState;
 import com.worthwise.protocol.message.WriteOperation;
 import com.worthwise.protocol.message.WriteResult;
 import com.worthwise.protocol.message.WriteResult.Outcome;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,9 +37,22 @@ final class LogModel {
 
     private static final class Document {
         Change live;
-        List<String> readers = List.of("*");
-        WriteOperation sourceOperation;
-        long sourceResultVersion;
+        final Map<String, WriteOperation> writesByField = new HashMap<>();
+        final Map<String, Source> sourcesByField = new HashMap<>();
+
+        Source getSource(String field) {
+            return sourcesByField.getOrDefault(field, Source.NONE);
+        }
+
+        Source getHighestSource() {
+            return sourcesByField.values().stream()
+                    .max(Comparator.comparingLong(Source::sourceVersion))
+                    .orElse(Source.NONE);
+        }
+    }
+
+    private record Source(long sourceVersion, ByteString digest, long resultVersion) {
+        static final Source NONE = new Source(-1, ByteString.EMPTY, 0);
     }
 
     /** Removes the fields that the model does not predict. */
@@ -83,7 +97,7 @@ final class LogModel {
     /** Returns the highest source version of a document, or -1. */
     long getSourceVersion(ByteString key) {
         Document document = getWorkspace(key).documents.get(key);
-        return document == null || document.sourceOperation == null ? -1 : document.sourceOperation.getSourceVersion();
+        return document == null ? -1 : document.getHighestSource().sourceVersion();
     }
 
     WorkspaceState getWorkspaceState(ByteString workspaceKey) {
@@ -115,14 +129,21 @@ final class LogModel {
 
     private WriteResult applyToDocument(WriteOperation operation, Workspace workspace) {
         Document document = workspace.documents.computeIfAbsent(operation.getKey(), _ -> new Document());
-        long sourceVersion = getSourceVersion(operation.getKey());
-        if (operation.hasSourceVersion() && operation.getSourceVersion() < sourceVersion) {
-            return createResult(Outcome.STALE_SOURCE_VERSION, 0);
-        }
-        if (operation.hasSourceVersion() && operation.getSourceVersion() == sourceVersion) {
-            return operation.getOperationDigest().equals(document.sourceOperation.getOperationDigest())
-                    ? createResult(Outcome.APPLIED, document.sourceResultVersion)
-                    : createResult(Outcome.SOURCE_VERSION_CONFLICT, 0);
+        List<String> fields = listFields(operation);
+        if (operation.hasSourceVersion()) {
+            long sourceVersion = operation.getSourceVersion();
+            for (Source source : document.sourcesByField.values()) {
+                if (source.sourceVersion() == sourceVersion
+                        && sourceVersion >= document.getSource("text").sourceVersion()) {
+                    return operation.getOperationDigest().equals(source.digest())
+                            ? createResult(Outcome.APPLIED, source.resultVersion())
+                            : createResult(Outcome.SOURCE_VERSION_CONFLICT, 0);
+                }
+            }
+            fields.removeIf(field -> document.getSource(field).sourceVersion() >= sourceVersion);
+            if (fields.isEmpty() && sourceVersion < getSourceVersion(operation.getKey())) {
+                return createResult(Outcome.STALE_SOURCE_VERSION, 0);
+            }
         }
         if (operation.hasIfVersion()
                 && (document.live == null || document.live.getVersion() != operation.getIfVersion())) {
@@ -131,45 +152,64 @@ final class LogModel {
         if (operation.hasPatch() && document.live == null) {
             return createResult(Outcome.NOT_FOUND, 0);
         }
+        if (operation.hasSourceVersion() && fields.isEmpty()) {
+            return createResult(Outcome.APPLIED, document.live.getVersion());
+        }
         assignVersion(workspace);
-        if (operation.hasSourceVersion()) {
-            document.sourceOperation = operation;
-            document.sourceResultVersion = lastVersion;
+        Source source = operation.hasSourceVersion()
+                ? new Source(operation.getSourceVersion(), operation.getOperationDigest(), lastVersion)
+                : document.getHighestSource();
+        for (String field : fields) {
+            document.sourcesByField.put(field, source);
+            document.writesByField.put(field, operation);
         }
-        if (operation.hasDelete()) {
-            document.live = null;
-            history.add(createChange(Change.Kind.DOCUMENT_TOMBSTONE, operation).build());
-        } else {
-            document.live = createDocument(operation, document);
-            history.add(document.live);
-        }
+        document.live = document.writesByField.get("text").hasPut() ? createDocument(operation, document) : null;
+        history.add(
+                document.live != null
+                        ? document.live
+                        : createChange(Change.Kind.DOCUMENT_TOMBSTONE, operation)
+                                .build());
         return createResult(Outcome.APPLIED, lastVersion);
     }
 
-    private Change createDocument(WriteOperation operation, Document document) {
-        Change.Builder change = createChange(Change.Kind.DOCUMENT, operation);
-        if (operation.hasPut()) {
-            change.setHeader(operation.getPut().getHeader())
-                    .setPageText(operation.getPut().getPageText());
-            if (operation.getPut().hasReaders()) {
-                document.readers = operation.getPut().getReaders().getValuesList();
-            }
-        } else {
-            PatchDocument patch = operation.getPatch();
-            DocumentHeader old = document.live.getHeader();
-            change.setPageText(document.live.getPageText())
-                    .getHeaderBuilder()
-                    .setChunkList(old.getChunkList())
-                    .setTitle(patch.hasTitle() ? patch.getTitle() : old.getTitle())
-                    .addAllAttributes(
-                            patch.hasAttributes()
-                                    ? patch.getAttributes().getAttributesList()
-                                    : old.getAttributesList());
-            if (patch.hasReaders()) {
-                document.readers = patch.getReaders().getValuesList();
-            }
+    private static List<String> listFields(WriteOperation operation) {
+        List<String> fields =
+                new ArrayList<>(operation.hasPatch() ? List.of() : List.of("text", "title", "attributes"));
+        if (operation.getPatch().hasTitle()) {
+            fields.add("title");
         }
-        return change.addAllReaders(document.readers).build();
+        if (operation.getPatch().hasAttributes()) {
+            fields.add("attributes");
+        }
+        if (operation.getPatch().hasReaders() || operation.getPut().hasReaders()) {
+            fields.add("readers");
+        }
+        return fields;
+    }
+
+    private Change createDocument(WriteOperation operation, Document document) {
+        PutDocument put = document.writesByField.get("text").getPut();
+        WriteOperation title = document.writesByField.get("title");
+        WriteOperation attributes = document.writesByField.get("attributes");
+        WriteOperation readers = document.writesByField.get("readers");
+        return createChange(Change.Kind.DOCUMENT, operation)
+                .setPageText(put.getPageText())
+                .setHeader(DocumentHeader.newBuilder()
+                        .setChunkList(put.getHeader().getChunkList())
+                        .setTitle(
+                                title.hasPatch()
+                                        ? title.getPatch().getTitle()
+                                        : title.getPut().getHeader().getTitle())
+                        .addAllAttributes(attributes.getPatch().getAttributes().getAttributesList())
+                        .addAllAttributes(attributes.getPut().getHeader().getAttributesList()))
+                .addAllReaders(
+                        readers == null
+                                ? List.of("*")
+                                : (readers.hasPatch()
+                                                ? readers.getPatch().getReaders()
+                                                : readers.getPut().getReaders())
+                                        .getValuesList())
+                .build();
     }
 
     private Change.Builder createChange(Change.Kind kind, WriteOperation operation) {

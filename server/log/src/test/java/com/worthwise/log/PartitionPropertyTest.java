@@ -166,7 +166,7 @@ final class PartitionPropertyTest {
         if (random.nextInt(5) == 0) {
             operation.setIfVersion(model.getLiveVersion(key) + random.nextInt(2));
         }
-        if (!operation.hasPatch() && random.nextInt(3) == 0) {
+        if (random.nextInt(3) == 0) {
             operation
                     .setSourceVersion(Math.max(0, model.getSourceVersion(key) + random.nextInt(-1, 3)))
                     .setOperationDigest(ByteString.copyFromUtf8("digest " + random.nextInt(2)));

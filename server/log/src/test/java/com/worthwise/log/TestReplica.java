@@ -88,7 +88,14 @@ final class TestReplica implements PartitionState.Listener {
     }
 
     List<WriteResult> write(List<WriteOperation> operations) {
-        LogCommand command = createCommand().addAllOperations(operations).build();
+        return write(operations, true);
+    }
+
+    List<WriteResult> write(List<WriteOperation> operations, boolean ordersFields) {
+        LogCommand command = createCommand()
+                .setOrdersFields(ordersFields)
+                .addAllOperations(operations)
+                .build();
         return state.applyWrites(getNextIndex(), command).results();
     }
 

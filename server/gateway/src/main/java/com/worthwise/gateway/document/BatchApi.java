@@ -125,6 +125,8 @@ public final class BatchApi {
                 case "workspace_id" -> workspaceId = input.readIdentifier(name);
                 case "document_id" -> documentId = input.readIdentifier(name);
                 case "if_version" -> fields.setIfVersion(input.readInteger(name, 1, JsonInput.MAX_VERSION));
+                case WriteApi.IF_DELETED_VERSION ->
+                    fields.setIfDeletedVersion(input.readInteger(name, 0, JsonInput.MAX_VERSION));
                 default -> fields.readField(input, name);
             }
         }

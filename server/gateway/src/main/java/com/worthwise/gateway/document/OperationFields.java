@@ -41,6 +41,7 @@ final class OperationFields {
     private @Nullable List<Attribute> attributes;
     private @Nullable Long sourceVersion;
     private @Nullable Long ifVersion;
+    private @Nullable Long ifDeletedVersion;
 
     /** {@code bulk} is true for an element of a batch. */
     OperationFields(boolean bulk) {
@@ -69,6 +70,10 @@ final class OperationFields {
         this.ifVersion = ifVersion;
     }
 
+    void setIfDeletedVersion(@Nullable Long ifDeletedVersion) {
+        this.ifDeletedVersion = ifDeletedVersion;
+    }
+
     WriteOperation buildPut(ByteString documentKey) {
         byte[] utf8 = JsonInput.requireField(text, "text");
         DocumentHeader.Builder header =
@@ -94,7 +99,6 @@ final class OperationFields {
 
     WriteOperation buildPatch(ByteString documentKey) {
         requireAbsent(text, "text", "patch");
-        requireAbsent(sourceVersion, "source_version", "patch");
         PatchDocument.Builder patch = PatchDocument.newBuilder();
         if (title != null) {
             patch.setTitleBytes(title);
@@ -105,7 +109,15 @@ final class OperationFields {
         if (attributes != null) {
             patch.setAttributes(AttributeList.newBuilder().addAllAttributes(attributes));
         }
-        return createBuilder(documentKey).setPatch(patch).build();
+        WriteOperation.Builder operation = createBuilder(documentKey).setPatch(patch);
+        if (sourceVersion != null) {
+            // A patch has no defaults, so its digest includes which fields it has. No put or delete digests a
+            // page_text.
+            ByteString presence = ByteString.copyFromUtf8(patch.hasTitle() + "," + patch.hasAttributes());
+            operation.setOperationDigest(computeDigest(
+                    normalizeContent().toBuilder().setPageText(presence).build(), readers));
+        }
+        return operation.build();
     }
 
     WriteOperation buildDelete(ByteString documentKey) {
@@ -121,6 +133,9 @@ final class OperationFields {
     private WriteOperation.Builder createBuilder(ByteString documentKey) {
         WriteOperation.Builder operation =
                 WriteOperation.newBuilder().setKey(documentKey).setBulk(bulk);
+        if (ifDeletedVersion != null) {
+            operation.setIfDeletedVersion(ifDeletedVersion);
+        }
         if (ifVersion != null) {
             operation.setIfVersion(ifVersion);
         }

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +64,10 @@ final class PartitionWriteQueue {
 
     private final Deque<PendingWrite> singleWrites = new ArrayDeque<>();
     private final Deque<PendingWrite> bulkWrites = new ArrayDeque<>();
+
+    /** The highest version that the partition has returned. */
+    private final AtomicLong committedVersion = new AtomicLong();
+
     private long queuedBytes;
     private int inFlightRequestCount;
     private int inFlightBulkRequestCount;
@@ -183,7 +188,7 @@ final class PartitionWriteQueue {
     private void sendWrites(List<PendingWrite> writes) {
         WriteRequest.Builder request = WriteRequest.newBuilder().setPartitionId(route.getPartitionId());
         for (PendingWrite write : writes) {
-            request.addAllOperations(write.getOperations());
+            request.addAllOperations(write.prepareAttempt(committedVersion.get()));
         }
         metrics.countEvent(GatewayMetrics.Event.WRITE_BATCH);
         String leaderAddress = route.getClient().getLeaderAddress();
@@ -214,6 +219,9 @@ final class PartitionWriteQueue {
         if (response.hasPartition()) {
             context.router().learnDescriptor(response.getPartition());
         }
+        for (WriteResult result : response.getResultsList()) {
+            committedVersion.accumulateAndGet(result.getVersion(), Math::max);
+        }
         List<PendingWrite> deferred = new ArrayList<>();
         int resultIndex = 0;
         for (PendingWrite write : writes) {
@@ -224,6 +232,10 @@ final class PartitionWriteQueue {
             // some of them before that check, and those had no effect either.
             if (countResults(results, WriteResult.Outcome.MOVED) > 0) {
                 onFailure.accept(write, new RpcException(RpcStatus.MOVED, "the workspace moved to another partition"));
+            } else if (countResults(results, WriteResult.Outcome.WORKSPACE_REOPENED) > 0
+                    && write.canRaiseDeletionBound()) {
+                onFailure.accept(
+                        write, new RpcException(RpcStatus.UNAVAILABLE, "the workspace has just been reopened"));
             } else if (countResults(results, WriteResult.Outcome.BASE_REPLACED) == results.size()) {
                 context.environment().getWorkerExecutor().execute(() -> {
                     write.compressTexts();

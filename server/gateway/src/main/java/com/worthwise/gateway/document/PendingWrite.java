@@ -2,6 +2,7 @@ package com.worthwise.gateway.document;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.gateway.http.ApiException;
+import com.worthwise.gateway.http.ErrorCode;
 import com.worthwise.protocol.PageText;
 import com.worthwise.protocol.message.WriteOperation;
 import com.worthwise.protocol.message.WriteResult;
@@ -22,6 +23,7 @@ final class PendingWrite {
     private final CompletableFuture<List<WriteOutcome>> outcomes = new CompletableFuture<>();
     private int retryCount;
     private long enqueuedMillis;
+    private long maxDeletedVersion;
 
     /** Why the outcome of an earlier attempt is unknown, or null if no attempt can have taken effect. */
     private @Nullable String unknownOutcomeCause;
@@ -38,6 +40,32 @@ final class PendingWrite {
 
     List<WriteOperation> getOperations() {
         return operations;
+    }
+
+    /**
+     * Returns the operations of the next attempt. One that may be resent is refused if its workspace was deleted after
+     * {@code committedVersion}, which the partition has already assigned. An unknown outcome freezes that bound, so all
+     * attempts that can apply see the same source versions, in whatever order they arrive.
+     */
+    List<WriteOperation> prepareAttempt(long committedVersion) {
+        if (!needsDeletionBound()) {
+            return operations;
+        }
+        if (unknownOutcomeCause == null) {
+            maxDeletedVersion = committedVersion;
+        }
+        return List.of(operations.getFirst().toBuilder()
+                .setMaxDeletedVersion(maxDeletedVersion)
+                .build());
+    }
+
+    /** Returns true if a WORKSPACE_REOPENED result only shows that the bound of {@link #prepareAttempt} was outdated. */
+    boolean canRaiseDeletionBound() {
+        return needsDeletionBound() && unknownOutcomeCause == null;
+    }
+
+    private boolean needsDeletionBound() {
+        return isIdempotent() && !operations.getFirst().hasIfDeletedVersion();
     }
 
     /** Replaces plain text by a page, which the log applies whatever page it has. */
@@ -113,7 +141,9 @@ final class PendingWrite {
         if (unknownOutcomeCause == null) {
             return refusal;
         }
-        boolean retryable = operation.hasSourceVersion() || operation.hasIfVersion();
+        boolean retryable = (operation.hasSourceVersion() || operation.hasIfVersion())
+                && refusal.error().getCode() != ErrorCode.WORKSPACE_REOPENED
+                && refusal.error().getCode() != ErrorCode.WORKSPACE_DELETED;
         return new WriteOutcome.Failed(ApiException.ofUnknownOutcome(unknownOutcomeCause, retryable));
     }
 }

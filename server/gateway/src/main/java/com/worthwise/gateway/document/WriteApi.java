@@ -14,6 +14,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** The requests that write one document or workspace. */
 public final class WriteApi {
+    public static final String IF_DELETED_VERSION = "if_deleted_version";
+
     private final LogWriter writer;
 
     public WriteApi(LogWriter writer) {
@@ -36,8 +38,7 @@ public final class WriteApi {
 
     public CompletableFuture<HttpResponse> deleteDocument(ApiRequest request) {
         request.requireEmptyBody();
-        OperationFields fields = new OperationFields(false);
-        fields.setIfVersion(request.findIfMatchVersion());
+        OperationFields fields = parseConditions(request);
         fields.setSourceVersion(request.findIntegerParameter("source_version", 0, JsonInput.MAX_VERSION));
         return writeOperation(fields.buildDelete(request.createDocumentKey()));
     }
@@ -73,9 +74,15 @@ public final class WriteApi {
     }
 
     private static OperationFields parseFields(ApiRequest request) {
+        OperationFields fields = parseConditions(request);
+        request.parseBody(fields::readField);
+        return fields;
+    }
+
+    private static OperationFields parseConditions(ApiRequest request) {
         OperationFields fields = new OperationFields(false);
         fields.setIfVersion(request.findIfMatchVersion());
-        request.parseBody(fields::readField);
+        fields.setIfDeletedVersion(request.findIntegerParameter(IF_DELETED_VERSION, 0, JsonInput.MAX_VERSION));
         return fields;
     }
 }

@@ -27,6 +27,8 @@ sealed interface WriteOutcome {
                         ErrorCode.SOURCE_VERSION_CONFLICT,
                         "source_version " + operation.getSourceVersion() + " was used by a different operation");
             case WORKSPACE_DELETED -> new Failed(ApiException.ofDeletedWorkspace(result.getVersion()));
+            case WORKSPACE_REOPENED ->
+                new Failed(ApiException.ofReopenedWorkspace(operation.getIfDeletedVersion(), result.getVersion()));
             case VERSION_MISMATCH ->
                 createFailure(
                         ErrorCode.VERSION_MISMATCH,

@@ -51,6 +51,15 @@ public final class ApiException extends RuntimeException {
                 deletedVersion);
     }
 
+    public static ApiException ofReopenedWorkspace(long expectedVersion, long deletedVersion) {
+        return new ApiException(
+                ErrorCode.WORKSPACE_REOPENED,
+                "if_deleted_version is " + expectedVersion + ", but the workspace's deleted_version is "
+                        + deletedVersion,
+                false,
+                deletedVersion);
+    }
+
     public static ApiException ofUnknownOutcome(String cause, boolean retryable) {
         return new ApiException(
                 ErrorCode.OUTCOME_UNKNOWN, "the request may have taken effect, or may later: " + cause, retryable, 0);
@@ -88,7 +97,7 @@ public final class ApiException extends RuntimeException {
         json.writeStringField("code", code.getCode());
         JsonOutput.writeTextField(json, "detail", ByteString.copyFromUtf8(String.valueOf(getMessage())));
         json.writeBooleanField("retryable", retryable);
-        if (code == ErrorCode.WORKSPACE_DELETED) {
+        if (code == ErrorCode.WORKSPACE_DELETED || code == ErrorCode.WORKSPACE_REOPENED) {
             json.writeNumberField("deleted_version", deletedVersion);
         }
     }

@@ -56,9 +56,8 @@ public final class PartitionQueries {
         DocumentRow row = reader.readDocument(key);
         if (row.hasHeader()) {
             response.setDocument(reader.readChange(key, row, true));
-            if (row.hasSource()) {
-                response.setSourceVersion(row.getSource().getSourceVersion());
-            }
+            SourceOrder.findHighestSourceVersion(row).ifPresent(response::setSourceVersion);
+            SourceOrder.describeSources(row).ifPresent(response::setFieldSourceVersions);
         }
         return response.build();
     }
@@ -156,9 +155,7 @@ public final class PartitionQueries {
     private static ListDocumentsResponse.Entry createListEntry(ByteString key, DocumentRow row) {
         ListDocumentsResponse.Entry.Builder entry =
                 ListDocumentsResponse.Entry.newBuilder().setDocumentKey(key).setVersion(row.getVersion());
-        if (row.hasSource()) {
-            entry.setSourceVersion(row.getSource().getSourceVersion());
-        }
+        SourceOrder.findHighestSourceVersion(row).ifPresent(entry::setSourceVersion);
         return entry.build();
     }
 }

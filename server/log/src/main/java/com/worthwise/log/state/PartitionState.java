@@ -75,7 +75,8 @@ public final class PartitionState {
         PartitionDescriptor partition = applied.partition();
         boolean purgeQueued = false;
         if (command.getOperationsCount() > 0) {
-            WriteTransaction transaction = new WriteTransaction(database, afterVersion, position.getLogTimeMillis());
+            WriteTransaction transaction = new WriteTransaction(
+                    database, afterVersion, position.getLogTimeMillis(), command.getOrdersFields());
             writes = transaction.applyOperations(command.getOperationsList(), partition.getRange());
             purgeQueued = transaction.writeRows(batch);
             position.setAppliedVersion(transaction.getLastVersion());

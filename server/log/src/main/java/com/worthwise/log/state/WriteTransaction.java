@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.worthwise.log.message.DocumentRow;
 import com.worthwise.log.message.SourceVersion;
 import com.worthwise.log.message.WorkspaceRow;
+import com.worthwise.log.state.SourceOrder.Field;
 import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
@@ -19,9 +20,11 @@ import com.worthwise.protocol.message.WriteResult.Outcome;
 import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.runtime.disk.WriteBatch;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,16 +37,18 @@ final class WriteTransaction {
 
     private final DatabaseReader database;
     private final long logTimeMillis;
+    private final boolean ordersFields;
     private final Map<ByteString, Workspace> workspaces = new LinkedHashMap<>();
     private final Map<ByteString, Document> documents = new LinkedHashMap<>();
     private final List<Change> changes = new ArrayList<>();
     private final List<ByteString> replacedChunkLists = new ArrayList<>();
     private long lastVersion;
 
-    WriteTransaction(DatabaseReader database, long lastVersion, long logTimeMillis) {
+    WriteTransaction(DatabaseReader database, long lastVersion, long logTimeMillis, boolean ordersFields) {
         this.database = database;
         this.lastVersion = lastVersion;
         this.logTimeMillis = logTimeMillis;
+        this.ordersFields = ordersFields;
     }
 
     long getLastVersion() {
@@ -167,24 +172,23 @@ final class WriteTransaction {
         if (Changes.isDeleted(workspace)) {
             return createResult(Outcome.WORKSPACE_DELETED, workspace.getDeletedVersion());
         }
+        long deletedVersion = workspace.getDeletedVersion();
+        if ((operation.hasIfDeletedVersion() && deletedVersion != operation.getIfDeletedVersion())
+                || (operation.hasMaxDeletedVersion() && deletedVersion > operation.getMaxDeletedVersion())) {
+            return createResult(Outcome.WORKSPACE_REOPENED, deletedVersion);
+        }
         DocumentRow previous = Changes.hideIfDeleted(document.row, workspace);
-        WriteResult earlyResult = checkConditions(operation, previous);
+        Set<Field> fields = SourceOrder.selectFields(operation, previous);
+        WriteResult earlyResult = checkConditions(operation, fields, previous);
         if (earlyResult != null) {
             return earlyResult;
         }
         DocumentRow.Builder row = previous.toBuilder().setVersion(++lastVersion).setLogTimeMillis(logTimeMillis);
-        if (operation.hasSourceVersion()) {
-            row.setSource(SourceVersion.newBuilder()
-                    .setSourceVersion(operation.getSourceVersion())
-                    .setOperationDigest(operation.getOperationDigest())
-                    .setFirstVersion(lastVersion));
-        }
-        if (operation.hasPut()) {
-            applyPut(operation.getPut(), document, previous, row);
-        } else if (operation.hasPatch()) {
-            applyPatch(operation.getPatch(), row);
-        } else {
-            row.clearHeader().clearTextVersion().clearDelta();
+        SourceOrder.recordWrite(operation, ordersFields ? fields : EnumSet.allOf(Field.class), previous, row);
+        applyFields(operation, fields, row);
+        boolean putsText = operation.hasPut() && fields.contains(Field.TEXT);
+        if (putsText) {
+            applyText(operation.getPut(), document, previous, row);
         }
         document.row = row.build();
         document.workspace.row = workspace.toBuilder()
@@ -193,21 +197,19 @@ final class WriteTransaction {
                         workspace.getDocumentCount() + countDocuments(document.row) - countDocuments(previous))
                 .setChunkCount(workspace.getChunkCount() + countChunks(document.row) - countChunks(previous))
                 .build();
-        StoredText text = operation.hasPut() ? StoredText.fromPut(operation.getPut()) : StoredText.NONE;
+        StoredText text = putsText ? StoredText.fromPut(operation.getPut()) : StoredText.NONE;
         changes.add(Changes.createDocumentChange(operation.getKey(), document.row, text));
         replacedChunkLists.add(previous.getHeader().getChunkList());
         return createResult(Outcome.APPLIED, lastVersion);
     }
 
     /** Returns the result of an operation that must not change the document, or null. */
-    private static @Nullable WriteResult checkConditions(WriteOperation operation, DocumentRow previous) {
+    private static @Nullable WriteResult checkConditions(
+            WriteOperation operation, Set<Field> fields, DocumentRow previous) {
         // The source version comes first, so that the retry of a conditional write gets the first attempt's result.
-        if (operation.hasSourceVersion() && previous.hasSource()) {
-            SourceVersion source = previous.getSource();
-            if (operation.getSourceVersion() < source.getSourceVersion()) {
-                return createResult(Outcome.STALE_SOURCE_VERSION, 0);
-            }
-            if (operation.getSourceVersion() == source.getSourceVersion()) {
+        if (operation.hasSourceVersion()) {
+            SourceVersion source = SourceOrder.findWrite(previous, operation.getSourceVersion());
+            if (source != null) {
                 boolean equivalent = !operation.getEquivalentDigest().isEmpty()
                         && operation.getEquivalentDigest().equals(source.getOperationDigest())
                         && previous.getReaders().equals(DEFAULT_READERS);
@@ -215,25 +217,30 @@ final class WriteTransaction {
                         ? createResult(Outcome.APPLIED, source.getFirstVersion())
                         : createResult(Outcome.SOURCE_VERSION_CONFLICT, 0);
             }
+            if (fields.isEmpty()
+                    && operation.getSourceVersion()
+                            < SourceOrder.findHighestSourceVersion(previous).orElse(0)) {
+                return createResult(Outcome.STALE_SOURCE_VERSION, 0);
+            }
         }
         long liveVersion = previous.hasHeader() ? previous.getVersion() : 0;
         if (operation.hasIfVersion() && (liveVersion == 0 || operation.getIfVersion() != liveVersion)) {
             return createResult(Outcome.VERSION_MISMATCH, liveVersion);
         }
         PutDocument put = operation.getPut();
-        if (put.hasDelta() && put.getDelta().getBaseVersion() != Changes.getBaseVersion(previous)) {
+        if (fields.contains(Field.TEXT)
+                && put.hasDelta()
+                && put.getDelta().getBaseVersion() != Changes.getBaseVersion(previous)) {
             return createResult(Outcome.BASE_REPLACED, 0);
         }
-        return operation.hasPatch() && liveVersion == 0 ? createResult(Outcome.NOT_FOUND, 0) : null;
+        if (operation.hasPatch() && liveVersion == 0) {
+            return createResult(Outcome.NOT_FOUND, 0);
+        }
+        // No field would record the source version of an empty patch, so each retry would get a new version.
+        return operation.hasSourceVersion() && fields.isEmpty() ? createResult(Outcome.APPLIED, liveVersion) : null;
     }
 
-    private void applyPut(PutDocument put, Document document, DocumentRow previous, DocumentRow.Builder row) {
-        row.setHeader(put.getHeader());
-        if (put.hasReaders()) {
-            row.setReaders(put.getReaders());
-        } else if (!previous.hasReaders()) {
-            row.setReaders(DEFAULT_READERS);
-        }
+    private void applyText(PutDocument put, Document document, DocumentRow previous, DocumentRow.Builder row) {
         if (put.hasDelta()) {
             document.newText =
                     new StoredText(document.newText.page(), put.getDelta().getLiterals());
@@ -251,18 +258,40 @@ final class WriteTransaction {
         }
     }
 
-    private static void applyPatch(PatchDocument patch, DocumentRow.Builder row) {
-        DocumentHeader.Builder header = row.getHeader().toBuilder();
-        if (patch.hasTitle()) {
-            header.setTitle(patch.getTitle());
+    /** Copies {@code fields} from {@code operation} to the header and the readers of {@code row}. */
+    private static void applyFields(WriteOperation operation, Set<Field> fields, DocumentRow.Builder row) {
+        // For a delete, both are empty.
+        PutDocument put = operation.getPut();
+        PatchDocument patch = operation.getPatch();
+        DocumentHeader.Builder header = (row.hasHeader() ? row.getHeader() : row.getRetainedFields()).toBuilder();
+        if (fields.contains(Field.TEXT)) {
+            header.setChunkList(put.getHeader().getChunkList());
         }
-        if (patch.hasAttributes()) {
-            header.clearAttributes().addAllAttributes(patch.getAttributes().getAttributesList());
+        if (fields.contains(Field.TITLE)) {
+            header.setTitle(
+                    operation.hasPatch() ? patch.getTitle() : put.getHeader().getTitle());
         }
-        if (patch.hasReaders()) {
-            row.setReaders(patch.getReaders());
+        if (fields.contains(Field.ATTRIBUTES)) {
+            header.clearAttributes()
+                    .addAllAttributes(
+                            operation.hasPatch()
+                                    ? patch.getAttributes().getAttributesList()
+                                    : put.getHeader().getAttributesList());
         }
-        row.setHeader(header);
+        if (fields.contains(Field.READERS)) {
+            row.setReaders(operation.hasPatch() ? patch.getReaders() : put.getReaders());
+        } else if (operation.hasPut() && !row.hasReaders()) {
+            row.setReaders(DEFAULT_READERS);
+        }
+        row.clearRetainedFields();
+        if (fields.contains(Field.TEXT) ? operation.hasPut() : row.hasHeader()) {
+            row.setHeader(header);
+            return;
+        }
+        row.clearHeader().clearTextVersion().clearDelta();
+        if (!header.getTitle().isEmpty() || header.getAttributesCount() > 0) {
+            row.setRetainedFields(header);
+        }
     }
 
     private @Nullable ByteString findPage(Document document) {

@@ -200,7 +200,7 @@ public final class LeaderWriter {
 
     private void proposeEntry(List<QueuedWrite> writes) {
         BacklogAdmission.Reservation reservation = admission.openReservation(clock.getMonotonicMillis());
-        LogCommand.Builder command = LogCommand.newBuilder();
+        LogCommand.Builder command = LogCommand.newBuilder().setOrdersFields(true);
         // For each operation in order, its refusal, or null if it is in the command.
         List<@Nullable Outcome> refusals = new ArrayList<>();
         try {

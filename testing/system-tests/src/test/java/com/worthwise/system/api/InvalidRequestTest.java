@@ -147,7 +147,7 @@ class InvalidRequestTest {
         client.sendRequest("DELETE", workspace.getPath(), "", "If-Match", "\"1\"")
                 .requireInvalid("If-Match");
         workspace.patchDocument("a", "{'text': 'a'}").requireInvalid("text");
-        workspace.patchDocument("a", "{'source_version': 1}").requireInvalid("source_version");
+        workspace.patchDocument("a", "{'source_version': -1}").requireInvalid("source_version");
         client.sendRequest("POST", "/v1/batch", "{}").requireInvalid("operations");
         client.sendRequest(
                         "POST",

@@ -2,6 +2,7 @@ package com.worthwise.system.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.message.WriteResponse;
 import java.time.Duration;
@@ -73,6 +74,71 @@ class WriteSimulationTest {
                         .asBoolean())
                 .isTrue();
         assertThat(acceptedRequestCount).isEqualTo(3);
+    }
+
+    @Test
+    void resendDoesNotApplyAgainInAReopenedWorkspace() {
+        workspace.putText("page", "first");
+        loseFirstWriteResponse();
+        CompletableFuture<Reply> put = startPut("page", "{'text': 'second', 'source_version': 1}");
+        api.simulation.runFor(Duration.ofMillis(50));
+        reopenWorkspace();
+
+        api.client.waitForReply(put).requireProblem(504, "outcome_unknown");
+        workspace.getDocument("page").requireStatus(404);
+        workspace.putDocument("page", "{'text': 'third', 'source_version': 1}").requireSuccess();
+    }
+
+    @Test
+    void gatewayThatMissedAReopeningWritesToTheWorkspace() {
+        workspace.putText("page", "first");
+        reopenWorkspace();
+        api.cluster.killNode(SimulatedApi.GATEWAY);
+        api.cluster.startNode(SimulatedApi.GATEWAY);
+        api.simulation.runUntil("the gateway is ready", Duration.ofSeconds(5), api.getGateway()::isReady);
+
+        workspace.putDocument("page", "{'text': 'second', 'source_version': 1}").requireSuccess();
+    }
+
+    @Test
+    void ifDeletedVersionRefusesAWriteAfterAReopening() {
+        String path = workspace.getDocumentPath("page") + "?if_deleted_version=";
+        String body = "{'text': 'first', 'source_version': 1}";
+        api.client.sendRequest("PUT", path + 0, body).requireSuccess();
+        long deletedVersion = reopenWorkspace();
+
+        assertThat(api.client
+                        .sendRequest("PUT", path + 0, body)
+                        .requireProblem(412, "workspace_reopened")
+                        .path("deleted_version")
+                        .asLong())
+                .isEqualTo(deletedVersion);
+        workspace.getDocument("page").requireStatus(404);
+        api.client.sendRequest("PUT", path + deletedVersion, body).requireSuccess();
+    }
+
+    @Test
+    void delayedPutKeepsTheReadersOfALaterPatch() {
+        workspace
+                .putDocument("page", "{'text': 'first', 'readers': ['*'], 'source_version': 1}")
+                .requireSuccess();
+        String patch = "{'readers': ['hr'], 'source_version': 3}";
+        long patchVersion = workspace.patchDocument("page", patch).getVersion();
+        workspace
+                .putDocument("page", "{'text': 'second', 'readers': ['*'], 'source_version': 2}")
+                .requireSuccess();
+
+        JsonNode document = workspace.getDocument("page").requireSuccess();
+        assertThat(document.path("text").asText()).isEqualTo("second");
+        assertThat(document.path("readers").toString()).isEqualTo("[\"hr\"]");
+        assertThat(document.path("source_version").asLong()).isEqualTo(3);
+        assertThat(workspace.patchDocument("page", patch).getVersion()).isEqualTo(patchVersion);
+        workspace
+                .patchDocument("page", "{'readers': ['hr'], 'title': '', 'source_version': 3}")
+                .requireProblem(409, "source_version_conflict");
+        workspace
+                .patchDocument("page", "{'title': 'old', 'source_version': 0}")
+                .requireProblem(409, "stale_source_version");
     }
 
     @Test
@@ -169,6 +235,16 @@ class WriteSimulationTest {
 
     private CompletableFuture<Reply> startPut(String documentId, String body) {
         return api.client.startRequest("PUT", workspace.getDocumentPath(documentId), body);
+    }
+
+    /** Deletes and reopens the workspace, and returns the version of the deletion. */
+    private long reopenWorkspace() {
+        String path = "/v1/workspaces/" + workspace.id();
+        long deletedVersion = api.client.sendRequest("DELETE", path).getVersion();
+        api.client
+                .sendRequest("PUT", path, "", "If-Match", "\"" + deletedVersion + "\"")
+                .requireSuccess();
+        return deletedVersion;
     }
 
     private void loseFirstWriteResponse() {

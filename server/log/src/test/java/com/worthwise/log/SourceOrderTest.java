@@ -1,0 +1,145 @@
+package com.worthwise.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.log.state.PartitionQueries;
+import com.worthwise.protocol.message.Attribute;
+import com.worthwise.protocol.message.AttributeList;
+import com.worthwise.protocol.message.Change;
+import com.worthwise.protocol.message.PatchDocument;
+import com.worthwise.protocol.message.StringList;
+import com.worthwise.protocol.message.WriteOperation;
+import com.worthwise.protocol.message.WriteResult.Outcome;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Writes with source versions give one document, in whatever order and however often they arrive. */
+final class SourceOrderTest {
+    private final TestReplica replica = TestReplica.createInitialized(TestReplica.createSimulatedDisk());
+
+    static LongStream listSeeds() {
+        return LongStream.range(0, 10);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void anyOrderEqualsTheUnversionedWritesInSourceOrder(long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        for (int round = 0; round < 100; round++) {
+            List<WriteOperation> operations = new ArrayList<>();
+            ByteString referenceKey = Operations.createKey(0, "reference " + round);
+            boolean live = false;
+            for (int count = 2 + random.nextInt(6); count > 0; count--) {
+                WriteOperation.Builder operation = createRandomOperation(random, referenceKey, live);
+                live = !operation.hasDelete();
+                replica.write(operation.build());
+                operations.add(addSourceVersion(operation.build(), operations.size()));
+            }
+            for (int order = 0; order < 8; order++) {
+                ByteString key = Operations.createKey(0, round + " " + order);
+                deliverInRandomOrder(random, key, operations);
+                assertThat(readContent(key)).as("%s", operations).isEqualTo(readContent(referenceKey));
+                long version = replica.getAppliedVersion();
+                deliverInRandomOrder(random, key, operations);
+                assertThat(replica.getAppliedVersion())
+                        .as("version after redelivery")
+                        .isEqualTo(version);
+            }
+        }
+    }
+
+    @Test
+    void delayedPutDoesNotUndoAnUnversionedPatchThatFollowedAHigherOne() {
+        ByteString key = Operations.createKey(0, "page");
+        replica.write(addSourceVersion(Operations.createPut(key, "new"), 3));
+        replica.write(WriteOperation.newBuilder()
+                .setKey(key)
+                .setPatch(PatchDocument.newBuilder().setReaders(createReaders("hr")))
+                .build());
+
+        assertThat(replica.write(createPublicPut(key, 2)).getOutcome()).isEqualTo(Outcome.STALE_SOURCE_VERSION);
+    }
+
+    @Test
+    void entryWithoutFieldOrderReplaysWithItsOriginalOutcome() {
+        ByteString key = Operations.createKey(0, "page");
+        List<WriteOperation> operations =
+                List.of(addSourceVersion(Operations.createPut(key, "new"), 3), createPublicPut(key, 2));
+
+        assertThat(replica.write(operations, false).getLast().getOutcome()).isEqualTo(Outcome.STALE_SOURCE_VERSION);
+    }
+
+    private void deliverInRandomOrder(SplittableRandom random, ByteString key, List<WriteOperation> operations) {
+        List<WriteOperation> pending = new ArrayList<>(operations);
+        pending.add(operations.get(random.nextInt(operations.size())));
+        for (int attempt = 0; attempt < 2; attempt++) {
+            Collections.shuffle(pending, random);
+            pending.removeIf(operation ->
+                    replica.write(operation.toBuilder().setKey(key).build()).getOutcome() != Outcome.NOT_FOUND);
+        }
+    }
+
+    private Change readContent(ByteString key) {
+
+        Change document = replica.read(reader -> PartitionQueries.getDocument(reader, key))
+                .getDocument();
+        return LogModel.normalizeChange(document).toBuilder()
+                .clearKey()
+                .clearVersion()
+                .build();
+    }
+
+    private static WriteOperation.Builder createRandomOperation(SplittableRandom random, ByteString key, boolean live) {
+        String value = "value" + random.nextInt(3);
+        Attribute attribute = Attribute.newBuilder().setName(value).build();
+        if (random.nextInt(5) == 0) {
+            return Operations.createDelete(key).toBuilder();
+        }
+        PatchDocument.Builder fields = PatchDocument.newBuilder();
+        if (random.nextBoolean()) {
+            fields.setTitle(value);
+        }
+        if (random.nextBoolean()) {
+            fields.setAttributes(AttributeList.newBuilder().addAttributes(attribute));
+        }
+        if (random.nextBoolean()) {
+            fields.setReaders(createReaders(random.nextBoolean() ? "*" : value));
+        }
+        if (live && random.nextBoolean()) {
+            return WriteOperation.newBuilder().setKey(key).setPatch(fields);
+        }
+        WriteOperation.Builder put = Operations.createPut(key, value).toBuilder();
+        put.getPutBuilder()
+                .getHeaderBuilder()
+                .setTitle(fields.getTitle())
+                .addAllAttributes(fields.getAttributes().getAttributesList());
+        if (fields.hasReaders()) {
+            put.getPutBuilder().setReaders(fields.getReaders());
+        }
+        return put;
+    }
+
+    private static WriteOperation createPublicPut(ByteString key, long sourceVersion) {
+        WriteOperation.Builder put = Operations.createPut(key, "old").toBuilder();
+        put.getPutBuilder().setReaders(createReaders("*"));
+        return addSourceVersion(put.build(), sourceVersion);
+    }
+
+    private static WriteOperation addSourceVersion(WriteOperation operation, long sourceVersion) {
+        return operation.toBuilder()
+                .setSourceVersion(sourceVersion)
+                .setOperationDigest(ByteString.copyFromUtf8("digest " + sourceVersion))
+                .build();
+    }
+
+    private static StringList createReaders(String reader) {
+        return StringList.newBuilder().addValues(reader).build();
+    }
+}
