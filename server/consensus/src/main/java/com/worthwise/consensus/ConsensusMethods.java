@@ -8,7 +8,9 @@ import com.worthwise.consensus.message.FetchStateRequest;
 import com.worthwise.consensus.message.FetchStateResponse;
 import com.worthwise.consensus.message.Keepalive;
 import com.worthwise.consensus.message.RaftEnvelope;
+import com.worthwise.consensus.message.RecoveryStep;
 import com.worthwise.consensus.message.ReplicaReport;
+import com.worthwise.consensus.message.ReplicaSummaries;
 import com.worthwise.consensus.message.ReportRequest;
 import com.worthwise.runtime.rpc.RpcMethod;
 
@@ -31,6 +33,12 @@ final class ConsensusMethods {
 
     static final RpcMethod<FetchStateRequest, FetchStateResponse> FETCH_STATE =
             new RpcMethod<>(105, "raft_fetch_state", FetchStateRequest.parser(), FetchStateResponse.parser());
+
+    static final RpcMethod<Empty, ReplicaSummaries> LIST_REPLICAS =
+            new RpcMethod<>(120, "raft_list_replicas", Empty.parser(), ReplicaSummaries.parser());
+
+    static final RpcMethod<RecoveryStep, Empty> RUN_RECOVERY_STEP =
+            new RpcMethod<>(121, "raft_run_recovery_step", RecoveryStep.parser(), Empty.parser());
 
     private ConsensusMethods() {}
 }

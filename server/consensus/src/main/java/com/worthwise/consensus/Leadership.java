@@ -52,6 +52,7 @@ final class Leadership {
     private final Proposals proposals;
     private @Nullable StateMachine notifiedMachine;
     private @Nullable Transfer transfer;
+    private List<Member> skippedMembers = List.of();
     private volatile int activeTerm;
 
     Leadership(ReplicaContext context, PeerLinks links, PeerContacts contacts) {
@@ -84,17 +85,26 @@ final class Leadership {
         if (isActive() || !engine.isLeader() || entry.getTerm() != engine.getTerm()) {
             return;
         }
-        if (machine.getAppliedIndex() >= entry.getIndex()) {
+        if (!entry.hasCommand() && machine.getAppliedIndex() >= entry.getIndex()) {
             throw new IllegalStateException("the state is ahead of the leader's log, so a majority has lost entries;"
                     + " force recovery on the replica with the newest state: " + context.describeReplica()
                     + " appliedIndex=" + machine.getAppliedIndex() + " lastIndex=" + entry.getIndex());
         }
+        if (!entry.hasCommand() && appendRecoveryCommand(engine, machine.createRecoveryCommand())) {
+            return;
+        }
+        skippedMembers = List.of();
         LOGGER.info("became leader: {} term={}", context.describeReplica(), entry.getTerm());
         context.host().metrics.electionsWon.increment();
         activeTerm = entry.getTerm();
         openReadBarrier();
         notifiedMachine = machine;
         machine.onLeadershipAcquired(activeTerm);
+    }
+
+    /** While one of {@code members} is in the group, this replica commits the recovery command before it leads. */
+    void requireRecoveryCommand(List<Member> members) {
+        skippedMembers = members;
     }
 
     /** Ends the leadership if {@code engine} no longer has it. */
@@ -216,6 +226,23 @@ final class Leadership {
                     MicroRaftModels.toEndpoint(transfer.target),
                     RaftEnvelope.newBuilder().setTerm(engine.getTerm()).setTriggerElection(content.getLastPosition()));
         }
+    }
+
+    /** Returns false if {@code command} is not needed. It appends in a later task, since MicroRaft is applying. */
+    private boolean appendRecoveryCommand(RaftEngine engine, ByteString command) {
+        MembershipRecord membership = context.getContent().getLatestMembership();
+        if (command.isEmpty()
+                || skippedMembers.stream().noneMatch(member -> Memberships.isMember(membership, member))) {
+            return false;
+        }
+        int term = engine.getTerm();
+        context.loop()
+                .execute(() -> engine.runTask(() -> {
+                    if (engine.getTerm() == term) {
+                        engine.appendCommand(command);
+                    }
+                }));
+        return true;
     }
 
     private String findProblem(RaftEngine engine, Action action, Member member, long expectedIndex) {

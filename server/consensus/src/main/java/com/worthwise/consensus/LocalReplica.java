@@ -2,6 +2,7 @@ package com.worthwise.consensus;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.consensus.message.ConfirmTermRequest;
+import com.worthwise.consensus.message.Entry;
 import com.worthwise.consensus.message.FetchLogRequest;
 import com.worthwise.consensus.message.FetchLogResponse;
 import com.worthwise.consensus.message.FetchStateRequest;
@@ -9,8 +10,10 @@ import com.worthwise.consensus.message.FetchStateResponse;
 import com.worthwise.consensus.message.Member;
 import com.worthwise.consensus.message.MembershipRecord;
 import com.worthwise.consensus.message.RaftEnvelope;
+import com.worthwise.consensus.message.RecoveryStep;
 import com.worthwise.consensus.message.ReplicaRecord;
 import com.worthwise.consensus.message.ReplicaReport;
+import com.worthwise.consensus.message.ReplicaSummary;
 import com.worthwise.consensus.message.ReportRequest;
 import com.worthwise.protocol.message.ChangeMembershipRequest;
 import com.worthwise.protocol.message.Replica;
@@ -83,6 +86,7 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
                 false,
                 content.getTerm(),
                 content.getCommitIndex(),
+                content.getLastPosition(),
                 Memberships.toMembership(content.getCommittedMembership()),
                 List.of(),
                 "opening the database");
@@ -165,16 +169,37 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
                 .exceptionallyCompose(_ -> closeFuture.thenApply(_ -> false));
     }
 
-    CompletableFuture<@Nullable Void> forceRecovery() {
+    CompletableFuture<ReplicaSummary> getSummary() {
+        return callOnLoop(summary -> summary.complete(getLifecycle().createSummary()));
+    }
+
+    CompletableFuture<List<ByteString>> listRecentCommands() {
+        LogContent content = context.getContent();
+        return callOnLoop(commands -> commands.complete(content.listEntriesAfter(content.getSnapshotIndex()).stream()
+                .filter(Entry::hasCommand)
+                .map(Entry::getCommand)
+                .toList()));
+    }
+
+    CompletableFuture<?> runRecoveryStep(RecoveryStep step) {
+        if (step.hasRemovedMember()) {
+            return changeMembership(
+                    ChangeMembershipRequest.Action.REMOVE_MEMBER,
+                    Memberships.toReplica(step.getRemovedMember()),
+                    getMembership().index());
+        }
         return this.<Boolean>callOnLoop(done -> {
-                    try {
-                        getLifecycle().forceRecovery();
-                        done.complete(true);
-                    } catch (RpcException e) {
-                        done.completeExceptionally(e);
-                    }
-                })
-                .<@Nullable Void>thenApply(_ -> null);
+            try {
+                if (step.hasForceAfterTerm()) {
+                    getLifecycle().forceRecovery(step.getForceAfterTerm());
+                } else {
+                    getLifecycle().skipMembers(step.getSkip());
+                }
+                done.complete(true);
+            } catch (RpcException e) {
+                done.completeExceptionally(e);
+            }
+        });
     }
 
     void stopGracefully() {

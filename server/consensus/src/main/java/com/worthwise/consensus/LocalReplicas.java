@@ -1,5 +1,6 @@
 package com.worthwise.consensus;
 
+import com.google.protobuf.ByteString;
 import com.worthwise.protocol.message.Replica;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -49,10 +50,13 @@ public interface LocalReplicas<S extends StateMachine> {
     CompletableFuture<Boolean> deleteReplicaIfRemoved(long groupId, List<String> memberAddresses);
 
     /**
-     * Makes this node's replica the only voter of its group, with all entries of its own log committed. This loses the
-     * acknowledged writes that it lacks. Fails with REJECTED if its state is incomplete or the group has a leader.
+     * Makes the reachable replica with the best log the only voter of the group, with all of its entries committed. This
+     * loses the acknowledged writes that it lacks. Fails with REJECTED if no replica is complete or the group has a leader.
      */
     CompletableFuture<@Nullable Void> forceRecovery(long groupId);
+
+    /** Returns the commands after the log's snapshot, committed or not. They include all that are not applied. */
+    CompletableFuture<List<ByteString>> listRecentCommands(long groupId);
 
     /** Hands over leadership, flushes and closes every replica. */
     CompletableFuture<@Nullable Void> stopGracefully();

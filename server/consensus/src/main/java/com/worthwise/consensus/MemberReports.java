@@ -3,7 +3,6 @@ package com.worthwise.consensus;
 import com.worthwise.consensus.message.Member;
 import com.worthwise.consensus.message.MembershipRecord;
 import com.worthwise.consensus.message.ReplicaReport;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -46,11 +45,7 @@ final class MemberReports {
 
     /** Returns the default instance if nobody has heard of the group. */
     MembershipRecord getNewestCommittedMembership() {
-        MembershipRecord newest = MembershipRecord.getDefaultInstance();
-        for (ReplicaReport report : reportsByAddress.values()) {
-            newest = Memberships.selectNewer(newest, report.getCommittedMembership());
-        }
-        return newest;
+        return Memberships.findNewestCommitted(reportsByAddress.values());
     }
 
     /** Returns every other node that may know something: the seeds and the members of the current memberships. */
@@ -86,7 +81,7 @@ final class MemberReports {
             return Standing.MEMBER;
         }
         MembershipRecord newest = getNewestCommittedMembership();
-        List<MembershipRecord> known = listReportedMemberships();
+        List<MembershipRecord> known = Memberships.listReported(reportsByAddress.values());
         known.add(initialMembership);
         if (known.stream()
                 .anyMatch(membership -> Memberships.isMember(membership, self)
@@ -126,20 +121,7 @@ final class MemberReports {
         return reportsByAddress.values().stream().anyMatch(ReplicaReport::getLeader);
     }
 
-    /** Returns the newest committed membership and all later ones. */
     private List<MembershipRecord> listCurrentMemberships() {
-        MembershipRecord newest = getNewestCommittedMembership();
-        return listReportedMemberships().stream()
-                .filter(membership -> !Positions.isAfter(newest.getPosition(), membership.getPosition()))
-                .toList();
-    }
-
-    private List<MembershipRecord> listReportedMemberships() {
-        List<MembershipRecord> memberships = new ArrayList<>();
-        for (ReplicaReport report : reportsByAddress.values()) {
-            memberships.add(report.getCommittedMembership());
-            memberships.addAll(report.getLaterMembershipsList());
-        }
-        return memberships;
+        return Memberships.listCurrent(reportsByAddress.values());
     }
 }

@@ -2,8 +2,11 @@ package com.worthwise.consensus;
 
 import com.worthwise.consensus.message.Member;
 import com.worthwise.consensus.message.MembershipRecord;
+import com.worthwise.consensus.message.ReplicaReport;
 import com.worthwise.consensus.message.SnapshotManifest;
 import com.worthwise.protocol.message.Replica;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -68,6 +71,31 @@ final class Memberships {
 
     static MembershipRecord selectNewer(MembershipRecord first, MembershipRecord second) {
         return Positions.isAfter(second.getPosition(), first.getPosition()) ? second : first;
+    }
+
+    /** Returns the default instance if none of {@code reports} has a membership. */
+    static MembershipRecord findNewestCommitted(Collection<ReplicaReport> reports) {
+        return reports.stream()
+                .map(ReplicaReport::getCommittedMembership)
+                .reduce(MembershipRecord.getDefaultInstance(), Memberships::selectNewer);
+    }
+
+    /** Returns the newest committed membership in {@code reports}, and all later ones. */
+    static List<MembershipRecord> listCurrent(Collection<ReplicaReport> reports) {
+        MembershipRecord newest = findNewestCommitted(reports);
+        return listReported(reports).stream()
+                .filter(membership -> !Positions.isAfter(newest.getPosition(), membership.getPosition()))
+                .toList();
+    }
+
+    /** Returns a mutable list of every membership in {@code reports}. */
+    static List<MembershipRecord> listReported(Collection<ReplicaReport> reports) {
+        List<MembershipRecord> memberships = new ArrayList<>();
+        for (ReplicaReport report : reports) {
+            memberships.add(report.getCommittedMembership());
+            memberships.addAll(report.getLaterMembershipsList());
+        }
+        return memberships;
     }
 
     /** Returns the snapshot at index 1 of a new group, whose state has the applied index {@code stateIndex}. */

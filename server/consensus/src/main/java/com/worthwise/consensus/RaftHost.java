@@ -5,12 +5,16 @@ import com.worthwise.consensus.message.ConfirmTermRequest;
 import com.worthwise.consensus.message.RaftEnvelope;
 import com.worthwise.consensus.message.ReplicaRecord;
 import com.worthwise.consensus.message.ReplicaReport;
+import com.worthwise.consensus.message.ReplicaSummaries;
 import com.worthwise.consensus.message.ReportRequest;
 import com.worthwise.consensus.wal.WriteAheadLog;
+import com.worthwise.protocol.message.RecoverLostNodeResponse;
+import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import com.worthwise.runtime.rpc.Transport;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -69,6 +73,17 @@ public final class RaftHost {
         return openReplicas(groupId -> groupId != CONTROLLER_GROUP_ID, factory);
     }
 
+    /**
+     * Makes every group that has a member at {@code lostAddress} continue without it. Fails with REJECTED if a node
+     * answers at that address.
+     *
+     * @param logAddresses the known log nodes, whose replicas name any others
+     */
+    public CompletableFuture<RecoverLostNodeResponse> recoverFromLostNode(
+            String lostAddress, Collection<String> logAddresses, boolean dataLossAccepted) {
+        return new LostNodeRecovery(host, lostAddress, logAddresses, dataLossAccepted).start();
+    }
+
     private <S extends StateMachine> LocalReplicas<S> openReplicas(
             LongPredicate groupIds, StateMachineFactory<S> factory) {
         ReplicaSet<S> replicas = new ReplicaSet<>(host, files, factory);
@@ -93,6 +108,18 @@ public final class RaftHost {
         transport.registerHandler(
                 ConsensusMethods.FETCH_STATE,
                 request -> getReplica(request.getGroupId()).fetchState(request));
+        transport.registerHandler(ConsensusMethods.LIST_REPLICAS, _ -> listReplicas());
+        transport.registerHandler(
+                ConsensusMethods.RUN_RECOVERY_STEP,
+                step -> getReplica(step.getGroupId()).runRecoveryStep(step).thenApply(_ -> Empty.getDefaultInstance()));
+    }
+
+    private CompletableFuture<ReplicaSummaries> listReplicas() {
+        return Futures.collectResults(files.listLiveGroupIds().stream()
+                        .map(groupId -> getReplica(groupId).getSummary())
+                        .toList())
+                .thenApply(replicas ->
+                        ReplicaSummaries.newBuilder().addAllReplicas(replicas).build());
     }
 
     private CompletableFuture<Empty> receiveEnvelope(RaftEnvelope envelope) {

@@ -4,8 +4,10 @@ import com.worthwise.consensus.message.Entry;
 import com.worthwise.consensus.message.LogPosition;
 import com.worthwise.consensus.message.MembershipRecord;
 import com.worthwise.consensus.message.RaftEnvelope;
+import com.worthwise.consensus.message.RecoveryStep;
 import com.worthwise.consensus.message.ReplicaRecord;
 import com.worthwise.consensus.message.ReplicaReport;
+import com.worthwise.consensus.message.ReplicaSummary;
 import com.worthwise.consensus.message.ReportRequest;
 import com.worthwise.consensus.message.SnapshotManifest;
 import com.worthwise.protocol.message.Replica;
@@ -13,7 +15,9 @@ import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -59,6 +63,8 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
     private final Checkpointer checkpointer;
     private final Observer observer;
     private final long startMillis;
+    private final boolean startedWithLostLog;
+    private final Set<String> lostAddresses = new HashSet<>();
     private @Nullable RestartRule restartRule;
     private @Nullable CatchUp catchUp;
     private @Nullable RaftEngine engine;
@@ -92,6 +98,7 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
         this.checkpointer = new Checkpointer(context, state.database);
         this.observer = observer;
         this.startMillis = context.getNowMillis();
+        this.startedWithLostLog = content.isEmpty() || !context.host().wal.wasIntactAtStart();
         this.nextStandingCheckMillis = startMillis + STANDING_CHECK_INTERVAL_MILLIS;
         this.nextWarningMillis = startMillis + WAIT_WARNING_INTERVAL_MILLIS;
         this.nextHandoverMillis = startMillis;
@@ -223,15 +230,34 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
         setServing(false);
     }
 
-    /** Throws REJECTED, or makes this replica the only voter. */
-    void forceRecovery() {
-        if (content.isEmpty() || !state.coversSnapshot(content.getSnapshot())) {
+    ReplicaSummary createSummary() {
+        return ReplicaSummary.newBuilder()
+                .setGroupId(context.groupId())
+                .setReplica(context.self())
+                .setReport(createReport())
+                .setWaiting(restartRule != null)
+                .setComplete(hasCompleteState())
+                .setLogLost(startedWithLostLog && !trusted)
+                .setAppliedIndex(hasCompleteState() ? state.machine.getAppliedIndex() : 0)
+                .build();
+    }
+
+    /** Records an operator's declaration. It is not stored, because the skipped members could return and commit. */
+    void skipMembers(RecoveryStep.Skip skip) {
+        lostAddresses.addAll(Memberships.listAddresses(skip.getMembersList()));
+        if (skip.getNeedsRecoveryCommand()) {
+            leadership.requireRecoveryCommand(skip.getMembersList());
+        }
+    }
+
+    /** Throws REJECTED, or makes this replica the only voter, in a term after {@code reportedTerm}. */
+    void forceRecovery(int reportedTerm) {
+        if (!hasCompleteState()) {
             throw rejectRecovery("the replica has no complete state");
         }
         if (!leadership.getLeaderAddress().isEmpty()) {
             throw rejectRecovery("the group has the leader " + leadership.getLeaderAddress());
         }
-        int reportedTerm = restartRule == null ? 0 : restartRule.getHighestTerm();
         LOGGER.warn("forcing recovery: {} lastIndex={}", context.describeReplica(), content.getLastIndex());
         stopAllPhases("recovery was forced");
         ForcedRecovery.makeSoleVoter(context, state, Math.max(content.getTerm(), reportedTerm));
@@ -287,7 +313,11 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
     private void startRestartRule() {
         stopAllPhases("the replica is starting");
         restartRule = new RestartRule(
-                context, createReports(List.of()), record.getInitialMembersList(), this::handleAllReports);
+                context,
+                createReports(List.of()),
+                record.getInitialMembersList(),
+                lostAddresses,
+                this::handleAllReports);
         publishStatus();
         restartRule.start();
     }
@@ -310,6 +340,10 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
         if (catchUp != null) {
             catchUp.addStateSources(reports.listKnownAddresses());
         }
+    }
+
+    private boolean hasCompleteState() {
+        return !content.isEmpty() && state.coversSnapshot(content.getSnapshot());
     }
 
     private void markTrusted() {
@@ -443,6 +477,7 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
                 leadership.isActive(),
                 content.getTerm(),
                 content.getCommitIndex(),
+                content.getLastPosition(),
                 Memberships.toMembership(membership),
                 caughtUpMembers,
                 serving ? "" : describeWait()));

@@ -1,5 +1,6 @@
 package com.worthwise.consensus;
 
+import com.google.protobuf.ByteString;
 import com.worthwise.consensus.message.Member;
 import com.worthwise.consensus.message.MembershipRecord;
 import com.worthwise.consensus.message.ReplicaRecord;
@@ -130,8 +131,13 @@ final class ReplicaSet<S extends StateMachine> implements LocalReplicas<S> {
 
     @Override
     public CompletableFuture<@Nullable Void> forceRecovery(long groupId) {
+        return GroupRecovery.forceGroup(host, groupId).<@Nullable Void>thenApply(_ -> null);
+    }
+
+    @Override
+    public CompletableFuture<List<ByteString>> listRecentCommands(long groupId) {
         try {
-            return getReplica(groupId, RpcStatus.REJECTED).forceRecovery();
+            return getReplica(groupId, RpcStatus.UNAVAILABLE).listRecentCommands();
         } catch (RpcException e) {
             return CompletableFuture.failedFuture(e);
         }

@@ -1,5 +1,6 @@
 package com.worthwise.consensus;
 
+import com.worthwise.consensus.message.LogPosition;
 import com.worthwise.protocol.message.PartitionReplicaStatus;
 import com.worthwise.protocol.message.Replica;
 import java.util.List;
@@ -7,6 +8,7 @@ import java.util.List;
 /**
  * The state of a local replica at one recent time.
  *
+ * @param lastPosition the last entry of the log, applied or not
  * @param membership the committed membership
  * @param caughtUpMembers at the leader, the members that are within its log and keeping up, itself included
  * @param waitReason why the replica is not serving, for operators, or an empty string
@@ -18,6 +20,7 @@ public record ReplicaStatus(
         boolean leader,
         long term,
         long commitIndex,
+        LogPosition lastPosition,
         Membership membership,
         List<Replica> caughtUpMembers,
         String waitReason) {
@@ -30,6 +33,8 @@ public record ReplicaStatus(
                 .setServing(serving)
                 .setLeader(leader)
                 .setTerm(term)
+                .setLogTerm(lastPosition.getTerm())
+                .setLogIndex(lastPosition.getIndex())
                 .setMembershipIndex(membership.index());
         for (Replica member : membership.listMembers()) {
             status.addMembersBuilder()

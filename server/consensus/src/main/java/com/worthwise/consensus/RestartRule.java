@@ -3,6 +3,7 @@ package com.worthwise.consensus;
 import com.worthwise.consensus.message.Member;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -15,12 +16,14 @@ final class RestartRule {
 
     private final ReplicaContext context;
     private final List<Member> initialMembers;
+    private final Set<String> lostAddresses;
     private final MemberReports reports;
     private final MemberSurvey survey;
     private final Consumer<MemberReports> resultListener;
     private boolean finished;
 
     /**
+     * @param lostAddresses a live view of the nodes that an operator lets this incarnation skip
      * @param resultListener runs once, when the reports show that the replica is not a member, or when all are in and the
      *     term is adopted
      */
@@ -28,10 +31,12 @@ final class RestartRule {
             ReplicaContext context,
             MemberReports reports,
             List<Member> initialMembers,
+            Set<String> lostAddresses,
             Consumer<MemberReports> resultListener) {
         this.context = context;
         this.reports = reports;
         this.initialMembers = initialMembers;
+        this.lostAddresses = lostAddresses;
         this.resultListener = resultListener;
         this.survey = new MemberSurvey(context, reports, true, this::evaluateReports);
     }
@@ -43,10 +48,6 @@ final class RestartRule {
     void cancelRule() {
         finished = true;
         survey.cancelSurvey();
-    }
-
-    int getHighestTerm() {
-        return reports.getHighestTerm();
     }
 
     String describeWait() {
@@ -74,7 +75,7 @@ final class RestartRule {
             finishRule();
             return;
         }
-        if (!reports.listMissingAddresses().isEmpty()) {
+        if (!lostAddresses.containsAll(reports.listMissingAddresses())) {
             return;
         }
         boolean founding = !initialMembers.isEmpty()

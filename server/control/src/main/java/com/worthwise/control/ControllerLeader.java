@@ -68,6 +68,15 @@ final class ControllerLeader {
 
     CompletableFuture<HeartbeatResponse> handleHeartbeat(HeartbeatRequest heartbeat) {
         NodeDescriptor node = heartbeat.getNode();
+        if (registry.isLostNodeWithReplicas(heartbeat)) {
+            // A deposed leader may not know that the address has joined again.
+            return context.readLinearizably(() -> {
+                if (!registry.isLostNodeWithReplicas(heartbeat)) {
+                    throw new RpcException(RpcStatus.UNAVAILABLE, "node " + node.getAddress() + " has just joined");
+                }
+                return HeartbeatResponse.newBuilder().setDeclaredLost(true).build();
+            });
+        }
         registry.recordHeartbeat(heartbeat);
         bootstrap.recordHeartbeat(heartbeat);
         context.metrics.heartbeats.increment();
@@ -126,6 +135,15 @@ final class ControllerLeader {
         }
         return context.proposeCommand(ControllerCommand.newBuilder().setApiKey(key))
                 .thenApply(_ -> Empty.getDefaultInstance());
+    }
+
+    CompletableFuture<Empty> declareNodeLost(NodeDescriptor node) {
+        ControllerCommand.Builder command = ControllerCommand.newBuilder();
+        command.addNodesBuilder().setNode(node).setDrained(true).setLost(true);
+        return context.proposeCommand(command).thenApply(_ -> {
+            registry.removeNode(node.getAddress());
+            return Empty.getDefaultInstance();
+        });
     }
 
     CompletableFuture<ApiKeyList> listApiKeys() {

@@ -1,7 +1,6 @@
 package com.worthwise.control;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import com.worthwise.consensus.LocalReplicas;
 import com.worthwise.consensus.RaftGroup;
@@ -78,6 +77,7 @@ public final class ControllerService implements RoleService {
         registerLeaderHandler(ControlMethods.GET_OPERATION, ControllerLeader::getOperation);
         registerLeaderHandler(ControlMethods.PUT_API_KEY, ControllerLeader::putApiKey);
         registerLeaderHandler(ControlMethods.LIST_API_KEYS, (current, _) -> current.listApiKeys());
+        registerLeaderHandler(ControlMethods.DECLARE_NODE_LOST, ControllerLeader::declareNodeLost);
         Transport transport = environment.getTransport();
         transport.registerHandler(ControlMethods.LOCATE_PARTITION, this::locatePartition);
         transport.registerHandler(
@@ -87,9 +87,7 @@ public final class ControllerService implements RoleService {
                         .thenApply(replica -> CreatePartitionReplicaResponse.newBuilder()
                                 .setReplica(replica)
                                 .build()));
-        transport.registerHandler(
-                ControlMethods.FORCE_CONTROLLER_RECOVERY,
-                _ -> getReplicas().forceRecovery(GROUP_ID).thenApply(_ -> Empty.getDefaultInstance()));
+        new LostNodeHandler(context, host, getReplicas()).registerHandlers();
     }
 
     @Override

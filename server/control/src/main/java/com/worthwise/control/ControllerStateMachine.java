@@ -47,11 +47,15 @@ final class ControllerStateMachine implements StateMachine {
 
     @Override
     public Object applyCommand(long index, ByteString command) {
+        return state.applyCommand(index, parseCommand(command));
+    }
+
+    static ControllerCommand parseCommand(ByteString command) {
         try {
             // Parsing a copy keeps the records from retaining the buffer of the log entry.
-            return state.applyCommand(index, ControllerCommand.parseFrom(command.toByteArray()));
+            return ControllerCommand.parseFrom(command.toByteArray());
         } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException("controller log entry " + index + " is not a ControllerCommand", e);
+            throw new IllegalStateException("a controller log entry is not a ControllerCommand", e);
         }
     }
 

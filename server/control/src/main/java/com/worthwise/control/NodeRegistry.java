@@ -97,6 +97,16 @@ final class NodeRegistry {
         saveNode(node);
     }
 
+    /** Returns true if an operator declared the sender lost, and it has not started with an empty data directory. */
+    boolean isLostNodeWithReplicas(HeartbeatRequest heartbeat) {
+        String address = heartbeat.getNode().getAddress();
+        NodeRecord record = context.state.findNode(address);
+        return record != null
+                && record.getLost()
+                && !nodesByAddress.containsKey(address)
+                && heartbeat.getPartitionReplicasCount() + heartbeat.getStoreReplicasCount() > 0;
+    }
+
     Collection<TrackedNode> getNodes() {
         return nodesByAddress.values();
     }

@@ -102,6 +102,8 @@ final class StatusReport {
                 replica.setState(
                                 member.learner() ? "learner" : report.status().getServing() ? "serving" : "catching_up")
                         .setAppliedVersion(report.status().getAppliedVersion())
+                        .setLogTerm(report.status().getLogTerm())
+                        .setLogIndex(report.status().getLogIndex())
                         .setSizeBytes(report.status().getSizeBytes());
             }
         }

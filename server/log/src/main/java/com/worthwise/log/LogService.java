@@ -8,7 +8,6 @@ import com.worthwise.consensus.RaftHost;
 import com.worthwise.consensus.ReplicaStatus;
 import com.worthwise.consensus.StateMachineFactory;
 import com.worthwise.log.state.LogTables;
-import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.LogMethods;
 import com.worthwise.protocol.message.ChangeMembershipRequest;
 import com.worthwise.protocol.message.CreatePartitionReplicaRequest;
@@ -33,7 +32,6 @@ import org.jspecify.annotations.Nullable;
 /** The log role of a node: it hosts partition replicas and serves {@link LogMethods}. Thread-safe. */
 public final class LogService implements RoleService {
     private static final Duration DISK_CHECK_INTERVAL = Duration.ofSeconds(1);
-    private static final Duration FORCED_RECOVERY_TIMEOUT = Duration.ofSeconds(60);
 
     private final NodeContext nodeContext;
     private final NodeEnvironment environment;
@@ -124,15 +122,6 @@ public final class LogService implements RoleService {
     }
 
     private CompletableFuture<Empty> forceRecovery(long partitionId) {
-        if (partitionId == RaftHost.CONTROLLER_GROUP_ID) {
-            return environment
-                    .getTransport()
-                    .call(
-                            environment.getAddress(),
-                            ControlMethods.FORCE_CONTROLLER_RECOVERY,
-                            Empty.getDefaultInstance(),
-                            FORCED_RECOVERY_TIMEOUT);
-        }
         return getReplicas().forceRecovery(partitionId).thenApply(_ -> Empty.getDefaultInstance());
     }
 

@@ -10,9 +10,13 @@ import com.worthwise.protocol.message.GetClusterStatusRequest;
 import com.worthwise.protocol.message.GetOperationRequest;
 import com.worthwise.protocol.message.HeartbeatRequest;
 import com.worthwise.protocol.message.HeartbeatResponse;
+import com.worthwise.protocol.message.KnownNodes;
 import com.worthwise.protocol.message.LocatePartitionRequest;
+import com.worthwise.protocol.message.NodeDescriptor;
 import com.worthwise.protocol.message.OperationStatus;
 import com.worthwise.protocol.message.PartitionLocation;
+import com.worthwise.protocol.message.RecoverLostNodeRequest;
+import com.worthwise.protocol.message.RecoverLostNodeResponse;
 import com.worthwise.protocol.message.StartOperationRequest;
 import com.worthwise.runtime.rpc.RpcMethod;
 
@@ -54,9 +58,17 @@ public final class ControlMethods {
                     CreatePartitionReplicaRequest.parser(),
                     CreatePartitionReplicaResponse.parser());
 
-    /** The node with the surviving controller replica, which becomes the only voter of the controller group. */
-    public static final RpcMethod<Empty, Empty> FORCE_CONTROLLER_RECOVERY =
-            new RpcMethod<>(308, "force_controller_recovery", Empty.parser(), Empty.parser());
+    /** Any log node. It coordinates the recovery of every group that has the lost node as a member. */
+    public static final RpcMethod<RecoverLostNodeRequest, RecoverLostNodeResponse> RECOVER_LOST_NODE = new RpcMethod<>(
+            308, "recover_lost_node", RecoverLostNodeRequest.parser(), RecoverLostNodeResponse.parser());
+
+    /** Any controller replica, serving or not. */
+    public static final RpcMethod<Empty, KnownNodes> LIST_KNOWN_NODES =
+            new RpcMethod<>(320, "list_known_nodes", Empty.parser(), KnownNodes.parser());
+
+    /** Removes the node from the registry. Its address can only join again without replicas. */
+    public static final RpcMethod<NodeDescriptor, Empty> DECLARE_NODE_LOST =
+            new RpcMethod<>(321, "declare_node_lost", NodeDescriptor.parser(), Empty.parser());
 
     private ControlMethods() {}
 }

@@ -91,6 +91,13 @@ public final class ControllerLink {
                 controller.callLeader(ControlMethods.HEARTBEAT, heartbeat.build(), ATTEMPT_TIMEOUT, TIMEOUT),
                 loop,
                 response -> {
+                    if (response.getDeclaredLost()) {
+                        environment.halt(
+                                "node " + node.getName() + " was declared lost by `worthwise recover` and cannot rejoin"
+                                        + " with its old data: start it with an empty data directory",
+                                null);
+                        return;
+                    }
                     updateControllerAddresses(response.getControllerAddressesList());
                     participants.forEach(participant -> participant.handleHeartbeatResponse(response));
                     loop.schedule(HEARTBEAT_INTERVAL, this::sendHeartbeat);

@@ -26,6 +26,7 @@ public record ClusterStatus(List<Node> nodes, List<Shard> shards, List<Operation
             @Nullable String leader,
             List<Replica> replicas) {}
 
+    /** {@code logTerm} and {@code logIndex} identify the last entry of a log replica, applied or not. */
     public record Replica(
             String node,
             String state,
@@ -33,7 +34,9 @@ public record ClusterStatus(List<Node> nodes, List<Shard> shards, List<Operation
             long sizeBytes,
             long chunkCount,
             long pendingCount,
-            long lagMs) {
+            long lagMs,
+            long logTerm,
+            long logIndex) {
         @JsonIgnore
         public boolean isServing() {
             return state.equals("serving");

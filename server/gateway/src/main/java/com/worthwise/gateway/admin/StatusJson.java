@@ -77,6 +77,8 @@ final class StatusJson {
         json.writeNumberField("chunk_count", replica.getChunkCount());
         json.writeNumberField("pending_count", replica.getPendingCount());
         json.writeNumberField("lag_ms", replica.getLagMillis());
+        json.writeNumberField("log_term", replica.getLogTerm());
+        json.writeNumberField("log_index", replica.getLogIndex());
     }
 
     private static void writeOptionalName(JsonGenerator json, String field, String name) throws IOException {

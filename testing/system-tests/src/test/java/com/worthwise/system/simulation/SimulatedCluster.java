@@ -1,5 +1,6 @@
 package com.worthwise.system.simulation;
 
+import com.google.protobuf.MessageLite;
 import com.worthwise.embedder.fake.FakeEmbedderHandler;
 import com.worthwise.node.Node;
 import com.worthwise.node.NodeSettings;
@@ -10,6 +11,9 @@ import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.http.HttpClient;
+import com.worthwise.runtime.http.HttpRequest;
+import com.worthwise.runtime.http.HttpResponse;
+import com.worthwise.runtime.rpc.RpcMethod;
 import com.worthwise.runtime.settings.Settings;
 import com.worthwise.simulator.NodeStoppedError;
 import com.worthwise.simulator.SimulatedDisk;
@@ -24,10 +28,12 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -47,6 +53,7 @@ public final class SimulatedCluster implements TestCluster {
     private final Map<String, Node> nodesByName = new HashMap<>();
     private final Map<String, SimulatedDisk> savedDisks = new HashMap<>();
     private final Map<String, Duration> clockOffsets = new HashMap<>();
+    private final Set<String> destroyedNames = new HashSet<>();
     private final List<Counter> counters = new ArrayList<>();
     private final List<String> seedAddresses;
     private final Settings settings;
@@ -120,6 +127,12 @@ public final class SimulatedCluster implements TestCluster {
                 .orElseThrow();
     }
 
+    /** Calls a node as the command line does, and runs until it has answered. */
+    public <Q extends MessageLite, R extends MessageLite> R callNode(String name, RpcMethod<Q, R> method, Q request) {
+        return simulation.waitForResult(
+                clientNode.getTransport().call(getAddress(name), method, request, Duration.ofMinutes(3)));
+    }
+
     /** Starts a new node with {@code role}, which may be {@code all}, and returns its name. */
     public String addNode(String role) {
         String name = defineNode(role);
@@ -148,9 +161,7 @@ public final class SimulatedCluster implements TestCluster {
     }
 
     public ApiConnection connectTo(List<String> names) {
-        List<HttpClient> clients = names.stream()
-                .map(name -> clientNode.createHttpClient(URI.create("http://" + getAddress(name))))
-                .toList();
+        List<HttpClient> clients = names.stream().map(this::createHttpClient).toList();
         return new ApiConnection(clientNode.createEventLoop("client"), clients, API_KEY);
     }
 
@@ -169,6 +180,7 @@ public final class SimulatedCluster implements TestCluster {
     @Override
     public List<String> listNodes(String role) {
         return rolesByName.keySet().stream()
+                .filter(name -> !destroyedNames.contains(name))
                 .filter(name -> rolesByName.get(name).stream()
                         .map(ShardTables::formatRole)
                         .anyMatch(role::equals))
@@ -211,6 +223,12 @@ public final class SimulatedCluster implements TestCluster {
         if (findProcess(name) != null) {
             findProcess(name).crash();
         }
+    }
+
+    /** Kills a node, and leaves it out of {@link #listNodes} and of the clients' gateways. */
+    public void destroyNode(String name) {
+        killNode(name);
+        destroyedNames.add(name);
     }
 
     @Override
@@ -259,6 +277,23 @@ public final class SimulatedCluster implements TestCluster {
     @Override
     public void setMessageFaults(boolean enabled) {
         simulation.getNetwork().setFaults(enabled ? MESSAGE_FAULTS : SimulatedNetwork.Faults.NONE);
+    }
+
+    /** Sends the requests for a destroyed node to another gateway, as a load balancer would. */
+    private HttpClient createHttpClient(String name) {
+        return new HttpClient() {
+            @Override
+            public CompletableFuture<HttpResponse> sendRequest(HttpRequest request, Duration timeout) {
+                String target =
+                        destroyedNames.contains(name) ? listNodes("gateway").getFirst() : name;
+                return clientNode
+                        .createHttpClient(URI.create("http://" + getAddress(target)))
+                        .sendRequest(request, timeout);
+            }
+
+            @Override
+            public void close() {}
+        };
     }
 
     private String defineNode(String role) {

@@ -59,9 +59,8 @@ public final class StatusCommand extends ClientCommand {
     }
 
     private static List<String> formatShard(ClusterStatus.Shard shard) {
-        String replicas = shard.replicas().stream()
-                .map(replica -> replica.node() + (replica.isServing() ? "" : " (" + replica.state() + ")"))
-                .collect(Collectors.joining(", "));
+        String replicas =
+                shard.replicas().stream().map(StatusCommand::formatReplica).collect(Collectors.joining(", "));
         return List.of(
                 shard.store(),
                 shard.shardId(),
@@ -72,6 +71,13 @@ public final class StatusCommand extends ClientCommand {
                 formatMaximum(shard, ClusterStatus.Replica::pendingCount),
                 formatMaximum(shard, ClusterStatus.Replica::lagMs),
                 replicas);
+    }
+
+    /** A log replica that does not serve can hold entries that it has not applied, so its last entry is shown. */
+    private static String formatReplica(ClusterStatus.Replica replica) {
+        String lastEntry =
+                replica.logIndex() == 0 ? "" : " at term " + replica.logTerm() + " index " + replica.logIndex();
+        return replica.node() + (replica.isServing() ? "" : " (" + replica.state() + lastEntry + ")");
     }
 
     private static String formatMaximum(ClusterStatus.Shard shard, ToLongFunction<ClusterStatus.Replica> field) {

@@ -1,6 +1,6 @@
 package com.worthwise.cli.cluster;
 
-import com.google.protobuf.Empty;
+import com.google.protobuf.MessageLite;
 import com.worthwise.cli.terminal.CommandException;
 import com.worthwise.cli.terminal.PrintingCommand;
 import com.worthwise.launcher.LocalCluster;
@@ -8,20 +8,25 @@ import com.worthwise.node.NodeProcess;
 import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.LogMethods;
 import com.worthwise.protocol.message.ForceRecoveryRequest;
+import com.worthwise.protocol.message.RecoverLostNodeRequest;
+import com.worthwise.protocol.message.RecoverLostNodeResponse;
 import com.worthwise.runtime.ClusterSecret;
 import com.worthwise.runtime.RuntimeSettings;
 import com.worthwise.runtime.network.Addresses;
 import com.worthwise.runtime.network.NetworkThreads;
 import com.worthwise.runtime.network.TlsContexts;
 import com.worthwise.runtime.rpc.NettyTransport;
+import com.worthwise.runtime.rpc.RpcMethod;
 import com.worthwise.runtime.settings.Settings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -30,32 +35,40 @@ import picocli.CommandLine.Option;
 /** Calls the node directly, with the cluster secret, because no gateway or controller may be able to serve. */
 @Command(
         name = "recover",
-        description =
-                "Force a partition or the controller to continue from one replica. This can lose acknowledged writes.")
+        description = "Continue without a machine that is gone for good, from the best log of the remaining replicas.")
 public final class RecoverCommand extends PrintingCommand {
-    private static final Duration TIMEOUT = Duration.ofMinutes(1);
+    private static final Duration TIMEOUT = Duration.ofMinutes(3);
     private static final long CONTROLLER_GROUP_ID = 0;
     private static final String RISK = """
-            Forced recovery makes this replica the only voter of its group. Acknowledged writes that only the other replicas \
-            hold are lost, deleted pages can return, and versions can be issued again. Use it only if the missing members are gone \
-            for good and will never start again, and choose the surviving replica with the highest applied version.""";
+            Forced recovery makes the reachable replica with the best log the only voter of its group. Acknowledged writes that \
+            only unreachable replicas hold are lost, and deleted pages can return. Use it only if the missing members are gone for good.""";
 
     @Option(
             names = "--node",
             required = true,
             paramLabel = "NODE",
-            description = "HOST:PORT of the surviving log node, or its name with --data-dir.")
+            description = "HOST:PORT of any running log node, or its name with --data-dir.")
     private String node = "";
 
-    @Option(names = "--partition", paramLabel = "ID", description = "The SHARD of a log row in status.")
+    @Option(
+            names = "--lost-node",
+            paramLabel = "NAME",
+            description = "Name or address of the node that is gone for good. Recovers every group that has it.")
+    private @Nullable String lostNode;
+
+    @Option(
+            names = "--partition",
+            paramLabel = "ID",
+            description = "Force one partition: the SHARD of a log row in status.")
     private @Nullable Long partitionId;
 
-    @Option(names = "--controller", description = "Recover the controller group instead of a partition.")
+    @Option(names = "--controller", description = "Force the controller group.")
     private boolean controller;
 
     @Option(
             names = "--accept-data-loss",
-            description = "Confirm the risk. Without it, the command only states the risk.")
+            description =
+                    "Also recover groups that can lose acknowledged writes. Required with --partition and --controller.")
     private boolean dataLossAccepted;
 
     @Option(
@@ -69,51 +82,88 @@ public final class RecoverCommand extends PrintingCommand {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        if (controller == (partitionId != null) || (partitionId != null && partitionId == CONTROLLER_GROUP_ID)) {
-            throw createUsageError("give either --partition with an ID other than 0, or --controller");
+        int targetCount = (controller ? 1 : 0) + (partitionId == null ? 0 : 1) + (lostNode == null ? 0 : 1);
+        if (targetCount != 1 || (partitionId != null && partitionId == CONTROLLER_GROUP_ID)) {
+            throw createUsageError("give one of --lost-node, --partition with an ID other than 0, and --controller");
         }
+        if (lostNode != null) {
+            recoverLostNode(lostNode);
+        } else {
+            forceGroup(Objects.requireNonNullElse(partitionId, CONTROLLER_GROUP_ID));
+        }
+        return 0;
+    }
+
+    private void recoverLostNode(String name) throws IOException, InterruptedException {
+        RecoverLostNodeResponse response = callNode(
+                ControlMethods.RECOVER_LOST_NODE,
+                RecoverLostNodeRequest.newBuilder()
+                        .setNode(name)
+                        .setAcceptDataLoss(dataLossAccepted)
+                        .build());
+        if (response.getLossyGroupIdsCount() > 0) {
+            printWarning("Acknowledged writes may be lost in: " + describeGroups(response.getLossyGroupIdsList()));
+        }
+        if (response.getRefusedGroupIdsCount() > 0) {
+            printWarning(RISK);
+            throw new CommandException("too few reachable members have their state in: "
+                    + describeGroups(response.getRefusedGroupIdsList())
+                    + ". These groups are unchanged; start their other members, or add --accept-data-loss");
+        }
+        if (response.getPendingGroupIdsCount() > 0) {
+            throw new CommandException("the recovery has not finished in: "
+                    + describeGroups(response.getPendingGroupIdsList()) + ". Run the command again");
+        }
+        printResult(
+                Map.of(
+                        "lost_node", name,
+                        "recovered_partition_ids", response.getRecoveredGroupIdsList(),
+                        "lossy_partition_ids", response.getLossyGroupIdsList()),
+                () -> name + " is removed, and "
+                        + (response.getRecoveredGroupIdsCount() + response.getLossyGroupIdsCount())
+                        + " groups continue without it. When status is healthy, run: worthwise verify");
+    }
+
+    private void forceGroup(long groupId) throws IOException, InterruptedException {
         printWarning(RISK);
         if (!dataLossAccepted) {
             throw new CommandException("nothing was changed; to proceed, add --accept-data-loss");
         }
-        Map<String, String> settings = new TreeMap<>();
+        callNode(
+                LogMethods.FORCE_RECOVERY,
+                ForceRecoveryRequest.newBuilder().setPartitionId(groupId).build());
+        printResult(
+                Map.of("node", node, "partition_id", groupId),
+                () -> "The reachable replica with the best log is now the only voter of "
+                        + describeGroups(List.of(groupId)) + ". When status is healthy, run: worthwise verify");
+    }
+
+    private static String describeGroups(List<Long> groupIds) {
+        return groupIds.stream()
+                .map(groupId -> groupId == CONTROLLER_GROUP_ID ? "the controller" : "partition " + groupId)
+                .collect(Collectors.joining(", "));
+    }
+
+    private <Q extends MessageLite, R extends MessageLite> R callNode(RpcMethod<Q, R> method, Q request)
+            throws IOException, InterruptedException {
+        Map<String, String> values = new TreeMap<>();
         String address = node;
         if (dataDirectory != null) {
             LocalCluster cluster = LocalCluster.openCluster(dataDirectory);
-            settings.putAll(cluster.computeNodeSettings());
+            values.putAll(cluster.computeNodeSettings());
             address = cluster.getListenAddress(node);
         }
-        settings.putAll(settingOptions.loadSettings());
-        long groupId = Objects.requireNonNullElse(partitionId, CONTROLLER_GROUP_ID);
-        forceRecovery(address, groupId, new Settings(settings));
-        printResult(
-                Map.of("node", node, "partition_id", groupId),
-                () -> node + " is now the only voter of " + (controller ? "the controller" : "partition " + groupId)
-                        + ". When status is healthy, run: worthwise verify");
-        return 0;
-    }
-
-    private static void forceRecovery(String address, long groupId, Settings settings) throws InterruptedException {
+        values.putAll(settingOptions.loadSettings());
+        Settings settings = new Settings(values);
         Addresses.parseAddress(address);
         ClusterSecret secret =
                 NodeProcess.loadSecret(settings).deriveNodeSecret(settings.get(RuntimeSettings.CLUSTER_NAME));
         try (NetworkThreads threads = new NetworkThreads(1)) {
             NettyTransport transport =
                     new NettyTransport("operator", threads, secret, TlsContexts.createNodeClientContext(settings));
-            if (groupId == CONTROLLER_GROUP_ID) {
-                transport
-                        .call(address, ControlMethods.FORCE_CONTROLLER_RECOVERY, Empty.getDefaultInstance(), TIMEOUT)
-                        .get();
-            } else {
-                ForceRecoveryRequest request = ForceRecoveryRequest.newBuilder()
-                        .setPartitionId(groupId)
-                        .build();
-                transport
-                        .call(address, LogMethods.FORCE_RECOVERY, request, TIMEOUT)
-                        .get();
-            }
+            return transport.call(address, method, request, TIMEOUT).get();
         } catch (ExecutionException e) {
-            throw new CommandException("forced recovery at " + address + " failed: "
+            throw new CommandException("recovery at " + address + " failed: "
                     + Objects.requireNonNullElse(e.getCause(), e).getMessage());
         }
     }

@@ -1,0 +1,133 @@
+package com.worthwise.control;
+
+import com.google.protobuf.Empty;
+import com.worthwise.consensus.LocalReplicas;
+import com.worthwise.consensus.RaftHost;
+import com.worthwise.control.message.NodeRecord;
+import com.worthwise.protocol.ControlMethods;
+import com.worthwise.protocol.message.KnownNodes;
+import com.worthwise.protocol.message.NodeDescriptor;
+import com.worthwise.protocol.message.RecoverLostNodeRequest;
+import com.worthwise.protocol.message.RecoverLostNodeResponse;
+import com.worthwise.protocol.message.Role;
+import com.worthwise.routing.NodeContext;
+import com.worthwise.runtime.Futures;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+
+/** Serves an operator's declaration that a node is gone for good. It needs no controller leader to begin. Thread-safe. */
+final class LostNodeHandler {
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration DECLARATION_TIMEOUT = Duration.ofSeconds(20);
+
+    private final NodeContext context;
+    private final RaftHost host;
+    private final LocalReplicas<ControllerStateMachine> replicas;
+
+    LostNodeHandler(NodeContext context, RaftHost host, LocalReplicas<ControllerStateMachine> replicas) {
+        this.context = context;
+        this.host = host;
+        this.replicas = replicas;
+    }
+
+    void registerHandlers() {
+        context.environment().getTransport().registerHandler(ControlMethods.LIST_KNOWN_NODES, _ -> listKnownNodes());
+        context.environment().getTransport().registerHandler(ControlMethods.RECOVER_LOST_NODE, this::recoverLostNode);
+    }
+
+    private CompletableFuture<RecoverLostNodeResponse> recoverLostNode(RecoverLostNodeRequest request) {
+        return fetchKnownNodes().thenCompose(known -> {
+            NodeDescriptor lost = findNode(known.getNodesList(), request.getNode())
+                    .or(() -> findNode(known.getRemovedNodesList(), request.getNode()))
+                    .orElseThrow(() -> new RpcException(
+                            RpcStatus.REJECTED,
+                            "no reachable controller replica knows a node named \"" + request.getNode() + "\""));
+            Set<String> logAddresses =
+                    new TreeSet<>(Set.of(context.environment().getAddress()));
+            known.getNodesList().stream()
+                    .filter(node -> node.getRolesList().contains(Role.LOG))
+                    .forEach(node -> logAddresses.add(node.getAddress()));
+            return host.recoverFromLostNode(lost.getAddress(), logAddresses, request.getAcceptDataLoss())
+                    .thenCompose(response -> declareIfRecovered(lost, response));
+        });
+    }
+
+    /** A node stays able to return while a group still needs its replica. */
+    private CompletableFuture<RecoverLostNodeResponse> declareIfRecovered(
+            NodeDescriptor lost, RecoverLostNodeResponse response) {
+        if (response.getRefusedGroupIdsCount() + response.getPendingGroupIdsCount() > 0) {
+            return CompletableFuture.completedFuture(response);
+        }
+        return context.controllerLink()
+                .getController()
+                .callLeader(ControlMethods.DECLARE_NODE_LOST, lost, CALL_TIMEOUT, DECLARATION_TIMEOUT)
+                .thenApply(_ -> response);
+    }
+
+    private CompletableFuture<KnownNodes> fetchKnownNodes() {
+        return Futures.collectResults(context.controllerLink().getController().getMemberAddresses().stream()
+                        .map(address -> context.environment()
+                                .getTransport()
+                                .call(
+                                        address,
+                                        ControlMethods.LIST_KNOWN_NODES,
+                                        Empty.getDefaultInstance(),
+                                        CALL_TIMEOUT)
+                                .exceptionally(_ -> KnownNodes.getDefaultInstance()))
+                        .toList())
+                .thenApply(responses -> {
+                    KnownNodes.Builder merged = KnownNodes.newBuilder();
+                    responses.forEach(merged::mergeFrom);
+                    return merged.build();
+                });
+    }
+
+    /** A replica that waits under the restart rule has applied nothing from its WAL, so that is read too. */
+    private CompletableFuture<KnownNodes> listKnownNodes() {
+        return replicas.listRecentCommands(RaftHost.CONTROLLER_GROUP_ID).thenApply(commands -> {
+            Map<String, NodeRecord> recordsByAddress = new TreeMap<>();
+            ControllerStateMachine machine = replicas.findStateMachine(RaftHost.CONTROLLER_GROUP_ID);
+            if (machine != null) {
+                machine.getState()
+                        .getNodes()
+                        .forEach(record -> recordsByAddress.put(record.getNode().getAddress(), record));
+            }
+            commands.stream()
+                    .flatMap(command -> ControllerStateMachine.parseCommand(command).getNodesList().stream())
+                    .forEach(record -> recordsByAddress.put(record.getNode().getAddress(), record));
+            KnownNodes.Builder known = KnownNodes.newBuilder();
+            for (NodeRecord record : recordsByAddress.values()) {
+                if (record.getDrained()) {
+                    known.addRemovedNodes(record.getNode());
+                } else {
+                    known.addNodes(record.getNode());
+                }
+            }
+            return known.build();
+        });
+    }
+
+    /** Throws REJECTED if {@code nodes} has the name at several addresses. */
+    private static Optional<NodeDescriptor> findNode(List<NodeDescriptor> nodes, String nameOrAddress) {
+        Map<String, NodeDescriptor> matchesByAddress = new TreeMap<>();
+        nodes.stream()
+                .filter(node -> node.getName().equals(nameOrAddress)
+                        || node.getAddress().equals(nameOrAddress))
+                .forEach(node -> matchesByAddress.put(node.getAddress(), node));
+        if (matchesByAddress.size() > 1) {
+            throw new RpcException(
+                    RpcStatus.REJECTED,
+                    "the nodes at " + matchesByAddress.keySet() + " have had the name \"" + nameOrAddress
+                            + "\": give the address instead");
+        }
+        return matchesByAddress.values().stream().findFirst();
+    }
+}

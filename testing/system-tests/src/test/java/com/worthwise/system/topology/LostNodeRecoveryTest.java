@@ -1,0 +1,179 @@
+package com.worthwise.system.topology;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.worthwise.client.model.ClusterStatus;
+import com.worthwise.protocol.ControlMethods;
+import com.worthwise.protocol.LogMethods;
+import com.worthwise.protocol.message.ForceRecoveryRequest;
+import com.worthwise.protocol.message.RecoverLostNodeRequest;
+import com.worthwise.protocol.message.RecoverLostNodeResponse;
+import com.worthwise.system.simulation.SimulatedCluster;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The requests of {@code worthwise recover} in a whole simulated cluster, under checked traffic. */
+@Execution(ExecutionMode.CONCURRENT)
+class LostNodeRecoveryTest {
+    private static final long SKIPPED_VERSION_COUNT = 1L << 36;
+
+    private LoadedCluster loaded;
+    private SimulatedCluster cluster;
+
+    @ParameterizedTest
+    @ValueSource(strings = {"node-2", "node-3"})
+    void continuesFromTheBestLogWhicheverNodeIsCalled(String calledName) {
+        leaveLatestWritesInTheWalOfNode2();
+
+        RecoverLostNodeResponse response = recoverLostNode(calledName, "node-1", false);
+
+        assertThat(response.getRecoveredGroupIdsList()).containsExactly(0L, 1L, 2L);
+        ClusterStatus status = waitUntilHealthyWithout("node-1");
+        loaded.checkPromises();
+        assertThat(listLogReplicas(status))
+                .hasSize(4)
+                .allMatch(replica -> replica.appliedVersion() > SKIPPED_VERSION_COUNT);
+    }
+
+    @Test
+    void forcesOneGroupAtTheBestLogAndShowsUnappliedEntries() {
+        leaveLatestWritesInTheWalOfNode2();
+
+        forceGroup("node-3", 0);
+        cluster.waitFor(Duration.ofSeconds(8));
+        for (ClusterStatus.Shard shard : loaded.listShards("log", "")) {
+            assertThat(findReplica(shard, "node-2").logIndex())
+                    .isGreaterThan(findReplica(shard, "node-3").logIndex());
+            forceGroup("node-3", Long.parseLong(shard.shardId()));
+        }
+
+        recoverLostNode("node-3", "node-1", false);
+        waitUntilHealthyWithout("node-1");
+        loaded.checkPromises();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4, 7})
+    void restoresServiceAfterAPowerLossFromWhichOneMachineNeverReturns(int nodeCount) {
+        startTraffic(nodeCount);
+        cluster.destroyNode("node-1");
+        List<String> names = cluster.listNodes("log");
+        names.forEach(cluster::killNode);
+        names.forEach(cluster::startNode);
+        cluster.waitFor(Duration.ofSeconds(5));
+
+        RecoverLostNodeResponse response = recoverLostNode(names.getLast(), "node-1", false);
+
+        assertThat(response.getRecoveredGroupIdsList()).isNotEmpty();
+        assertThat(response.getLossyGroupIdsList()).isEmpty();
+        waitUntilHealthyWithout("node-1");
+        loaded.checkPromises();
+    }
+
+    @Test
+    void needsConsentIfOnlyOneMemberHasItsState() {
+        startTraffic(3);
+        loaded.load.stopTraffic();
+        cluster.waitFor(Duration.ofSeconds(2));
+        cluster.destroyNode("node-1");
+        cluster.killNode("node-2");
+        cluster.emptyDisk("node-2");
+        cluster.startNode("node-2");
+        cluster.waitFor(Duration.ofSeconds(3));
+
+        assertThat(recoverLostNode("node-2", "node-1", false).getRefusedGroupIdsList())
+                .containsExactly(0L, 1L, 2L);
+        assertThat(loaded.operator.findStatus("")).isEmpty();
+        assertThat(recoverLostNode("node-2", "node-1", true).getLossyGroupIdsList())
+                .containsExactly(0L, 1L, 2L);
+        waitUntilHealthyWithout("node-1");
+        loaded.checkPromises();
+    }
+
+    @Test
+    void refusesARunningNodeAndAnUnknownName() {
+        startTraffic(3);
+
+        assertThatThrownBy(() -> recoverLostNode("node-2", "node-1", true)).hasMessageContaining("is running");
+        assertThatThrownBy(() -> recoverLostNode("node-2", "node-9", true)).hasMessageContaining("\"node-9\"");
+        loaded.checkPromises();
+    }
+
+    @Test
+    void letsALostNodeRejoinOnlyWithAnEmptyDisk() {
+        leaveLatestWritesInTheWalOfNode2();
+        recoverLostNode("node-2", "node-1", false);
+        cluster.getSimulation().allowHalts(cause -> cause.getMessage().contains("declared lost"));
+
+        cluster.startNode("node-1");
+        cluster.waitFor(Duration.ofSeconds(5));
+        assertThat(cluster.findProcess("node-1")).isNull();
+
+        cluster.emptyDisk("node-1");
+        cluster.startNode("node-1");
+        assertThat(loaded.waitUntilSettled().nodes()).hasSize(3);
+        loaded.checkPromises();
+    }
+
+    private void startTraffic(int nodeCount) {
+        loaded = new LoadedCluster(1, "all=" + nodeCount, Map.of("repair.delay", "10m"));
+        cluster = loaded.cluster;
+        loaded.load.startTraffic();
+        cluster.waitFor(Duration.ofSeconds(3));
+    }
+
+    private void leaveLatestWritesInTheWalOfNode2() {
+        startTraffic(3);
+        cluster.getSimulation().getNetwork().isolateMachine(SimulatedCluster.getAddress("node-3"));
+        cluster.waitFor(Duration.ofSeconds(10));
+        cluster.destroyNode("node-1");
+        cluster.killNode("node-2");
+        cluster.startNode("node-2");
+        cluster.healPartitions();
+        cluster.waitFor(Duration.ofSeconds(3));
+    }
+
+    private RecoverLostNodeResponse recoverLostNode(String calledName, String lostName, boolean dataLossAccepted) {
+        return cluster.callNode(
+                calledName,
+                ControlMethods.RECOVER_LOST_NODE,
+                RecoverLostNodeRequest.newBuilder()
+                        .setNode(lostName)
+                        .setAcceptDataLoss(dataLossAccepted)
+                        .build());
+    }
+
+    private void forceGroup(String calledName, long groupId) {
+        cluster.callNode(
+                calledName,
+                LogMethods.FORCE_RECOVERY,
+                ForceRecoveryRequest.newBuilder().setPartitionId(groupId).build());
+    }
+
+    private ClusterStatus waitUntilHealthyWithout(String name) {
+        ClusterStatus status = loaded.operator.waitUntilHealthy();
+        assertThat(status.nodes()).noneMatch(node -> node.name().equals(name));
+        return status;
+    }
+
+    private static Stream<ClusterStatus.Replica> listLogReplicas(ClusterStatus status) {
+        return status.shards().stream()
+                .filter(shard -> shard.store().equals("log"))
+                .flatMap(shard -> shard.replicas().stream());
+    }
+
+    private static ClusterStatus.Replica findReplica(ClusterStatus.Shard shard, String name) {
+        return shard.replicas().stream()
+                .filter(replica -> replica.node().equals(name))
+                .findFirst()
+                .orElseThrow();
+    }
+}
