@@ -1,7 +1,7 @@
 # Shared by the scripts in this directory, which set $root first.
 
 # A pause of a load generator counts as latency, and a small young generation keeps it short.
-generator_options=(-XX:MaxNewSize=768m -XX:GCTimeRatio=12)
+generator_options=(-XX:MaxRAMPercentage=30 -XX:MaxNewSize=768m -XX:GCTimeRatio=12)
 
 fail() {
   echo "error: $*" >&2

@@ -7,6 +7,8 @@ import com.worthwise.runtime.ProcessEnvironment;
 import com.worthwise.runtime.ProcessHalt;
 import com.worthwise.runtime.RuntimeSettings;
 import com.worthwise.runtime.TimeSlices;
+import com.worthwise.runtime.memory.MemoryPlan;
+import com.worthwise.runtime.memory.OffHeapBudget;
 import com.worthwise.runtime.network.Addresses;
 import com.worthwise.runtime.server.NodeServer;
 import com.worthwise.runtime.settings.Settings;
@@ -16,7 +18,9 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileLock;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -39,13 +43,12 @@ public final class NodeProcess {
     public static void runNode(NodeOptions options) {
         // Loading these subclasses under load would invalidate all compiled code that uses a buffer.
         List.of(ByteBuffer.allocate(0), ByteBuffer.allocateDirect(0)).forEach(ByteBuffer::asReadOnlyBuffer);
-        Settings settings = HeapBudgets.applyDefaults(
-                options.settings(), Runtime.getRuntime().maxMemory());
+        Settings settings = options.settings();
         ClusterSecret secret = loadSecret(settings);
         ClusterSecret nodeSecret = secret.deriveNodeSecret(settings.get(RuntimeSettings.CLUSTER_NAME));
         FileLock directoryLock = DataDirectory.lockDirectory(options.dataDirectory());
-        ProcessEnvironment environment =
-                new ProcessEnvironment(options.advertiseAddress(), settings, options.dataDirectory(), nodeSecret);
+        ProcessEnvironment environment = new ProcessEnvironment(
+                options.advertiseAddress(), planMemory(options), options.dataDirectory(), nodeSecret);
         NodeDescriptor descriptor = NodeDescriptor.newBuilder()
                 .setName(options.name())
                 .addAllRoles(options.roles())
@@ -91,6 +94,19 @@ public final class NodeProcess {
                 file.isEmpty()
                         ? Path.of(System.getProperty("user.home"), ".worthwise", "cluster-secret")
                         : Path.of(file));
+    }
+
+    private static MemoryPlan planMemory(NodeOptions options) {
+        Set<OffHeapBudget> budgets = EnumSet.of(OffHeapBudget.STORAGE_ENGINE);
+        if (options.roles().contains(Role.LOG)) {
+            budgets.add(OffHeapBudget.VERSION_MAP);
+        }
+        if (options.roles().contains(Role.VECTOR)) {
+            budgets.add(OffHeapBudget.VECTOR_CODES);
+        }
+        MemoryPlan plan = MemoryPlan.forProcess(options.settings(), budgets);
+        LOGGER.info("memory plan in MiB: {}", plan.formatSizes());
+        return plan;
     }
 
     private static void stopNode(Node node, NodeServer server) {

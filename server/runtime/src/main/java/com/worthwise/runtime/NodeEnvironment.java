@@ -2,6 +2,7 @@ package com.worthwise.runtime;
 
 import com.worthwise.runtime.disk.Disk;
 import com.worthwise.runtime.http.HttpClient;
+import com.worthwise.runtime.memory.MemoryPlan;
 import com.worthwise.runtime.rpc.Transport;
 import com.worthwise.runtime.settings.Settings;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -16,6 +17,11 @@ public interface NodeEnvironment {
     String getAddress();
 
     Settings getSettings();
+
+    /** Returns the division of the node's memory. The default is that of a machine with 32 GiB. */
+    default MemoryPlan getMemoryPlan() {
+        return MemoryPlan.forTotalBytes(getSettings(), 32L << 30);
+    }
 
     Clock getClock();
 

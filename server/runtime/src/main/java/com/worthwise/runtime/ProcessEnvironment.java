@@ -4,6 +4,8 @@ import com.worthwise.runtime.disk.LocalDisk;
 import com.worthwise.runtime.http.HttpClient;
 import com.worthwise.runtime.http.HttpHandler;
 import com.worthwise.runtime.http.NettyHttpClient;
+import com.worthwise.runtime.memory.MemoryPlan;
+import com.worthwise.runtime.memory.OffHeapBudget;
 import com.worthwise.runtime.network.NetworkThreads;
 import com.worthwise.runtime.network.TlsContexts;
 import com.worthwise.runtime.rpc.NettyTransport;
@@ -35,6 +37,7 @@ public final class ProcessEnvironment implements NodeEnvironment {
     private static final int MAX_HTTP_CONNECTION_COUNT = 512;
 
     private final String address;
+    private final MemoryPlan memoryPlan;
     private final Settings settings;
     private final Clock clock = new SystemClock();
     private final SecureRandom seedSource = new SecureRandom();
@@ -52,15 +55,16 @@ public final class ProcessEnvironment implements NodeEnvironment {
     // Callers bound their own number of background tasks, and a limit here would let a compaction delay an fsync.
     private final Executor backgroundPool = Executors.newCachedThreadPool(new DefaultThreadFactory("background", true));
 
-    public ProcessEnvironment(String address, Settings settings, Path dataDirectory, ClusterSecret nodeSecret) {
+    public ProcessEnvironment(String address, MemoryPlan memoryPlan, Path dataDirectory, ClusterSecret nodeSecret) {
         this.address = address;
-        this.settings = settings;
+        this.memoryPlan = memoryPlan;
+        settings = memoryPlan.resolveSettings();
         networkThreads = createNetworkThreads(settings);
         serverTls = TlsContexts.createNodeServerContext(settings);
         transport =
                 new NettyTransport(address, networkThreads, nodeSecret, TlsContexts.createNodeClientContext(settings));
         transport.registerMeters(meterRegistry);
-        disk = new LocalDisk(dataDirectory, settings.get(RuntimeSettings.STORAGE_MEMORY));
+        disk = new LocalDisk(dataDirectory, memoryPlan.getBytes(OffHeapBudget.STORAGE_ENGINE));
     }
 
     /** Serves RPC and HTTP on {@code listenAddress}. */
@@ -83,6 +87,11 @@ public final class ProcessEnvironment implements NodeEnvironment {
     @Override
     public Settings getSettings() {
         return settings;
+    }
+
+    @Override
+    public MemoryPlan getMemoryPlan() {
+        return memoryPlan;
     }
 
     @Override

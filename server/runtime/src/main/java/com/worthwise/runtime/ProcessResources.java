@@ -22,4 +22,9 @@ public final class ProcessResources {
                 SYSTEM instanceof UnixOperatingSystemMXBean unix ? unix.getMaxFileDescriptorCount() : Integer.MAX_VALUE;
         return Math.clamp(descriptorCount / 2, 1, Integer.MAX_VALUE);
     }
+
+    /** Returns the memory of this machine, or of its container. */
+    public static long getMachineMemoryBytes() {
+        return SYSTEM.getTotalMemorySize();
+    }
 }

@@ -6,6 +6,8 @@ import java.util.List;
 
 /** Settings of the node process itself. */
 public final class RuntimeSettings {
+    public static final long MIN_NODE_MEMORY_BYTES = 512 << 20;
+
     public static final Setting<String> CLUSTER_NAME = Setting.ofString(
             "cluster.name",
             "worthwise",
@@ -59,10 +61,23 @@ public final class RuntimeSettings {
             "1ms",
             "Least interval between the polls of a busy thread for searches. A shorter one lowers their latency and costs CPU.");
 
+    public static final Setting<Long> NODE_MEMORY = new Setting<>(
+            "node.memory",
+            "0",
+            "0, or a size of at least 512MiB",
+            "All memory of a node, page cache included, from which its heap and every budget follow. 0: that of the machine or container.",
+            text -> {
+                long sizeBytes = Setting.parseSize(text);
+                if (sizeBytes != 0 && sizeBytes < RuntimeSettings.MIN_NODE_MEMORY_BYTES) {
+                    throw new IllegalArgumentException("size is below the minimum");
+                }
+                return sizeBytes;
+            });
+
     public static final Setting<Long> STORAGE_MEMORY = Setting.ofSize(
             "storage.memory",
-            "1GiB",
-            "Memory outside the Java heap for the memtables and the row, chunk and block caches of all replicas on the node.");
+            "0",
+            "Memory outside the Java heap for the memtables and caches of all replicas on the node. 0: derived from `node.memory`.");
 
     public static final List<Setting<?>> ALL = List.of(
             CLUSTER_NAME,
@@ -77,6 +92,7 @@ public final class RuntimeSettings {
             POLL_INTERVAL,
             SEARCH_THREAD_COUNT,
             SEARCH_POLL_INTERVAL,
+            NODE_MEMORY,
             STORAGE_MEMORY);
 
     private RuntimeSettings() {}

@@ -1,6 +1,8 @@
 package com.worthwise.launcher;
 
 import com.worthwise.runtime.RuntimeSettings;
+import com.worthwise.runtime.memory.MemoryPlan;
+import com.worthwise.runtime.settings.Settings;
 import java.io.File;
 import java.io.IOException;
 import java.io.StringWriter;
@@ -19,6 +21,7 @@ import java.util.stream.Collectors;
 final class ProcessCommands {
     private static final String NODE_MAIN_CLASS = "com.worthwise.cli.WorthwiseMain";
     private static final String EMBEDDER_MAIN_CLASS = "com.worthwise.embedder.fake.FakeEmbedderMain";
+    private static final long MAX_EMBEDDER_MEMORY_BYTES = 7L << 30;
     private static final String SECRET_FILE_KEY = RuntimeSettings.SECRET_FILE.key();
 
     record Command(List<String> javaOptions, String mainClass, List<String> arguments) {}
@@ -59,7 +62,9 @@ final class ProcessCommands {
         if (name.equals(LocalCluster.EMBEDDER_NAME)) {
             // One embedder serves every node, so it gets more than a node's share.
             return new Command(
-                    NodeResources.measureMachine(4).computeJavaOptions(false),
+                    NodeResources.measureMachine(4)
+                            .computeJavaOptions(
+                                    Math.min(MAX_EMBEDDER_MEMORY_BYTES, resources.machineMemoryBytes() / 4)),
                     EMBEDDER_MAIN_CLASS,
                     List.of(
                             "--listen",
@@ -70,7 +75,12 @@ final class ProcessCommands {
                                     .strip()));
         }
         ClusterLayout.Node node = layout.findNode(name);
-        List<String> javaOptions = resources.computeJavaOptions(hasVectorRole(node));
+        Settings settings = new Settings(computeSettings());
+        if (settings.get(RuntimeSettings.NODE_MEMORY) == 0) {
+            settings = settings.with(
+                    RuntimeSettings.NODE_MEMORY, (resources.computeMemoryBytes(hasVectorRole(node)) >> 20) + "MiB");
+        }
+        List<String> javaOptions = resources.computeJavaOptions(MemoryPlan.resolveTotalBytes(settings));
         javaOptions.addAll(layout.javaOptions());
         Arrays.stream(Objects.requireNonNullElse(System.getenv("WORTHWISE_JAVA_OPTIONS"), "")
                         .split("\\s+"))
@@ -78,7 +88,7 @@ final class ProcessCommands {
                 .forEach(javaOptions::add);
         // Settings can hold keys, which a command line would show to every user of the machine.
         Path configFile = directory.resolve("config").resolve(name + ".properties");
-        StateFiles.writeText(configFile, formatSettings());
+        StateFiles.writeText(configFile, formatSettings(settings.values()));
         List<String> arguments = new ArrayList<>(List.of("node", "--name", name, "--failure-domain", name));
         arguments.addAll(List.of("--roles", String.join(",", node.roles())));
         arguments.addAll(
@@ -93,7 +103,6 @@ final class ProcessCommands {
     Map<String, String> computeSettings() {
         Map<String, String> settings = new TreeMap<>();
         settings.put("cluster.expected_node_count", Integer.toString(layout.initialNodeCount()));
-        settings.put(RuntimeSettings.STORAGE_MEMORY.key(), resources.computeStorageMemory());
         // A given document URL is also the default for queries: both must come from one model.
         if (!layout.settings().containsKey("embedder.document_url")) {
             settings.put("embedder.document_url", layout.formatEmbedderUrl() + "/documents/v1/embeddings");
@@ -104,9 +113,9 @@ final class ProcessCommands {
         return settings;
     }
 
-    private String formatSettings() {
+    private static String formatSettings(Map<String, String> values) {
         Properties settings = new Properties();
-        settings.putAll(computeSettings());
+        settings.putAll(values);
         StringWriter text = new StringWriter();
         try {
             settings.store(

@@ -50,28 +50,14 @@ final class LocalClusterTest {
 
     @Test
     void dividesMemoryAmongNodes() {
-        NodeResources resources = new NodeResources(100_000L << 20, 32, 100, 30);
-        assertThat(resources.computeJavaOptions(true))
-                .contains("-Xmx300m", "-XX:ActiveProcessorCount=2", "--add-modules=jdk.incubator.vector");
-        assertThat(resources.computeStorageMemory()).isEqualTo("200MiB");
-    }
-
-    @Test
-    void givesTheHeapALargerShareOfASmallMachine() {
-        NodeResources small = new NodeResources(1152L << 20, 8, 1, 1);
-        assertThat(small.computeSmallMachineOptions()).contains("-XX:MaxRAMPercentage=52");
-        assertThat(small.computeStorageMemory()).isEqualTo("108MiB");
-        assertThat(new NodeResources(1400L << 20, 8, 1, 1).computeSmallMachineOptions())
-                .contains("-XX:MaxRAMPercentage=53");
-        assertThat(new NodeResources(4L << 30, 8, 1, 1).computeSmallMachineOptions())
-                .isEmpty();
-    }
-
-    @Test
-    void givesVectorNodesTheHeapThatOtherRolesDoNotNeed() {
-        NodeResources resources = new NodeResources(100_000L << 20, 32, 10, 2);
-        assertThat(resources.computeJavaOptions(false)).contains("-Xmx2048m");
-        assertThat(resources.computeJavaOptions(true)).contains("-Xmx" + (30_000 - 8 * 2048) / 2 + "m");
+        NodeResources resources = new NodeResources(100_000L << 20, 32, 20, 5);
+        assertThat(resources.computeMemoryBytes(false)).isEqualTo(3000L << 20);
+        assertThat(resources.computeMemoryBytes(true)).isEqualTo(6000L << 20);
+        assertThat(resources.computeJavaOptions(1700L << 20))
+                .contains(
+                        "-XX:MaxRAMPercentage=0.5120",
+                        "-XX:ActiveProcessorCount=6",
+                        "--add-modules=jdk.incubator.vector");
     }
 
     @Test

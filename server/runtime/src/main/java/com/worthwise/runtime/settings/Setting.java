@@ -54,12 +54,12 @@ public record Setting<T>(
 
     /** Declares a size in bytes, written like {@code 4096}, {@code 64MiB} or {@code 2GiB}. */
     public static Setting<Long> ofSize(String key, String defaultValue, String description) {
-        return new Setting<>(
-                key,
-                defaultValue,
-                "a size in B, KiB, MiB, GiB or TiB",
-                description,
-                text -> parseQuantity(text, BYTES_BY_UNIT));
+        return new Setting<>(key, defaultValue, "a size in B, KiB, MiB, GiB or TiB", description, Setting::parseSize);
+    }
+
+    /** Parses a size such as {@code 64MiB}, or throws {@link IllegalArgumentException}. */
+    public static long parseSize(String text) {
+        return parseQuantity(text, BYTES_BY_UNIT);
     }
 
     /** Parses a duration such as {@code 200ms}, or throws {@link IllegalArgumentException}. */

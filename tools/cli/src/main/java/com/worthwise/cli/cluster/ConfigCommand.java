@@ -33,8 +33,7 @@ public final class ConfigCommand extends PrintingCommand {
             embedder.dimensions = 384
             ```
 
-            Unless it is given, `storage.memory` is 20% of the machine's memory, divided among the nodes of a local cluster.
-            A small machine or heap gets [other defaults](operations.md#small-machines).
+            The defaults of the memory budgets are maximums: the [memory plan](operations.md#memory) lowers them on a small node.
             """;
 
     @Mixin

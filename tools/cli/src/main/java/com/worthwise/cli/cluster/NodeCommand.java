@@ -1,7 +1,6 @@
 package com.worthwise.cli.cluster;
 
 import com.worthwise.launcher.ClusterSpec;
-import com.worthwise.launcher.NodeResources;
 import com.worthwise.node.NodeOptions;
 import com.worthwise.node.NodeProcess;
 import com.worthwise.protocol.message.Role;
@@ -67,7 +66,6 @@ public final class NodeCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         String advertised = Objects.requireNonNullElse(advertiseAddress, listenAddress);
         Map<String, String> settings = settingOptions.loadSettings();
-        settings.putIfAbsent("storage.memory", NodeResources.measureMachine(1).computeStorageMemory());
         List<Role> nodeRoles = ClusterSpec.parseRoles(roles).stream()
                 .map(role -> Role.valueOf(role.toUpperCase(Locale.ROOT)))
                 .toList();

@@ -1,0 +1,132 @@
+package com.worthwise.runtime.memory;
+
+import com.worthwise.runtime.ProcessResources;
+import com.worthwise.runtime.RuntimeSettings;
+import com.worthwise.runtime.settings.Setting;
+import com.worthwise.runtime.settings.Settings;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Divides the memory of one node. No other class derives a size from the machine or the heap.
+ *
+ * <pre>node.memory = heap + overhead of the JVM + storage.memory + page cache</pre>
+ *
+ * @param settings a budget that is configured there keeps its value
+ * @param offHeapBudgets those that the node's roles need
+ */
+public record MemoryPlan(Settings settings, long totalBytes, long heapBytes, Set<OffHeapBudget> offHeapBudgets) {
+    private static final long MIB = 1 << 20;
+    private static final double HEAP_SHARE = 0.30;
+    /** A small node gives the heap a larger share, up to this size. */
+    private static final long PREFERRED_HEAP_BYTES = 512 * MIB;
+
+    private static final double MAX_HEAP_SHARE = 0.45;
+    private static final long MIN_HEAP_BYTES = 256 * MIB;
+    /** Compiled code, class metadata, stacks and network buffers. */
+    private static final long FIXED_OVERHEAD_BYTES = 280 * MIB;
+    /** The collector's tables and the free memory of malloc. */
+    private static final double OVERHEAD_SHARE = 0.02;
+    /** Of what the heap and the overhead leave. The page cache gets the rest. */
+    private static final double OFF_HEAP_SHARE = 0.8;
+
+    private static final long MIN_OFF_HEAP_BYTES = 96 * MIB;
+    private static final long SMALL_NODE_BYTES = 3400 * MIB;
+
+    /** Returns the plan of this process, whose heap is already fixed. */
+    public static MemoryPlan forProcess(Settings settings, Set<OffHeapBudget> offHeapBudgets) {
+        return new MemoryPlan(
+                settings, resolveTotalBytes(settings), Runtime.getRuntime().maxMemory(), offHeapBudgets);
+    }
+
+    /** Returns the plan of a node with every role and the default heap. */
+    public static MemoryPlan forTotalBytes(Settings settings, long totalBytes) {
+        return new MemoryPlan(settings, totalBytes, computeHeapBytes(totalBytes), EnumSet.allOf(OffHeapBudget.class));
+    }
+
+    /** Returns {@code node.memory}, which is at most and by default the memory of the machine or container. */
+    public static long resolveTotalBytes(Settings settings) {
+        long configuredBytes = settings.get(RuntimeSettings.NODE_MEMORY);
+        return Math.min(
+                ProcessResources.getMachineMemoryBytes(), configuredBytes > 0 ? configuredBytes : Long.MAX_VALUE);
+    }
+
+    public static long computeHeapBytes(long totalBytes) {
+        long smallNodeBytes = Math.clamp((long) (MAX_HEAP_SHARE * totalBytes), MIN_HEAP_BYTES, PREFERRED_HEAP_BYTES);
+        return Math.max(smallNodeBytes, (long) (HEAP_SHARE * totalBytes));
+    }
+
+    /** Returns the JVM options for a node of {@code totalBytes}, on a machine of {@code machineBytes}. */
+    public static List<String> computeJavaOptions(long totalBytes, long machineBytes) {
+        // A percentage, so that either -Xmx or MaxRAMPercentage in WORTHWISE_JAVA_OPTIONS overrides it.
+        String heapOption = String.format(
+                Locale.ROOT,
+                "-XX:MaxRAMPercentage=%.4f",
+                Math.min(100, 100.0 * computeHeapBytes(totalBytes) / machineBytes));
+        return totalBytes < SMALL_NODE_BYTES
+                ? List.of(heapOption, "-XX:TrimNativeHeapInterval=2000")
+                : List.of(heapOption);
+    }
+
+    public long getBytes(HeapBudget budget) {
+        String configured = budget.settingKey == null ? null : settings.values().get(budget.settingKey);
+        long configuredBytes = configured == null ? -1 : Setting.parseSize(configured.strip()) * budget.unitBytes;
+        if (budget != HeapBudget.INDEX_CACHE) {
+            return configuredBytes >= 0 ? configuredBytes : Math.min(budget.maxBytes, getShareBytes(budget));
+        }
+        return configuredBytes > 0 ? configuredBytes : getShareBytes(budget) + getUnassignedBytes();
+    }
+
+    /** Returns 0 for a budget that the node's roles do not need. */
+    public long getBytes(OffHeapBudget budget) {
+        int totalWeight = offHeapBudgets.stream().mapToInt(used -> used.weight).sum();
+        return offHeapBudgets.contains(budget) ? getOffHeapBytes() * budget.weight / totalWeight : 0;
+    }
+
+    /** Returns the settings with the planned value of every budget that has a setting. */
+    public Settings resolveSettings() {
+        Map<String, String> values = new TreeMap<>(settings.values());
+        for (HeapBudget budget : HeapBudget.values()) {
+            if (budget.settingKey != null) {
+                values.put(budget.settingKey, Long.toString(getBytes(budget) / budget.unitBytes));
+            }
+        }
+        return new Settings(values);
+    }
+
+    /** Returns every size in MiB, for the log. */
+    public String formatSizes() {
+        StringBuilder text = new StringBuilder("total=" + totalBytes / MIB + " heap=" + heapBytes / MIB);
+        for (HeapBudget budget : HeapBudget.values()) {
+            text.append(' ').append(budget).append('=').append(getBytes(budget) / MIB);
+        }
+        for (OffHeapBudget budget : OffHeapBudget.values()) {
+            text.append(' ').append(budget).append('=').append(getBytes(budget) / MIB);
+        }
+        return text.toString().toLowerCase(Locale.ROOT);
+    }
+
+    private long getOffHeapBytes() {
+        long configuredBytes = settings.get(RuntimeSettings.STORAGE_MEMORY);
+        double freeBytes = (1 - OVERHEAD_SHARE) * totalBytes - heapBytes - FIXED_OVERHEAD_BYTES;
+        return configuredBytes > 0
+                ? configuredBytes
+                : Math.max(MIN_OFF_HEAP_BYTES, (long) (OFF_HEAP_SHARE * freeBytes));
+    }
+
+    private long getShareBytes(HeapBudget budget) {
+        return (long) (budget.heapShare * heapBytes);
+    }
+
+    private long getUnassignedBytes() {
+        long unassignedBytes = 0;
+        for (HeapBudget budget : EnumSet.complementOf(EnumSet.of(HeapBudget.INDEX_CACHE, HeapBudget.WAL_REPLAY))) {
+            unassignedBytes += getShareBytes(budget) - getBytes(budget);
+        }
+        return Math.max(0, unassignedBytes);
+    }
+}

@@ -1,0 +1,15 @@
+package com.worthwise.runtime.memory;
+
+/** A use of {@code storage.memory}, which a node divides by weight among the budgets that its roles need. */
+public enum OffHeapBudget {
+    /** Memtables, and the row, chunk and block caches. */
+    STORAGE_ENGINE(27),
+    VECTOR_CODES(64),
+    VERSION_MAP(9);
+
+    final int weight;
+
+    OffHeapBudget(int weight) {
+        this.weight = weight;
+    }
+}
