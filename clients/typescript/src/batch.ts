@@ -8,6 +8,7 @@ const MAX_BATCH_LENGTH = 4 << 20;
 interface Entry {
   operation: WriteOperation;
   json: string;
+  ifDeletedVersion?: number;
   mayHaveApplied?: boolean;
   result?: BatchResult;
 }
@@ -39,8 +40,9 @@ export async function writeOperations(
 
 async function sendWithRetries(gateways: GatewayPool, batch: Entry[]): Promise<BatchResult[]> {
   const backoff = gateways.createBackoff();
+  addDeletionConditions(gateways, batch);
   for (let pending = batch; pending.length > 0;) {
-    const body = `{"operations":[${pending.map((entry) => entry.json).join(",")}]}`;
+    const body = `{"operations":[${pending.map(encodeEntry).join(",")}]}`;
     const attempt = await gateways.sendOnce<{ results: BatchResult[] }>({
       method: "POST",
       path: "/v1/batch",
@@ -49,9 +51,36 @@ async function sendWithRetries(gateways: GatewayPool, batch: Entry[]): Promise<B
     });
     const failure = "problem" in attempt ? attempt : undefined;
     pending = recordResults(pending, "value" in attempt ? attempt.value.results : pending.map(() => attempt.problem));
+    if (correctDeletionConditions(gateways, pending)) continue;
     if (pending.length === 0 || failure?.permanent || !(await backoff.sleepBeforeRetry(failure?.retryAfterMs))) break;
   }
   return batch.map((entry) => entry.result as BatchResult);
+}
+
+function encodeEntry({ json, ifDeletedVersion }: Entry): string {
+  return ifDeletedVersion === undefined ? json : `{"if_deleted_version":${ifDeletedVersion},${json.slice(1)}`;
+}
+
+/** All operations of a workspace get the same condition, so that its refusal cannot reorder them. */
+function addDeletionConditions({ deletedVersions }: GatewayPool, batch: Entry[]): void {
+  const resendable = batch.filter(({ operation }) => classifyWrite(operation) === "idempotent_write");
+  const workspaceIds = new Set(resendable.map(({ operation }) => operation.workspace_id));
+  for (const entry of batch) {
+    const workspaceId = entry.operation.workspace_id;
+    if (workspaceIds.has(workspaceId)) entry.ifDeletedVersion = deletedVersions.getVersion(workspaceId);
+  }
+}
+
+/** Returns true if a condition changed. That of an entry with an unknown outcome never does. */
+function correctDeletionConditions({ deletedVersions }: GatewayPool, entries: Entry[]): boolean {
+  let corrected = false;
+  for (const entry of entries) {
+    const { operation, result, ifDeletedVersion: sentVersion } = entry;
+    if (sentVersion === undefined || result === undefined || "version" in result) continue;
+    entry.ifDeletedVersion = deletedVersions.correctVersion(operation.workspace_id, sentVersion, result);
+    corrected ||= entry.ifDeletedVersion !== sentVersion;
+  }
+  return corrected;
 }
 
 /** Returns the entries to resend. None of them precedes a finished operation on the same document. */
@@ -73,7 +102,8 @@ function recordResults(entries: Entry[], results: BatchResult[]): Entry[] {
     }
     entry.result = entry.mayHaveApplied ? describeFailedResend(result) : result;
     entry.mayHaveApplied ||= isOutcomeUnknown(result);
-    if (isRetrySafe(result, classifyWrite(entry.operation)) && !finishedDocuments.has(document)) {
+    const outdated = !entry.mayHaveApplied && result.code === "workspace_reopened";
+    if ((outdated || isRetrySafe(result, classifyWrite(entry.operation))) && !finishedDocuments.has(document)) {
       resends.push(entry);
     } else {
       finishedDocuments.add(document);

@@ -33,7 +33,7 @@ export class WorthwiseClient {
     documentId: string,
     fields: PutFields & WriteCondition,
   ): Promise<WriteResult & { chunk_count: number }> {
-    return this.#writeFields("PUT", formatDocumentPath(workspaceId, documentId), fields);
+    return this.#writeDocument("PUT", workspaceId, documentId, fields);
   }
 
   async patchDocument(
@@ -41,7 +41,7 @@ export class WorthwiseClient {
     documentId: string,
     fields: PatchFields & WriteCondition,
   ): Promise<WriteResult> {
-    return this.#writeFields("PATCH", formatDocumentPath(workspaceId, documentId), fields);
+    return this.#writeDocument("PATCH", workspaceId, documentId, fields);
   }
 
   async deleteDocument(
@@ -49,14 +49,7 @@ export class WorthwiseClient {
     documentId: string,
     conditions: WriteCondition & { source_version?: number } = {},
   ): Promise<WriteResult> {
-    const query = conditions.source_version === undefined ? "" : `?source_version=${conditions.source_version}`;
-    const path = formatDocumentPath(workspaceId, documentId) + query;
-    return this.#gateways.sendRequest({
-      method: "DELETE",
-      path,
-      effect: classifyWrite(conditions),
-      ifVersion: conditions.if_version,
-    });
+    return this.#writeDocument("DELETE", workspaceId, documentId, conditions);
   }
 
   /**
@@ -118,15 +111,30 @@ export class WorthwiseClient {
     });
   }
 
-  #writeFields<T>(method: string, path: string, fields: PatchFields & WriteCondition): Promise<T> {
-    const { if_version: ifVersion, ...body } = fields;
-    return this.#gateways.sendRequest({
-      method,
-      path,
-      effect: classifyWrite(fields),
-      body: JSON.stringify(body),
-      ifVersion,
-    });
+  async #writeDocument<T>(
+    method: string,
+    workspaceId: string,
+    documentId: string,
+    fields: PatchFields & WriteCondition,
+  ): Promise<T> {
+    const { if_version: ifVersion, ...content } = fields;
+    const body = method === "DELETE" ? undefined : JSON.stringify(content);
+    const { deletedVersions } = this.#gateways;
+    let deletedVersion = deletedVersions.getVersion(workspaceId);
+    while (true) {
+      let path = formatDocumentPath(workspaceId, documentId);
+      if (fields.source_version !== undefined) {
+        path += `?${body ? "" : `source_version=${fields.source_version}&`}if_deleted_version=${deletedVersion}`;
+      }
+      try {
+        return await this.#gateways.sendRequest<T>({ method, path, effect: classifyWrite(fields), body, ifVersion });
+      } catch (error) {
+        if (!(error instanceof WorthwiseError)) throw error;
+        const sentVersion = deletedVersion;
+        deletedVersion = deletedVersions.correctVersion(workspaceId, sentVersion, error.problem);
+        if (deletedVersion === sentVersion) throw error;
+      }
+    }
   }
 
   async #readIfPresent<T>(path: string): Promise<T | undefined> {

@@ -1,3 +1,4 @@
+import { DeletedVersions } from "./deleted-versions.js";
 import type { Problem } from "./types.js";
 
 export interface ClientOptions {
@@ -94,6 +95,7 @@ export class Backoff {
 
 /** Sends requests to the gateways in turn, avoids those that failed recently, and applies the retry rules. */
 export class GatewayPool {
+  readonly deletedVersions = new DeletedVersions();
   readonly #options: ClientOptions;
   readonly #urls: string[];
   readonly #avoidedUntilMs = new Map<string, number>();

@@ -64,6 +64,26 @@ test("reports an unknown outcome when the resend fails its condition", async (co
   );
 });
 
+test("follows a reopening only before an unknown outcome", async (context) => {
+  const createReopening = (deleted_version: number) => ({
+    ...createProblem(412),
+    code: "workspace_reopened",
+    deleted_version,
+  });
+  const { client, requests } = await startGateway(context, [
+    { status: 412, body: createReopening(4) },
+    "disconnect",
+    { status: 412, body: createReopening(6) },
+    { status: 200, body: { results: [createReopening(8)] } },
+    "disconnect",
+    { status: 200, body: { results: [createReopening(9)] } },
+  ]);
+  await assert.rejects(client.putDocument("w", "d", { text: "x", source_version: 1 }), /504 outcome_unknown/);
+  assert.equal((await client.writeBatch([{ ...createPut("d"), source_version: 1 }]))[0]?.status, 504);
+  const sentVersions = requests.map(({ path, body }) => /if_deleted_version\D+(\d+)/.exec(path + body)?.[1]);
+  assert.deepEqual(sentVersions, ["0", "4", "4", "4", "8", "8"]);
+});
+
 test("skips a gateway that refuses connections", async (context) => {
   const [stopped, running] = [await startGateway(context, []), await startGateway(context, [ACK])];
   await once(stopped.server.close(), "close");

@@ -9,8 +9,10 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,9 @@ final class BatchWriter {
         final WriteOperation operation;
         final byte[] json;
         boolean mayHaveApplied;
+
+        @Nullable
+        Long ifDeletedVersion;
 
         @Nullable
         BatchResult result;
@@ -62,10 +67,14 @@ final class BatchWriter {
 
     private List<BatchResult> sendWithRetries(List<Entry> batch) {
         Backoff backoff = gateways.createBackoff();
+        addDeletionConditions(batch);
         List<Entry> pending = batch;
         while (!pending.isEmpty()) {
             GatewayPool.Attempt<BatchResponse> attempt = gateways.sendOnce(buildRequest(pending), BatchResponse.class);
             pending = recordResults(pending, extractResults(attempt, pending.size()));
+            if (correctDeletionConditions(pending)) {
+                continue;
+            }
             if (pending.isEmpty()
                     || attempt.isCertificateRejected()
                     || !backoff.sleepBeforeRetry(attempt.retryAfter())) {
@@ -73,6 +82,31 @@ final class BatchWriter {
             }
         }
         return batch.stream().map(entry -> Objects.requireNonNull(entry.result)).toList();
+    }
+
+    /** All operations of a workspace get the same condition, so that its refusal cannot reorder them. */
+    private void addDeletionConditions(List<Entry> batch) {
+        Map<String, Long> versions = new HashMap<>();
+        for (Entry entry : batch) {
+            if (entry.operation.isIdempotent()) {
+                versions.computeIfAbsent(entry.operation.workspaceId(), gateways.getDeletedVersions()::getVersion);
+            }
+        }
+        batch.forEach(entry -> entry.ifDeletedVersion = versions.get(entry.operation.workspaceId()));
+    }
+
+    /** Returns true if a condition changed. That of an entry with an unknown outcome never does. */
+    private boolean correctDeletionConditions(List<Entry> entries) {
+        boolean corrected = false;
+        for (Entry entry : entries) {
+            if (entry.ifDeletedVersion != null && entry.result != null) {
+                long sentVersion = entry.ifDeletedVersion;
+                entry.ifDeletedVersion = gateways.getDeletedVersions()
+                        .correctVersion(entry.operation.workspaceId(), sentVersion, entry.result.toProblem());
+                corrected |= entry.ifDeletedVersion != sentVersion;
+            }
+        }
+        return corrected;
     }
 
     private static List<BatchResult> extractResults(GatewayPool.Attempt<BatchResponse> attempt, int operationCount) {
@@ -104,7 +138,8 @@ final class BatchWriter {
                     entry.mayHaveApplied ? BatchResult.ofProblem(GatewayPool.describeFailedResend(problem)) : result;
             entry.mayHaveApplied |= problem.isOutcomeUnknown();
             Effect effect = entry.operation.isIdempotent() ? Effect.IDEMPOTENT_WRITE : Effect.WRITE;
-            if (GatewayPool.isRetrySafe(problem, effect) && !finishedDocuments.contains(document)) {
+            boolean outdated = !entry.mayHaveApplied && problem.code().equals(DeletedVersions.WORKSPACE_REOPENED);
+            if ((outdated || GatewayPool.isRetrySafe(problem, effect)) && !finishedDocuments.contains(document)) {
                 resends.add(entry);
             } else {
                 finishedDocuments.add(document);
@@ -117,7 +152,11 @@ final class BatchWriter {
         ByteArrayOutputStream body = new ByteArrayOutputStream();
         body.writeBytes("{\"operations\":[".getBytes(StandardCharsets.UTF_8));
         for (int index = 0; index < entries.size(); index++) {
-            body.writeBytes(entries.get(index).json);
+            Entry entry = entries.get(index);
+            String opening =
+                    entry.ifDeletedVersion == null ? "{" : "{\"if_deleted_version\":" + entry.ifDeletedVersion + ",";
+            body.writeBytes(opening.getBytes(StandardCharsets.UTF_8));
+            body.write(entry.json, 1, entry.json.length - 1);
             body.write(index < entries.size() - 1 ? ',' : ']');
         }
         body.write('}');

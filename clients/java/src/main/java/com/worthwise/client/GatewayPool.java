@@ -49,6 +49,7 @@ final class GatewayPool implements AutoCloseable {
     private final Duration retryTimeout;
     private final AtomicInteger nextIndex = new AtomicInteger();
     private final AtomicLongArray avoidedUntilNanos;
+    private final DeletedVersions deletedVersions = new DeletedVersions();
 
     GatewayPool(
             HttpClient httpClient,
@@ -65,6 +66,10 @@ final class GatewayPool implements AutoCloseable {
         for (int index = 0; index < gatewayUrls.size(); index++) {
             avoidedUntilNanos.set(index, System.nanoTime());
         }
+    }
+
+    DeletedVersions getDeletedVersions() {
+        return deletedVersions;
     }
 
     Backoff createBackoff() {

@@ -49,10 +49,27 @@ public final class WorthwiseClient implements AutoCloseable {
 
     /** Sends a put, patch or delete, with its conditions. The change is durable on return. */
     public WriteResult writeDocument(WriteOperation operation) {
+        DeletedVersions deletedVersions = gateways.getDeletedVersions();
+        long deletedVersion = deletedVersions.getVersion(operation.workspaceId());
+        while (true) {
+            try {
+                return sendWrite(operation, deletedVersion);
+            } catch (WorthwiseException e) {
+                long sentVersion = deletedVersion;
+                deletedVersion = deletedVersions.correctVersion(operation.workspaceId(), sentVersion, e.getProblem());
+                if (deletedVersion == sentVersion) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    private WriteResult sendWrite(WriteOperation operation, long deletedVersion) {
         String path = formatDocumentPath(operation.workspaceId(), operation.documentId());
         boolean delete = operation.op().equals("delete");
-        if (delete && operation.fields().sourceVersion() != null) {
-            path += "?source_version=" + operation.fields().sourceVersion();
+        Long sourceVersion = operation.fields().sourceVersion();
+        if (sourceVersion != null) {
+            path += (delete ? "?source_version=" + sourceVersion + "&" : "?") + "if_deleted_version=" + deletedVersion;
         }
         return gateways.sendRequest(
                 ApiRequest.ofWrite(

@@ -63,7 +63,7 @@ final class WorthwiseClientTest {
                 .extracting(request -> request.target + " " + request.ifMatch + " " + request.body)
                 .containsExactly(
                         "PUT /v1/workspaces/w/documents/a%2Fb%20c%2B%C3%A9%3F \"3\" {\"text\":\"x\"}",
-                        "DELETE /v1/workspaces/w/documents/d?source_version=0 null ");
+                        "DELETE /v1/workspaces/w/documents/d?source_version=0&if_deleted_version=0 null ");
         assertThatThrownBy(() -> client.deleteDocument("w", "\uD800")).hasMessageContaining("well-formed Unicode");
     }
 
@@ -96,6 +96,33 @@ final class WorthwiseClientTest {
         replies.addAll(List.of(DISCONNECT, createProblem(412, 0)));
         assertThatThrownBy(() -> client.writeDocument(PUT.withIfVersion(5)))
                 .hasMessageContainingAll("resend got 412", "504 outcome_unknown");
+    }
+
+    @Test
+    void followsAReopeningOnlyBeforeAnUnknownOutcome() {
+        replies.addAll(List.of(
+                new Reply(412, "application/problem+json", formatReopening(4), 0),
+                DISCONNECT,
+                new Reply(412, "application/problem+json", formatReopening(9), 0)));
+        assertThatThrownBy(() -> client.writeDocument(PUT.withSourceVersion(5)))
+                .hasMessageContainingAll("workspace_reopened", "504 outcome_unknown");
+        assertThat(requests)
+                .extracting(request -> request.target.replaceAll(".*if_deleted_version=", ""))
+                .containsExactly("0", "4", "4");
+    }
+
+    @Test
+    void batchFollowsAReopeningOnlyBeforeAnUnknownOutcome() {
+        replies.addAll(List.of(
+                createReply("{\"results\": [" + formatReopening(4) + "]}"),
+                DISCONNECT,
+                createReply("{\"results\": [" + formatReopening(9) + "]}")));
+        assertThat(client.writeBatch(List.of(PUT.withSourceVersion(5))))
+                .extracting(BatchResult::status)
+                .containsExactly(504);
+        assertThat(requests)
+                .extracting(request -> request.body.replaceAll(".*if_deleted_version\":(\\d+).*", "$1"))
+                .containsExactly("0", "4", "4");
     }
 
     @Test
@@ -188,5 +215,10 @@ final class WorthwiseClientTest {
 
     private static String formatProblem(int status) {
         return "{\"status\": " + status + ", \"code\": \"scripted\", \"detail\": \"\", \"retryable\": false}";
+    }
+
+    private static String formatReopening(long deletedVersion) {
+        return "{\"status\": 412, \"code\": \"workspace_reopened\", \"detail\": \"\", \"deleted_version\": "
+                + deletedVersion + "}";
     }
 }
