@@ -88,8 +88,7 @@ final class ControllerLeader {
         if (node.getRolesList().contains(Role.LOG)) {
             response.addAllControllerMembers(controllers.listMembers());
         }
-        if (node.getRolesList().contains(Role.GATEWAY)
-                && heartbeat.getDirectoryVersion() != context.state.getDirectoryVersion()) {
+        if (heartbeat.getDirectoryVersion() != context.state.getDirectoryVersion()) {
             response.setDirectory(createDirectory(heartbeat.getDirectoryVersion()));
         }
         return CompletableFuture.completedFuture(response.build());
@@ -159,6 +158,9 @@ final class ControllerLeader {
                 .setVersion(version)
                 .setIncremental(incremental)
                 .addAllApiKeys(context.state.getApiKeys());
+        context.state.getNodes().stream()
+                .filter(node -> !node.getDrained())
+                .forEach(node -> directory.addNodeAddresses(node.getNode().getAddress()));
         for (PartitionRecord record : context.state.getPartitionsChangedAfter(incremental ? knownVersion : 0)) {
             TrackedPartition partition =
                     partitions.findPartition(record.getLocation().getPartitionId());

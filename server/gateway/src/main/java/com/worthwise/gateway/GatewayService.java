@@ -9,6 +9,7 @@ import com.worthwise.gateway.http.ApiRequest;
 import com.worthwise.gateway.http.ErrorCode;
 import com.worthwise.gateway.metrics.GatewayMetrics;
 import com.worthwise.protocol.message.ApiKey;
+import com.worthwise.routing.DirectoryCache;
 import com.worthwise.routing.NodeContext;
 import com.worthwise.routing.RoleService;
 import com.worthwise.runtime.Clock;
@@ -50,20 +51,18 @@ public final class GatewayService implements RoleService, HttpHandler {
     private final ConsoleFiles console = new ConsoleFiles();
     private volatile boolean stopping;
 
-    public GatewayService(NodeContext context, Embedder embedder, String administratorKey) {
+    public GatewayService(NodeContext context, DirectoryCache directory, Embedder embedder, String administratorKey) {
         this.context = context;
         clock = context.environment().getClock();
         authenticator = new Authenticator(administratorKey);
         metrics = new GatewayMetrics(context.environment().getMeterRegistry());
-        directory = new DirectoryCache(context, authenticator);
+        this.directory = directory;
+        directory.setKeyListener(authenticator::replaceKeys);
         routes = new RouteTable(context, embedder, authenticator, metrics);
     }
 
     @Override
-    public void start() {
-        directory.loadDirectory();
-        context.controllerLink().addParticipant(directory);
-    }
+    public void start() {}
 
     @Override
     public boolean isReady() {

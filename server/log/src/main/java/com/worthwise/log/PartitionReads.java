@@ -52,6 +52,9 @@ final class PartitionReads {
     private final LogClock logClock;
     private final AtomicInteger runningReadCount = new AtomicInteger();
 
+    /** Stands in for the creation time of a workspace whose row has none. It is read once. */
+    private volatile long oldestLogTimeMillis;
+
     PartitionReads(
             LogContext context,
             RaftGroup group,
@@ -70,6 +73,13 @@ final class PartitionReads {
     CompletableFuture<CheckVersionsResponse> checkVersions(CheckVersionsRequest request) {
         return readAfterBarrier(() -> {
             CheckVersionsResponse.Builder response = state.checkVersions(request);
+            if (response.getMinChangeLogTimeMillis() == 0
+                    && response.getWorkspace().getLatestVersion() > 0) {
+                if (oldestLogTimeMillis == 0) {
+                    oldestLogTimeMillis = state.readSnapshot(_ -> {}, PartitionReader::readOldestLogTimeMillis);
+                }
+                response.setMinChangeLogTimeMillis(oldestLogTimeMillis);
+            }
             AppliedState applied = state.getApplied();
             // A split that was applied during the read has taken the workspace's shards out of this descriptor.
             applied.requireKey(request.getWorkspaceKey());

@@ -7,6 +7,7 @@ import com.worthwise.gateway.GatewayService;
 import com.worthwise.log.LogService;
 import com.worthwise.protocol.message.NodeDescriptor;
 import com.worthwise.protocol.message.Role;
+import com.worthwise.routing.DirectoryCache;
 import com.worthwise.routing.NodeContext;
 import com.worthwise.routing.RoleService;
 import com.worthwise.runtime.NodeEnvironment;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** The services of one node. They start from the log outwards and stop in the reverse order. */
 public final class Node {
     private final NodeContext context;
+    private final DirectoryCache directory;
     private final List<RoleService> services = new ArrayList<>();
     private final @Nullable GatewayService gateway;
     private volatile boolean started;
@@ -43,6 +45,7 @@ public final class Node {
                         .build(),
                 seedAddresses);
 
+        directory = new DirectoryCache(context);
         List<Role> roles = descriptor.getRolesList();
         if (roles.contains(Role.LOG)) {
             RaftHost raftHost = new RaftHost(environment);
@@ -63,7 +66,7 @@ public final class Node {
             services.add(new StoreService(context, stores));
         }
         gateway = roles.contains(Role.GATEWAY)
-                ? new GatewayService(context, OpenAiEmbedder.forQueries(environment), administratorKey)
+                ? new GatewayService(context, directory, OpenAiEmbedder.forQueries(environment), administratorKey)
                 : null;
         if (gateway != null) {
             services.add(gateway);
@@ -72,6 +75,7 @@ public final class Node {
 
     /** Opens the local replicas, which blocks on the disk, and starts the heartbeats. */
     public void start() {
+        directory.start();
         services.forEach(RoleService::start);
         context.controllerLink().start();
         started = true;

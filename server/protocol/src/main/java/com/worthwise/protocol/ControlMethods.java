@@ -46,6 +46,10 @@ public final class ControlMethods {
     public static final RpcMethod<ApiKey, Empty> PUT_API_KEY =
             new RpcMethod<>(305, "put_api_key", ApiKey.parser(), Empty.parser());
 
+    /** Any node: the keys that it last learned. It needs no controller. */
+    public static final RpcMethod<Empty, ApiKeyList> LIST_CACHED_API_KEYS =
+            new RpcMethod<>(700, "list_cached_api_keys", Empty.parser(), ApiKeyList.parser());
+
     /** Linearizable. */
     public static final RpcMethod<Empty, ApiKeyList> LIST_API_KEYS =
             new RpcMethod<>(306, "list_api_keys", Empty.parser(), ApiKeyList.parser());

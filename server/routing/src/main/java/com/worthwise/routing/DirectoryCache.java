@@ -1,16 +1,18 @@
-package com.worthwise.gateway;
+package com.worthwise.routing;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
 import com.google.protobuf.InvalidProtocolBufferException;
-import com.worthwise.gateway.auth.Authenticator;
+import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.message.ApiKey;
+import com.worthwise.protocol.message.ApiKeyList;
 import com.worthwise.protocol.message.ClusterDirectory;
 import com.worthwise.protocol.message.HeartbeatRequest;
 import com.worthwise.protocol.message.HeartbeatResponse;
 import com.worthwise.protocol.message.PartitionLocation;
-import com.worthwise.routing.ControllerLink;
-import com.worthwise.routing.NodeContext;
 import com.worthwise.runtime.disk.DiskException;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -18,6 +20,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,18 +31,22 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps the controller's directory on disk, so that a restarted gateway can route and authenticate while the controller
  * is down. Thread-safe.
+ *
+ * <p>A saved key may have been revoked since. So every node keeps the directory, and one that has not heard from the
+ * controller merges the keys of all nodes that it can reach. A revocation is final, so lists merge in any order.
  */
-final class DirectoryCache implements ControllerLink.Participant {
+public final class DirectoryCache implements ControllerLink.Participant {
     private static final Logger LOGGER = LoggerFactory.getLogger(DirectoryCache.class);
     private static final String PATH = "gateway-directory";
 
-    /** A saved key may have been revoked since, so the controller gets this long to answer first. */
-    private static final Duration SAVED_KEYS_DELAY = Duration.ofSeconds(2);
+    private static final Duration PEER_QUERY_INTERVAL = Duration.ofSeconds(2);
+    private static final Duration PEER_TIMEOUT = Duration.ofSeconds(2);
 
     private final NodeContext context;
-    private final Authenticator authenticator;
     private final Map<Long, PartitionLocation> locationsById = new TreeMap<>();
-    private List<ApiKey> keys = List.of();
+    private final Map<String, ApiKey> keysById = new TreeMap<>();
+    private List<String> nodeAddresses = List.of();
+    private Consumer<List<ApiKey>> keyListener = _ -> {};
     private boolean keysInstalled;
     private boolean coversAllKeys;
 
@@ -46,12 +56,25 @@ final class DirectoryCache implements ControllerLink.Participant {
     private boolean saving;
     private boolean dirty;
 
-    DirectoryCache(NodeContext context, Authenticator authenticator) {
+    public DirectoryCache(NodeContext context) {
         this.context = context;
-        this.authenticator = authenticator;
     }
 
-    void loadDirectory() {
+    /** {@code listener} receives all keys whenever they change, once they can be trusted. Call it before {@link #start}. */
+    public synchronized void setKeyListener(Consumer<List<ApiKey>> listener) {
+        keyListener = listener;
+    }
+
+    public void start() {
+        loadDirectory();
+        context.controllerLink().addParticipant(this);
+        context.environment()
+                .getTransport()
+                .registerHandler(
+                        ControlMethods.LIST_CACHED_API_KEYS, _ -> CompletableFuture.completedFuture(listKeys()));
+    }
+
+    private void loadDirectory() {
         ClusterDirectory saved;
         try {
             Optional<byte[]> record = context.environment().getDisk().readRecord(PATH);
@@ -65,11 +88,11 @@ final class DirectoryCache implements ControllerLink.Participant {
         }
         saved.getPartitionsList().forEach(context.router()::learnLocation);
         mergeDirectory(saved);
-        context.environment().getTimer().schedule(SAVED_KEYS_DELAY, this::installKeys);
+        schedulePeerQuery();
     }
 
     /** Returns true if requests can be routed and authenticated. */
-    synchronized boolean isLoaded() {
+    public synchronized boolean isLoaded() {
         return keysInstalled && coversAllKeys;
     }
 
@@ -86,6 +109,82 @@ final class DirectoryCache implements ControllerLink.Participant {
         version = response.getDirectory().getVersion();
         mergeDirectory(response.getDirectory());
         installKeys();
+        requestSave();
+    }
+
+    private synchronized ApiKeyList listKeys() {
+        if (locationsById.isEmpty()) {
+            throw new RpcException(RpcStatus.UNAVAILABLE, "this node has no directory");
+        }
+        return ApiKeyList.newBuilder().addAllApiKeys(keysById.values()).build();
+    }
+
+    private void schedulePeerQuery() {
+        context.environment().getTimer().schedule(PEER_QUERY_INTERVAL, this::queryPeers);
+    }
+
+    private void queryPeers() {
+        Set<String> addresses = new TreeSet<>();
+        synchronized (this) {
+            if (version != 0) {
+                return;
+            }
+            addresses.addAll(nodeAddresses);
+            locationsById.values().forEach(location -> addresses.addAll(location.getMemberAddressesList()));
+        }
+        Set<String> answeredAddresses = ConcurrentHashMap.newKeySet();
+        CompletableFuture.allOf(addresses.stream()
+                        .map(address -> context.environment()
+                                .getTransport()
+                                .call(
+                                        address,
+                                        ControlMethods.LIST_CACHED_API_KEYS,
+                                        Empty.getDefaultInstance(),
+                                        PEER_TIMEOUT)
+                                .thenAccept(keys -> {
+                                    mergePeerKeys(keys);
+                                    answeredAddresses.add(address);
+                                }))
+                        .toArray(CompletableFuture<?>[]::new))
+                .whenComplete((_, _) -> {
+                    if (includesLogMajority(answeredAddresses)) {
+                        installKeys();
+                    }
+                    schedulePeerQuery();
+                });
+    }
+
+    /** Without a majority of some partition, too few nodes vouch for the keys, and no request could be served. */
+    private synchronized boolean includesLogMajority(Set<String> addresses) {
+        return locationsById.values().stream()
+                .map(PartitionLocation::getMemberAddressesList)
+                .anyMatch(members ->
+                        2 * members.stream().filter(addresses::contains).count() > members.size());
+    }
+
+    private synchronized void mergePeerKeys(ApiKeyList keys) {
+        if (mergeKeys(keys.getApiKeysList())) {
+            requestSave();
+            if (keysInstalled) {
+                installKeys();
+            }
+        }
+    }
+
+    /** Returns true if a key was added or revoked. */
+    private boolean mergeKeys(List<ApiKey> keys) {
+        boolean changed = false;
+        for (ApiKey key : keys) {
+            ApiKey known = keysById.get(key.getKeyId());
+            if (known == null || (key.getRevoked() && !known.getRevoked())) {
+                keysById.put(key.getKeyId(), key);
+                changed = true;
+            }
+        }
+        return changed;
+    }
+
+    private void requestSave() {
         dirty = true;
         if (!saving) {
             saving = true;
@@ -96,7 +195,8 @@ final class DirectoryCache implements ControllerLink.Participant {
     private synchronized void mergeDirectory(ClusterDirectory directory) {
         // A partition is never removed, so a complete directory merges as an incremental one does.
         directory.getPartitionsList().forEach(location -> locationsById.put(location.getPartitionId(), location));
-        keys = directory.getApiKeysList();
+        mergeKeys(directory.getApiKeysList());
+        nodeAddresses = List.copyOf(directory.getNodeAddressesList());
         coversAllKeys = coversAllKeys || isEveryKeyCovered();
     }
 
@@ -113,7 +213,7 @@ final class DirectoryCache implements ControllerLink.Participant {
     }
 
     private synchronized void installKeys() {
-        authenticator.replaceKeys(keys);
+        keyListener.accept(List.copyOf(keysById.values()));
         keysInstalled = true;
     }
 
@@ -135,7 +235,8 @@ final class DirectoryCache implements ControllerLink.Participant {
         return saving
                 ? ClusterDirectory.newBuilder()
                         .addAllPartitions(locationsById.values())
-                        .addAllApiKeys(keys)
+                        .addAllApiKeys(keysById.values())
+                        .addAllNodeAddresses(nodeAddresses)
                         .build()
                 : null;
     }

@@ -130,6 +130,10 @@ final class CandidateJoin {
         return Objects.requireNonNull(latestCheck).getWorkspace();
     }
 
+    long getMinChangeLogTimeMillis() {
+        return Objects.requireNonNull(latestCheck).getMinChangeLogTimeMillis();
+    }
+
     long estimateLogTimeMillis() {
         return Objects.requireNonNull(latestCheck).getLogTimeMillis() + context.getNowMillis() - latestCheckMillis;
     }

@@ -34,7 +34,10 @@ public final class FreshnessReader {
                     return Futures.collectResults(limits);
                 })
                 .thenApply(limits -> FreshnessReport.combineLimits(
-                        committedVersion, check.getLogTimeMillis() + context.getNowMillis() - startMillis, limits));
+                        committedVersion,
+                        check.getLogTimeMillis() + context.getNowMillis() - startMillis,
+                        check.getMinChangeLogTimeMillis(),
+                        limits));
     }
 
     private <Q extends MessageLite, R extends MessageLite> void readStore(

@@ -11,14 +11,18 @@ public record FreshnessReport(long committedVersion, long searchableVersion, lon
      * Combines the {@code limits} of the replicas that a response depends on.
      *
      * @param logTimeMillis the partition's log time now
+     * @param minChangeLogTimeMillis bounds the lag of a replica that is silent or has applied nothing
      */
-    static FreshnessReport combineLimits(long committedVersion, long logTimeMillis, List<Freshness> limits) {
+    static FreshnessReport combineLimits(
+            long committedVersion, long logTimeMillis, long minChangeLogTimeMillis, List<Freshness> limits) {
         long searchableVersion = committedVersion;
         long lagMillis = 0;
         for (Freshness limit : limits) {
             if (limit.getVersion() < committedVersion) {
                 searchableVersion = Math.min(searchableVersion, limit.getVersion());
-                lagMillis = Math.max(lagMillis, Math.max(1, logTimeMillis - limit.getLogTimeMillis()));
+                lagMillis = Math.max(
+                        lagMillis,
+                        Math.max(1, logTimeMillis - Math.max(minChangeLogTimeMillis, limit.getLogTimeMillis())));
             }
         }
         return new FreshnessReport(committedVersion, searchableVersion, lagMillis);

@@ -205,7 +205,11 @@ final class SearchExecution {
                 || hasUnreadCandidates
                 || join.hasMissingShard()
                 || (hits.size() < query.getTopK() && candidatesRemain);
-        return new SearchResult(hits, FreshnessReport.combineLimits(committedVersion, logTimeMillis, limits), partial);
+        return new SearchResult(
+                hits,
+                FreshnessReport.combineLimits(
+                        committedVersion, logTimeMillis, join.getMinChangeLogTimeMillis(), limits),
+                partial);
     }
 
     private long getRemainingMillis() {

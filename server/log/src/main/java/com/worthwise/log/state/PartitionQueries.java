@@ -41,8 +41,9 @@ public final class PartitionQueries {
         for (int index = 0; index < request.getDocumentKeysCount(); index++) {
             keys.add(request.getDocumentKeys(index).toByteArray());
         }
-        CheckVersionsResponse.Builder response =
-                CheckVersionsResponse.newBuilder().setWorkspace(Changes.createWorkspaceState(workspace));
+        CheckVersionsResponse.Builder response = CheckVersionsResponse.newBuilder()
+                .setWorkspace(Changes.createWorkspaceState(workspace))
+                .setMinChangeLogTimeMillis(workspace.getCreatedLogTimeMillis());
         for (byte[] value : reader.getDatabase().getValues(LogTables.ROWS, keys)) {
             long version = value == null ? 0 : LogTables.decodeLong(value);
             response.addVersions(version > workspace.getDeletedVersion() ? version : 0);

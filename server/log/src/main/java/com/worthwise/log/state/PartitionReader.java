@@ -114,6 +114,16 @@ public final class PartitionReader {
         return new ScanEnd(position.getAppliedVersion(), position.getLogTimeMillis());
     }
 
+    /** Returns the log time of the oldest change that has not been replaced, or else of the latest command. */
+    public long readOldestLogTimeMillis() {
+        try (DatabaseReader.Cursor cursor =
+                database.openCursor(LogTables.CHANGES, LogTables.encodeLong(0), LogTables.UNBOUNDED)) {
+            return cursor.advance()
+                    ? LogTables.decodeLong(cursor.getValue())
+                    : readPosition().getLogTimeMillis();
+        }
+    }
+
     PartitionDescriptor readPartition() {
         return LogTables.parseValue(
                 PartitionDescriptor.parser(), database.getValue(LogTables.CONTROL, LogTables.PARTITION_KEY));

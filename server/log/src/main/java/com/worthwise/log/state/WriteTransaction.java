@@ -84,6 +84,12 @@ final class WriteTransaction {
         boolean purgeQueued = false;
         for (Workspace workspace : workspaces.values()) {
             if (workspace.row.getLatestVersion() != workspace.stored.getLatestVersion()) {
+                // A replica can have applied an entry without ordersFields before rows had a creation time.
+                if (workspace.stored.getLatestVersion() == 0 && ordersFields) {
+                    workspace.row = workspace.row.toBuilder()
+                            .setCreatedLogTimeMillis(logTimeMillis)
+                            .build();
+                }
                 purgeQueued |= LogTables.putWorkspace(batch, workspace.key, workspace.stored, workspace.row);
             }
         }

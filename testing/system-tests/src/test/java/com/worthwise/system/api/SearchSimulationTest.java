@@ -266,6 +266,42 @@ class SearchSimulationTest {
                 .isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"text", "metadata", "vector"})
+    void lagOfAShardThatNeverAnsweredIsTheAgeOfTheWorkspace(String store) {
+        api.simulation.runFor(Duration.ofSeconds(30));
+        long createdMillis = api.getNowMillis();
+        workspace.putText("page", "apple");
+        api.cluster.listNodes(store).forEach(api.cluster::killNode);
+        api.simulation.runFor(Duration.ofSeconds(2));
+
+        assertThat(workspace.getWorkspace().getFreshness("lag_ms"))
+                .isBetween(2000L, api.getNowMillis() - createdMillis + 100);
+        if (!store.equals("vector")) {
+            assertThat(workspace.searchDocuments("{'query': 'apple'}").getFreshness("lag_ms"))
+                    .isBetween(2000L, api.getNowMillis() - createdMillis + 100);
+        }
+    }
+
+    @Test
+    void lagIsZeroOnlyWhileAnAnsweringReplicaHasTheChange() {
+        workspace.putText("page", "old");
+        api.waitUntilSettled();
+        api.stallFeed("vector-2");
+        workspace.putText("page", "apple");
+        api.cluster.pauseNode("vector-2");
+        api.simulation.runFor(Duration.ofSeconds(3));
+        assertThat(workspace.getWorkspace().getFreshness("lag_ms")).isZero();
+        assertThat(workspace.searchDocuments("{'query': 'apple'}").listHitValues("text"))
+                .containsExactly("apple");
+
+        api.cluster.resumeNode("vector-2");
+        api.cluster.killNode("vector-1");
+        assertThat(workspace.getWorkspace().getFreshness("lag_ms")).isBetween(3000L, 8000L);
+        assertThat(workspace.searchDocuments("{'query': 'apple'}").listHitValues("text"))
+                .isEmpty();
+    }
+
     private void checkSearchesWithin(long maxMillis) {
         for (int index = 0; index < 50; index++) {
             long startMillis = api.getNowMillis();

@@ -221,6 +221,34 @@ class WriteSimulationTest {
     }
 
     @Test
+    void gatewayWithAnOldDiskRefusesARevokedKeyWithoutTheController() {
+        JsonNode key = api.client
+                .sendRequest("POST", "/v1/admin/keys", "{'scopes': ['read']}")
+                .requireStatus(201);
+        workspace.putText("page", "apple");
+        api.cluster.saveDisk(SimulatedApi.GATEWAY);
+        api.client
+                .sendRequest("DELETE", "/v1/admin/keys/" + key.path("key_id").asText())
+                .requireSuccess();
+        api.dropMessages(message -> message.method().id() / 100 == ControlMethods.HEARTBEAT.id() / 100);
+        api.cluster.killNode("gateway-2");
+        api.cluster.killNode(SimulatedApi.GATEWAY);
+        api.cluster.restoreDisk(SimulatedApi.GATEWAY);
+        for (String role : List.of("log", "text", "metadata", "vector")) {
+            api.cluster.listNodes(role).forEach(node -> api.cluster.blockLink(SimulatedApi.GATEWAY, node));
+        }
+        api.cluster.startNode(SimulatedApi.GATEWAY);
+        TestWorkspace withKey = new TestWorkspace(
+                api.client.withAuthorization("Bearer " + key.path("key").asText()), workspace.id());
+        api.simulation.runFor(Duration.ofSeconds(5));
+        api.cluster.healPartitions();
+
+        assertThat(withKey.getDocument("page").status()).isIn(401, 503);
+        api.simulation.runUntil("the gateway is ready", Duration.ofSeconds(10), api.getGateway()::isReady);
+        withKey.getDocument("page").requireProblem(401, "unauthorized");
+    }
+
+    @Test
     void gracefulStopFinishesAcceptedWritesAndRefusesNewOnes() {
         workspace.putText("page", "first");
         CompletableFuture<Reply> accepted = startPut("page", "{'text': 'second'}");
