@@ -164,9 +164,11 @@ final class ReplicaSet<S extends StateMachine> implements LocalReplicas<S> {
     }
 
     Database openDatabase(long groupId) {
-        return host.environment
-                .getDisk()
-                .openDatabase(ReplicaFiles.getDatabasePath(groupId), ReplicaState.listTables(factory));
+        return factory.getRowFormat()
+                .openDatabase(
+                        host.environment.getDisk(),
+                        ReplicaFiles.getDatabasePath(groupId),
+                        ReplicaState.listTables(factory));
     }
 
     /** The record is written last, so after a crash the parent replays the split and starts over. */

@@ -2,10 +2,14 @@ package com.worthwise.consensus;
 
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.Table;
+import com.worthwise.runtime.format.RowFormat;
 import java.util.List;
 
 /** Creates the state machines of one kind of group. */
 public interface StateMachineFactory<S extends StateMachine> {
+    /** Returns the format of the rows, with its migrations. */
+    RowFormat getRowFormat();
+
     /** Returns the tables of each replica's database. */
     List<Table> getTables();
 

@@ -7,6 +7,9 @@ import com.worthwise.protocol.message.ChangeMembershipRequest.Action;
 import com.worthwise.protocol.message.Replica;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.Table;
+import com.worthwise.runtime.format.RowFormat;
+import com.worthwise.runtime.format.RowMigration;
+import com.worthwise.runtime.format.StoredFormat;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import com.worthwise.runtime.settings.Settings;
@@ -97,6 +100,11 @@ final class RaftCluster {
     void startNode(String address) {
         SimulatedNode node = simulation.startNode(address, settings);
         StateMachineFactory<HistoryMachine> factory = new StateMachineFactory<>() {
+            @Override
+            public RowFormat getRowFormat() {
+                return new RowFormat(StoredFormat.LOG_ROWS, Map.of(1, RowMigration.COMPATIBLE));
+            }
+
             @Override
             public List<Table> getTables() {
                 return List.of(HistoryMachine.TABLE);

@@ -24,11 +24,14 @@ import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.Table;
+import com.worthwise.runtime.format.RowFormat;
+import com.worthwise.runtime.format.StoredFormat;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcMethod;
 import com.worthwise.runtime.rpc.RpcStatus;
 import com.worthwise.runtime.rpc.Transport;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -170,6 +173,11 @@ public final class ControllerService implements RoleService {
 
     private final class Factory
             implements StateMachineFactory<ControllerStateMachine>, ControllerStateMachine.LeadershipListener {
+        @Override
+        public RowFormat getRowFormat() {
+            return new RowFormat(StoredFormat.CONTROLLER_ROWS, Map.of());
+        }
+
         @Override
         public List<Table> getTables() {
             return List.of(ControllerState.ROWS);

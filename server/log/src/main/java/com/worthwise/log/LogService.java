@@ -19,12 +19,15 @@ import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.Table;
+import com.worthwise.runtime.format.RowFormat;
+import com.worthwise.runtime.format.StoredFormat;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcHandler;
 import com.worthwise.runtime.rpc.RpcMethod;
 import com.worthwise.runtime.rpc.RpcStatus;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +59,11 @@ public final class LogService implements RoleService {
                         DISK_CHECK_INTERVAL,
                         () -> environment.getWorkerExecutor().execute(context::checkDiskSpace));
         replicas = raftHost.openPartitionReplicas(new StateMachineFactory<PartitionReplica>() {
+            @Override
+            public RowFormat getRowFormat() {
+                return new RowFormat(StoredFormat.LOG_ROWS, Map.of());
+            }
+
             @Override
             public List<Table> getTables() {
                 return LogTables.ALL;

@@ -3,6 +3,7 @@ package com.worthwise.node;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.DurableFiles;
 import com.worthwise.runtime.disk.LocalDisk;
+import com.worthwise.runtime.format.StoredFormat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -11,9 +12,13 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.List;
 
-/** Ties a data directory to one process, one cluster and one advertised address. */
+/**
+ * Ties a data directory to one process, one cluster and one advertised address. The lines of its identity record are the
+ * cluster ID, the address, and {@code name=version} with the newest version of each format that it may contain.
+ */
 final class DataDirectory {
     private static final String LOCK_PATH = "lock";
     private static final String IDENTITY_PATH = "identity";
@@ -38,7 +43,11 @@ final class DataDirectory {
         }
     }
 
-    /** Stamps a new directory, or throws {@link IllegalArgumentException} if its stamp differs. */
+    /**
+     * Stamps the directory with the current format versions, so that older releases refuse it from now on.
+     *
+     * @throws IllegalArgumentException before any change, if it belongs to another node or has an unreadable format
+     */
     static void claimDirectory(LocalDisk disk, Path directory, String clusterId, String address) {
         List<String> identity;
         try {
@@ -47,6 +56,7 @@ final class DataDirectory {
                     .orElse("")
                     .lines()
                     .toList();
+            identity.stream().skip(2).forEach(line -> checkFormatReadable(directory, line));
         } catch (DiskException e) {
             boolean corrupt = e.getKind() == DiskException.Kind.CORRUPT;
             throw new IllegalArgumentException(
@@ -54,17 +64,39 @@ final class DataDirectory {
                             + (corrupt ? ": empty the directory, and the node copies its data from the others" : ""),
                     e);
         }
-        if (identity.isEmpty()) {
-            disk.writeRecord(IDENTITY_PATH, (clusterId + "\n" + address).getBytes(StandardCharsets.UTF_8));
-        } else if (!identity.get(0).equals(clusterId)) {
+        if (!identity.isEmpty()) {
+            checkOwner(identity, directory, clusterId, address);
+            disk.deleteTemporaryFiles();
+        }
+        List<String> currentIdentity = new ArrayList<>(List.of(clusterId, address));
+        for (StoredFormat format : StoredFormat.values()) {
+            currentIdentity.add(format.getName() + "=" + format.getCurrentVersion());
+        }
+        if (!identity.equals(currentIdentity)) {
+            disk.writeRecord(IDENTITY_PATH, String.join("\n", currentIdentity).getBytes(StandardCharsets.UTF_8));
+        }
+    }
+
+    private static void checkFormatReadable(Path directory, String line) {
+        for (StoredFormat format : StoredFormat.values()) {
+            String prefix = format.getName() + "=";
+            if (line.matches(prefix + "[0-9]{1,9}")) {
+                format.checkReadable(Integer.parseInt(line.substring(prefix.length())), "data directory " + directory);
+                return;
+            }
+        }
+        throw new IllegalArgumentException("data directory " + directory + " has the format " + line
+                + ", which this release does not know: run the release that wrote it");
+    }
+
+    private static void checkOwner(List<String> identity, Path directory, String clusterId, String address) {
+        if (!identity.get(0).equals(clusterId)) {
             throw new IllegalArgumentException(
                     "data directory " + directory + " belongs to another cluster: its secret or cluster.name differs");
         } else if (!identity.get(1).equals(address)) {
             throw new IllegalArgumentException(
                     "data directory " + directory + " belongs to the node that advertises " + identity.get(1) + ", not "
                             + address + ": keep that address, or add this node with an empty directory");
-        } else {
-            disk.deleteTemporaryFiles();
         }
     }
 }

@@ -34,7 +34,7 @@ final class ReplicaDatabase {
         allTables = Stream.of(rangeTables, factory.getLocalTables(), List.of(CHECKPOINT_TABLE))
                 .flatMap(List::stream)
                 .toList();
-        database = disk.openDatabase(path, allTables);
+        database = factory.getRowFormat().openDatabase(disk, path, allTables);
         try {
             checkpoint = readCheckpoint(database);
         } catch (DiskException e) {

@@ -2,12 +2,16 @@ package com.worthwise.store;
 
 import com.worthwise.protocol.message.Role;
 import com.worthwise.runtime.disk.Table;
+import com.worthwise.runtime.format.RowFormat;
 import com.worthwise.runtime.rpc.Transport;
 import java.util.List;
 
 /** One kind of store on a node. Thread-safe. */
 public interface StoreFactory {
     Role getRole();
+
+    /** Returns the format of the rows, with its migrations. */
+    RowFormat getRowFormat();
 
     /**
      * Returns the table with exactly one row for each live document, whose key is the document key and whose value

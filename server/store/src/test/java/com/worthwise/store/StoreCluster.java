@@ -35,6 +35,7 @@ import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.runtime.disk.Disk;
 import com.worthwise.runtime.disk.Table;
 import com.worthwise.runtime.disk.WriteBatch;
+import com.worthwise.runtime.format.RowFormat;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcMethod;
 import com.worthwise.runtime.rpc.Transport;
@@ -347,6 +348,11 @@ final class StoreCluster {
         @Override
         public Role getRole() {
             return delegate.getRole();
+        }
+
+        @Override
+        public RowFormat getRowFormat() {
+            return delegate.getRowFormat();
         }
 
         @Override

@@ -17,6 +17,8 @@ import com.worthwise.routing.NodeContext;
 import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.Table;
+import com.worthwise.runtime.format.RowFormat;
+import com.worthwise.runtime.format.StoredFormat;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import com.worthwise.runtime.rpc.Transport;
@@ -36,6 +38,7 @@ import com.worthwise.vector.rows.VectorTables;
 import com.worthwise.vector.search.IndexCache;
 import com.worthwise.vector.search.SearchContext;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -107,6 +110,11 @@ public final class VectorStoreFactory implements StoreFactory {
     @Override
     public Role getRole() {
         return Role.VECTOR;
+    }
+
+    @Override
+    public RowFormat getRowFormat() {
+        return new RowFormat(StoredFormat.VECTOR_ROWS, Map.of());
     }
 
     @Override

@@ -4,9 +4,9 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.consensus.message.WalRecord;
-import com.worthwise.runtime.FormatVersion;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.DiskFile;
+import com.worthwise.runtime.format.StoredFormat;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
@@ -54,7 +54,10 @@ final class SegmentFile implements AutoCloseable {
 
     void writeHeader(int newSalt) {
         salt = newSalt;
-        buffer.putInt(MAGIC).putInt(FormatVersion.CURRENT).putLong(number).putInt(salt);
+        buffer.putInt(MAGIC)
+                .putInt(StoredFormat.WRITE_AHEAD_LOG.getCurrentVersion())
+                .putLong(number)
+                .putInt(salt);
         buffer.putInt(computeChecksum(buffer.slice(0, HEADER_BYTES - Integer.BYTES)));
     }
 
@@ -131,14 +134,7 @@ final class SegmentFile implements AutoCloseable {
                 || header.flip().getInt() != MAGIC) {
             return false;
         }
-        int version = header.getInt();
-        if (version != FormatVersion.CURRENT) {
-            throw new DiskException(
-                    DiskException.Kind.UNSUPPORTED_FORMAT,
-                    "WAL segment " + number + " has format version " + version + ", but this release reads version "
-                            + FormatVersion.CURRENT,
-                    null);
-        }
+        StoredFormat.WRITE_AHEAD_LOG.checkReadable(header.getInt(), "WAL segment " + number);
         if (header.getLong() != number) {
             return false;
         }

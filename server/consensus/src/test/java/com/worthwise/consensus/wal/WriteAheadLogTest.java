@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import com.worthwise.consensus.message.Entry;
 import com.worthwise.consensus.message.WalRecord;
-import com.worthwise.runtime.FormatVersion;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.DiskFile;
+import com.worthwise.runtime.format.StoredFormat;
 import com.worthwise.runtime.settings.Settings;
 import com.worthwise.simulator.SimulatedNode;
 import com.worthwise.simulator.Simulation;
@@ -109,7 +109,7 @@ final class WriteAheadLogTest {
         try (DiskFile file = node.getDisk().openFile("raft/wal/0000000000000001")) {
             ByteBuffer header = ByteBuffer.allocate(24);
             file.read(0, header);
-            header.putInt(4, FormatVersion.CURRENT + 1);
+            header.putInt(4, StoredFormat.WRITE_AHEAD_LOG.getCurrentVersion() + 1);
             CRC32C checksum = new CRC32C();
             checksum.update(header.array(), 0, 20);
             file.write(0, header.putInt(20, (int) checksum.getValue()).flip());

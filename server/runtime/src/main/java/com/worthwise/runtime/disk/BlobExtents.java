@@ -1,6 +1,6 @@
 package com.worthwise.runtime.disk;
 
-import com.worthwise.runtime.FormatVersion;
+import com.worthwise.runtime.format.StoredFormat;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -41,7 +41,7 @@ final class BlobExtents {
         if (BlobReference.computeChecksum(body.array()) != prefix.getInt(Integer.BYTES)) {
             throw new DiskException(DiskException.Kind.CORRUPT, "checksum mismatch in the header of " + path, null);
         }
-        LocalDisk.checkFormatVersion(path, body.clear().getInt());
+        StoredFormat.BLOB_FILE.checkReadable(body.clear().getInt(), path);
         long lastSourceAddress = body.getLong();
         long[] addresses = new long[count];
         int[] offsets = new int[count + 1];
@@ -52,7 +52,7 @@ final class BlobExtents {
 
     void writeHeader(BufferedFileWriter writer) {
         ByteBuffer body = ByteBuffer.allocate((int) computeBodyBytes(addresses.length))
-                .putInt(FormatVersion.CURRENT)
+                .putInt(StoredFormat.BLOB_FILE.getCurrentVersion())
                 .putLong(lastSourceAddress);
         Arrays.stream(addresses).forEach(body::putLong);
         Arrays.stream(offsets).forEach(body::putInt);

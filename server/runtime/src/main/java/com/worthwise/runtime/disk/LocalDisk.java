@@ -1,7 +1,7 @@
 package com.worthwise.runtime.disk;
 
-import com.worthwise.runtime.FormatVersion;
 import com.worthwise.runtime.ProcessHalt;
+import com.worthwise.runtime.format.StoredFormat;
 import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -82,7 +82,7 @@ public final class LocalDisk implements Disk {
     @Override
     public void writeRecord(String path, byte[] content) {
         ByteBuffer record = ByteBuffer.allocate(content.length + 2 * Integer.BYTES)
-                .putInt(FormatVersion.CURRENT)
+                .putInt(StoredFormat.RECORD_FILE.getCurrentVersion())
                 .put(content);
         record.putInt(computeChecksum(record.array()));
         try (DiskFile file = openFile(path + TEMPORARY_SUFFIX)) {
@@ -108,7 +108,7 @@ public final class LocalDisk implements Disk {
         if (contentEnd < Integer.BYTES || ByteBuffer.wrap(record).getInt(contentEnd) != computeChecksum(record)) {
             throw new DiskException(DiskException.Kind.CORRUPT, "checksum mismatch in " + file, null);
         }
-        checkFormatVersion(file, ByteBuffer.wrap(record).getInt());
+        StoredFormat.RECORD_FILE.checkReadable(ByteBuffer.wrap(record).getInt(), file);
         return Optional.of(Arrays.copyOfRange(record, Integer.BYTES, contentEnd));
     }
 
@@ -214,15 +214,6 @@ public final class LocalDisk implements Disk {
     /** Returns the sum of the sizes of all files in the directory. It reads every subdirectory. */
     public long measureUsedBytes() {
         return measureTree(rootFile);
-    }
-
-    static void checkFormatVersion(Path path, int version) {
-        if (version != FormatVersion.CURRENT) {
-            throw new DiskException(
-                    DiskException.Kind.UNSUPPORTED_FORMAT,
-                    path + " has format version " + version + ": this release reads version " + FormatVersion.CURRENT,
-                    null);
-        }
     }
 
     static DiskException createFailure(String action, Path path, IOException cause) {

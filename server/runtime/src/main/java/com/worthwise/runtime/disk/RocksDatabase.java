@@ -1,8 +1,7 @@
 package com.worthwise.runtime.disk;
 
-import com.worthwise.runtime.FormatVersion;
+import com.worthwise.runtime.format.RowFormat;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -31,10 +30,11 @@ import org.rocksdb.Slice;
 import org.rocksdb.TableFileCreationBriefInfo;
 import org.rocksdb.TableFileCreationReason;
 
-/** A RocksDB database with one column family for each table. The default column family holds the format version. */
+/** A RocksDB database with one column family for each table. */
 final class RocksDatabase implements Database {
-    static final Table FORMAT_TABLE = new Table("default", Table.Layout.SMALL_VALUES);
-    private static final byte[] FORMAT_KEY = "format_version".getBytes(StandardCharsets.UTF_8);
+    /** RocksDB requires this column family, whether or not the caller lists it. */
+    static final Table FORMAT_TABLE = RowFormat.FORMAT_TABLE;
+
     private static final byte[] NO_KEY = {};
     // IDs are UTF-8, which has no byte 0xFF, so every key is below this one.
     private static final byte[] MAX_KEY = new byte[64];
@@ -77,7 +77,6 @@ final class RocksDatabase implements Database {
         for (Table table : tables) {
             familyIds.put(table.name(), handle.getFamily(table).getID());
         }
-        familyIds.put(FORMAT_TABLE.name(), handle.getFamily(FORMAT_TABLE).getID());
     }
 
     /**
@@ -87,6 +86,7 @@ final class RocksDatabase implements Database {
     static RocksDatabase openDatabase(
             Path root, Path directory, List<Table> tables, RocksResources resources, @Nullable Runnable flushHook) {
         List<Table> allTables = new ArrayList<>(tables);
+        allTables.remove(FORMAT_TABLE);
         allTables.addFirst(FORMAT_TABLE);
         List<ColumnFamilyDescriptor> descriptors = allTables.stream()
                 .map(table -> new ColumnFamilyDescriptor(
@@ -105,15 +105,8 @@ final class RocksDatabase implements Database {
         for (int index = 0; index < allTables.size(); index++) {
             families.put(allTables.get(index).name(), handles.get(index));
         }
-        RocksDatabase database = new RocksDatabase(
+        return new RocksDatabase(
                 root, List.copyOf(tables), resources, new RocksHandle(directory, rocks, families, listeners));
-        try {
-            database.checkOrStampFormat(directory);
-        } catch (DiskException e) {
-            database.close();
-            throw e;
-        }
-        return database;
     }
 
     @Override
@@ -246,21 +239,6 @@ final class RocksDatabase implements Database {
     @Override
     public void close() {
         handle.close();
-    }
-
-    private void checkOrStampFormat(Path directory) {
-        byte[] version = getValue(FORMAT_TABLE, FORMAT_KEY);
-        if (version != null) {
-            LocalDisk.checkFormatVersion(directory, ByteBuffer.wrap(version).getInt());
-            return;
-        }
-        // The atomic flush makes the stamp durable together with the first rows.
-        WriteBatch batch = new WriteBatch();
-        batch.put(
-                FORMAT_TABLE,
-                FORMAT_KEY,
-                ByteBuffer.allocate(Integer.BYTES).putInt(FormatVersion.CURRENT).array());
-        write(batch);
     }
 
     static byte[] getUpperBound(byte[] endKey) {

@@ -20,7 +20,7 @@ import java.nio.charset.StandardCharsets;
  * frame = payload length (4 bytes) | type (1 byte) | code (2 bytes) | call ID (8 bytes) | payload
  * </pre>
  *
- * Integers are big-endian. The code is the format version in a handshake, the status in a failure, and otherwise the
+ * Integers are big-endian. The code is the protocol version in a handshake, the status in a failure, and otherwise the
  * method ID. The client numbers its frames, and the server ignores one whose ID is not above all earlier ones.
  */
 public record Frame(Type type, int code, long callId, byte[] payload) {

@@ -1,7 +1,6 @@
 package com.worthwise.runtime.rpc;
 
 import com.worthwise.runtime.ClusterSecret;
-import com.worthwise.runtime.FormatVersion;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
@@ -9,10 +8,13 @@ import java.security.SecureRandom;
 import java.util.Arrays;
 
 /**
- * One side of the exchange that opens a connection: HELLO, CHALLENGE, PROOF. Each side checks the other's format version
+ * One side of the exchange that opens a connection: HELLO, CHALLENGE, PROOF. Each side checks the other's protocol version
  * and its HMAC over both nonces, so the secret is never sent and a recorded exchange cannot be replayed.
  */
 public final class Handshake {
+    /** The version of all messages between nodes. A node speaks only this one. */
+    static final int PROTOCOL_VERSION = 2;
+
     static final int MAX_PAYLOAD_BYTES = 1024;
     static final int TIMEOUT_SECONDS = 10;
 
@@ -62,7 +64,8 @@ public final class Handshake {
         if (actual.code() != expected.code()) {
             throw new RpcException(
                     RpcStatus.UNREACHABLE,
-                    "the peer has format version " + actual.code() + ": expected " + expected.code());
+                    "the peer has node protocol version " + actual.code() + ", but this node has version "
+                            + expected.code() + ": all nodes must run the same release");
         }
         if (actual.type() != expected.type() || !MessageDigest.isEqual(actual.payload(), expected.payload())) {
             throw new RpcException(
@@ -73,7 +76,7 @@ public final class Handshake {
     private static Frame createFrame(Frame.Type type, byte[] first, byte[] second) {
         return new Frame(
                 type,
-                FormatVersion.CURRENT,
+                PROTOCOL_VERSION,
                 0,
                 ByteBuffer.allocate(first.length + second.length)
                         .put(first)

@@ -8,6 +8,8 @@ import com.worthwise.protocol.message.GetMetadataResponse;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.runtime.disk.Table;
+import com.worthwise.runtime.format.RowFormat;
+import com.worthwise.runtime.format.StoredFormat;
 import com.worthwise.runtime.rpc.Transport;
 import com.worthwise.store.ReadAdmission;
 import com.worthwise.store.ReadOperation;
@@ -15,12 +17,18 @@ import com.worthwise.store.ReplicaHandle;
 import com.worthwise.store.Store;
 import com.worthwise.store.StoreFactory;
 import java.util.List;
+import java.util.Map;
 
 /** Plugs the metadata store into the replica runtime. */
 public final class MetadataStoreFactory implements StoreFactory {
     @Override
     public Role getRole() {
         return Role.METADATA;
+    }
+
+    @Override
+    public RowFormat getRowFormat() {
+        return new RowFormat(StoredFormat.METADATA_ROWS, Map.of());
     }
 
     @Override

@@ -10,6 +10,8 @@ import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.runtime.disk.Table;
 import com.worthwise.runtime.disk.ValueCache;
+import com.worthwise.runtime.format.RowFormat;
+import com.worthwise.runtime.format.StoredFormat;
 import com.worthwise.runtime.rpc.Transport;
 import com.worthwise.store.ReadAdmission;
 import com.worthwise.store.ReadOperation;
@@ -17,6 +19,7 @@ import com.worthwise.store.ReplicaHandle;
 import com.worthwise.store.Store;
 import com.worthwise.store.StoreFactory;
 import java.util.List;
+import java.util.Map;
 
 /** Plugs the text store into the replica runtime. */
 public final class TextStoreFactory implements StoreFactory {
@@ -30,6 +33,11 @@ public final class TextStoreFactory implements StoreFactory {
     @Override
     public Role getRole() {
         return Role.TEXT;
+    }
+
+    @Override
+    public RowFormat getRowFormat() {
+        return new RowFormat(StoredFormat.TEXT_ROWS, Map.of());
     }
 
     @Override

@@ -1,0 +1,67 @@
+package com.worthwise.runtime.format;
+
+import com.worthwise.runtime.disk.DiskException;
+import java.util.Locale;
+
+/**
+ * Every format in a data directory, with the range of versions that this release reads. It writes the current version.
+ * Raise that once for each release that writes anything that the previous release would misread or ignore. The names are
+ * stored, so never rename or remove a constant.
+ */
+public enum StoredFormat {
+    /** The small files that {@code Disk.writeRecord} replaces, and their contents. */
+    RECORD_FILE(1, 2),
+
+    /** The segments of the write-ahead log, and the commands in them. */
+    WRITE_AHEAD_LOG(1, 1),
+
+    /** Blob files, and the references to them in rows. */
+    BLOB_FILE(1, 1),
+
+    /** The rows of a controller replica. */
+    CONTROLLER_ROWS(1, 1),
+
+    /** The rows of a partition replica. */
+    LOG_ROWS(1, 1),
+
+    /** The rows of a text replica. */
+    TEXT_ROWS(1, 1),
+
+    /** The rows of a metadata replica. */
+    METADATA_ROWS(1, 1),
+
+    /** The rows of a vector replica. */
+    VECTOR_ROWS(1, 1);
+
+    private final int oldestReadableVersion;
+    private final int currentVersion;
+
+    StoredFormat(int oldestReadableVersion, int currentVersion) {
+        this.oldestReadableVersion = oldestReadableVersion;
+        this.currentVersion = currentVersion;
+    }
+
+    public String getName() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+
+    public int getOldestReadableVersion() {
+        return oldestReadableVersion;
+    }
+
+    public int getCurrentVersion() {
+        return currentVersion;
+    }
+
+    /** Throws {@code UNSUPPORTED_FORMAT} unless {@code version}, which was found in {@code location}, is readable. */
+    public void checkReadable(int version, Object location) {
+        if (version < oldestReadableVersion || version > currentVersion) {
+            throw new DiskException(
+                    DiskException.Kind.UNSUPPORTED_FORMAT,
+                    location + " has version " + version + " of the format " + getName()
+                            + ", but this release reads versions " + oldestReadableVersion + " to " + currentVersion
+                            + ": run the release that wrote it",
+                    null);
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** The versions of the stored formats, and the migrations between them. */
+package com.worthwise.runtime.format;
