@@ -1,9 +1,11 @@
 package com.worthwise.embedder;
 
+import com.worthwise.runtime.network.Addresses;
 import com.worthwise.runtime.settings.Setting;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 
 /** Settings of the embedding model and of the client that calls it. */
 public final class EmbedderSettings {
@@ -24,7 +26,19 @@ public final class EmbedderSettings {
             "Send embedder.dimensions in each request, to shorten the vectors of a model that supports it."
                     + " Other models refuse the parameter.");
     public static final Setting<String> API_KEY_FILE = Setting.ofString(
-            "embedder.api_key_file", "", "File that holds the bearer token of the embedder. If empty, none is sent.");
+            "embedder.api_key_file", "", "File that holds the key of the embedder. If empty, none is sent.");
+
+    public static final Setting<String> API_KEY_HEADER = new Setting<>(
+            "embedder.api_key_header",
+            "authorization",
+            "a header name",
+            "Header that carries the key: authorization as a bearer token, any other, such as Azure's api-key, as it is.",
+            text -> {
+                if (!text.matches("[A-Za-z0-9_-]+")) {
+                    throw new IllegalArgumentException("not a header name");
+                }
+                return text.toLowerCase(Locale.ROOT);
+            });
     public static final Setting<Integer> MAX_BATCH_INPUTS =
             Setting.ofInteger("embedder.max_batch_inputs", 32, 1, 2048, "Maximum number of texts in one request.");
     public static final Setting<Integer> MAX_BATCH_BYTES = Setting.ofInteger(
@@ -45,6 +59,7 @@ public final class EmbedderSettings {
             DIMENSIONS,
             SEND_DIMENSIONS,
             API_KEY_FILE,
+            API_KEY_HEADER,
             MAX_BATCH_INPUTS,
             MAX_BATCH_BYTES,
             DOCUMENT_TIMEOUT,
@@ -65,7 +80,7 @@ public final class EmbedderSettings {
 
     private static boolean isEndpoint(URI url) {
         return ("http".equals(url.getScheme()) || "https".equals(url.getScheme()))
-                && url.getHost() != null
+                && Addresses.parseOrigin(url).getPort() > 0
                 && url.getPath().endsWith("/embeddings");
     }
 }

@@ -32,7 +32,8 @@ public final class OpenAiEmbedder implements Embedder {
     private final EmbedderMetrics metrics;
     private final EmbeddingRequestEncoder requestEncoder;
     private final String requestUri;
-    private final @Nullable String authorization;
+    private final @Nullable String apiKey;
+    private final String apiKeyHeader;
     private final Duration timeout;
     private final String model;
     private final int dimensions;
@@ -53,7 +54,8 @@ public final class OpenAiEmbedder implements Embedder {
         Settings settings = environment.getSettings();
         URI endpoint = URI.create(url);
         this.requestUri = endpoint.getRawPath() + (endpoint.getRawQuery() == null ? "" : "?" + endpoint.getRawQuery());
-        this.authorization = readAuthorization(settings.get(EmbedderSettings.API_KEY_FILE));
+        this.apiKeyHeader = settings.get(EmbedderSettings.API_KEY_HEADER);
+        this.apiKey = readApiKey(settings.get(EmbedderSettings.API_KEY_FILE));
         this.timeout = settings.get(timeout);
         this.model = settings.get(EmbedderSettings.MODEL);
         this.dimensions = settings.get(EmbedderSettings.DIMENSIONS);
@@ -94,8 +96,8 @@ public final class OpenAiEmbedder implements Embedder {
             throw new IllegalArgumentException("inputCount=" + inputCount + " is outside 1.." + maxBatchInputs);
         }
         HttpHeaders headers = new DefaultHttpHeaders().add("content-type", "application/json");
-        if (authorization != null) {
-            headers.add("authorization", authorization);
+        if (apiKey != null) {
+            headers.add(apiKeyHeader, apiKeyHeader.equals("authorization") ? "Bearer " + apiKey : apiKey);
         }
         HttpRequest request = new HttpRequest("POST", requestUri, headers, requestEncoder.encodeRequest(texts));
         long startNanos = clock.getMonotonicNanos();
@@ -146,7 +148,7 @@ public final class OpenAiEmbedder implements Embedder {
         return EmbeddingResponseDecoder.decodeVectors(response.body(), inputCount, dimensions);
     }
 
-    private static @Nullable String readAuthorization(String keyFile) {
+    private static @Nullable String readApiKey(String keyFile) {
         if (keyFile.isEmpty()) {
             return null;
         }
@@ -156,7 +158,7 @@ public final class OpenAiEmbedder implements Embedder {
             if (!key.matches("\\p{Graph}+")) {
                 throw new IllegalArgumentException(description + " must hold one line of printable ASCII");
             }
-            return "Bearer " + key;
+            return key;
         } catch (IOException e) {
             throw new IllegalArgumentException("cannot read " + description + ": " + e, e);
         }

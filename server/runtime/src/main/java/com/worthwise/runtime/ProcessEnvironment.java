@@ -6,6 +6,7 @@ import com.worthwise.runtime.http.HttpHandler;
 import com.worthwise.runtime.http.NettyHttpClient;
 import com.worthwise.runtime.memory.MemoryPlan;
 import com.worthwise.runtime.memory.OffHeapBudget;
+import com.worthwise.runtime.network.HttpProxy;
 import com.worthwise.runtime.network.NetworkThreads;
 import com.worthwise.runtime.network.TlsContexts;
 import com.worthwise.runtime.rpc.NettyTransport;
@@ -14,6 +15,7 @@ import com.worthwise.runtime.server.NodeServer;
 import com.worthwise.runtime.settings.Settings;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
@@ -139,17 +141,12 @@ public final class ProcessEnvironment implements NodeEnvironment {
 
     @Override
     public HttpClient createHttpClient(URI origin) {
-        return new NettyHttpClient(origin, networkThreads, MAX_HTTP_CONNECTION_COUNT, findEmbedderCaFile());
+        return createEmbedderClient(origin, networkThreads.getGroup());
     }
 
     @Override
     public HttpClient createSearchHttpClient(URI origin) {
-        return new NettyHttpClient(
-                origin,
-                networkThreads,
-                MAX_HTTP_CONNECTION_COUNT,
-                findEmbedderCaFile(),
-                networkThreads.getSearchGroup());
+        return createEmbedderClient(origin, networkThreads.getSearchGroup());
     }
 
     @Override
@@ -191,9 +188,15 @@ public final class ProcessEnvironment implements NodeEnvironment {
         }
     }
 
-    private @Nullable Path findEmbedderCaFile() {
+    private HttpClient createEmbedderClient(URI origin, EventLoopGroup group) {
         String caFile = settings.get(RuntimeSettings.EMBEDDER_CA_FILE);
-        return caFile.isEmpty() ? null : Path.of(caFile);
+        return new NettyHttpClient(
+                origin,
+                networkThreads,
+                MAX_HTTP_CONNECTION_COUNT,
+                caFile.isEmpty() ? null : Path.of(caFile),
+                group,
+                HttpProxy.findProxy(origin, System.getenv()));
     }
 
     private void runTask(Runnable task) {

@@ -20,6 +20,7 @@ import com.worthwise.cli.transfer.ExportCommand;
 import com.worthwise.cli.transfer.ImportCommand;
 import com.worthwise.client.WorthwiseException;
 import com.worthwise.launcher.LaunchException;
+import com.worthwise.runtime.network.Addresses;
 import com.worthwise.runtime.settings.Setting;
 import com.worthwise.testkit.bench.BenchCommand;
 import com.worthwise.testkit.scenario.ScenarioCommand;
@@ -76,6 +77,7 @@ public final class WorthwiseMain {
     private WorthwiseMain() {}
 
     public static void main(String[] arguments) {
+        Addresses.disableNameCache();
         System.exit(runCommand(openWriter(FileDescriptor.out), openWriter(FileDescriptor.err), arguments));
     }
 

@@ -1,5 +1,7 @@
 package com.worthwise.runtime.http;
 
+import com.worthwise.runtime.network.Addresses;
+import com.worthwise.runtime.network.HttpProxy;
 import com.worthwise.runtime.network.NetworkThreads;
 import com.worthwise.runtime.network.TlsContexts;
 import com.worthwise.runtime.rpc.RpcException;
@@ -38,6 +40,8 @@ public final class NettyHttpClient implements HttpClient {
 
     private final String authority;
     private final InetSocketAddress address;
+    private final @Nullable HttpProxy tunnelProxy;
+    private final @Nullable HttpProxy forwardProxy;
     private final NetworkThreads threads;
     private final EventLoopGroup group;
     private final int maxConnectionCount;
@@ -56,13 +60,18 @@ public final class NettyHttpClient implements HttpClient {
     /** {@code idleTimeout} must be below that of the server. */
     public NettyHttpClient(
             URI origin, NetworkThreads threads, int maxConnectionCount, @Nullable Path caFile, Duration idleTimeout) {
-        this(origin, threads, maxConnectionCount, caFile, idleTimeout, threads.getGroup());
+        this(origin, threads, maxConnectionCount, caFile, idleTimeout, threads.getGroup(), null);
     }
 
-    /** Creates a client whose requests run on {@code group}. */
+    /** Creates a client whose requests run on {@code group}, and pass through {@code proxy} unless it is null. */
     public NettyHttpClient(
-            URI origin, NetworkThreads threads, int maxConnectionCount, @Nullable Path caFile, EventLoopGroup group) {
-        this(origin, threads, maxConnectionCount, caFile, DEFAULT_IDLE_TIMEOUT, group);
+            URI origin,
+            NetworkThreads threads,
+            int maxConnectionCount,
+            @Nullable Path caFile,
+            EventLoopGroup group,
+            @Nullable HttpProxy proxy) {
+        this(origin, threads, maxConnectionCount, caFile, DEFAULT_IDLE_TIMEOUT, group, proxy);
     }
 
     private NettyHttpClient(
@@ -71,17 +80,15 @@ public final class NettyHttpClient implements HttpClient {
             int maxConnectionCount,
             @Nullable Path caFile,
             Duration idleTimeout,
-            EventLoopGroup group) {
+            EventLoopGroup group,
+            @Nullable HttpProxy proxy) {
         this.group = group;
         this.maxIdleNanos = idleTimeout.toNanos();
         boolean secure = "https".equalsIgnoreCase(origin.getScheme());
-        if (origin.getHost() == null || (!secure && !"http".equalsIgnoreCase(origin.getScheme()))) {
-            throw new IllegalArgumentException(
-                    "invalid URL \"" + origin + "\": expected http:// or https:// and a host");
-        }
-        int port = origin.getPort() >= 0 ? origin.getPort() : secure ? 443 : 80;
-        this.authority = origin.getPort() >= 0 ? origin.getHost() + ":" + port : origin.getHost();
-        this.address = InetSocketAddress.createUnresolved(origin.getHost(), port);
+        this.address = Addresses.parseOrigin(origin);
+        this.authority = origin.getRawAuthority().replaceFirst(".*@", "");
+        this.tunnelProxy = secure ? proxy : null;
+        this.forwardProxy = secure ? null : proxy;
         this.threads = threads;
         this.maxConnectionCount = maxConnectionCount;
         this.tls = secure ? TlsContexts.createClientContext(caFile) : null;
@@ -142,20 +149,24 @@ public final class NettyHttpClient implements HttpClient {
 
     private HttpClientConnection openConnection(EventLoop loop) {
         HttpClientConnection connection = new HttpClientConnection(authority, tls != null);
-        threads.connect(loop, address, new ChannelInitializer<>() {
-                    @Override
-                    protected void initChannel(Channel channel) {
-                        if (tls != null) {
-                            channel.pipeline()
-                                    .addLast(tls.newHandler(
-                                            channel.alloc(), address.getHostString(), address.getPort()));
-                        }
-                        HttpDecoderConfig config = new HttpDecoderConfig()
-                                .setMaxChunkSize(Integer.MAX_VALUE)
-                                .setMaxHeaderSize(64 << 10);
-                        channel.pipeline().addLast(new HttpClientCodec(config, false, false), connection);
-                    }
-                })
+        threads.connect(
+                        loop,
+                        forwardProxy == null ? address : forwardProxy.address(),
+                        tunnelProxy,
+                        new ChannelInitializer<>() {
+                            @Override
+                            protected void initChannel(Channel channel) {
+                                if (tls != null) {
+                                    channel.pipeline()
+                                            .addLast(tls.newHandler(
+                                                    channel.alloc(), address.getHostString(), address.getPort()));
+                                }
+                                HttpDecoderConfig config = new HttpDecoderConfig()
+                                        .setMaxChunkSize(Integer.MAX_VALUE)
+                                        .setMaxHeaderSize(64 << 10);
+                                channel.pipeline().addLast(new HttpClientCodec(config, false, false), connection);
+                            }
+                        })
                 .addListener(connecting -> {
                     if (!connecting.isSuccess()) {
                         connection.failRequest(String.valueOf(connecting.cause().getMessage()));
@@ -174,6 +185,9 @@ public final class NettyHttpClient implements HttpClient {
                 .set(request.headers())
                 .set(HttpHeaderNames.HOST, authority)
                 .setInt(HttpHeaderNames.CONTENT_LENGTH, request.body().length);
+        if (forwardProxy != null) {
+            message.setUri("http://" + authority + request.uri()).headers().add(forwardProxy.headers());
+        }
         return message;
     }
 }

@@ -101,6 +101,12 @@ public final class NetworkThreads implements AutoCloseable {
 
     /** Opens a connection on {@code loop}. The host is resolved on another thread, because that can block. */
     public Future<Channel> connect(EventLoop loop, InetSocketAddress address, ChannelHandler handler) {
+        return connect(loop, address, null, handler);
+    }
+
+    /** The same, through a tunnel of {@code proxy} unless it is null. */
+    public Future<Channel> connect(
+            EventLoop loop, InetSocketAddress address, @Nullable HttpProxy proxy, ChannelHandler handler) {
         Bootstrap bootstrap = new Bootstrap()
                 .group(loop)
                 .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
@@ -111,17 +117,7 @@ public final class NetworkThreads implements AutoCloseable {
             bootstrap.option(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_DATA_TIMEOUT_MILLIS);
         }
         Promise<Channel> result = loop.newPromise();
-        Thread.startVirtualThread(() -> {
-            InetSocketAddress resolved = new InetSocketAddress(address.getHostString(), address.getPort());
-            var connecting = bootstrap.disableResolver().connect(resolved);
-            connecting.addListener(_ -> {
-                if (connecting.isSuccess()) {
-                    result.setSuccess(connecting.channel());
-                } else {
-                    result.setFailure(connecting.cause());
-                }
-            });
-        });
+        Thread.startVirtualThread(new Connector(bootstrap, address, proxy, handler, result)::resolveAndConnect);
         return result;
     }
 

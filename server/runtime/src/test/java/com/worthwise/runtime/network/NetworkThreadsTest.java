@@ -7,14 +7,14 @@ import io.netty.channel.EventLoop;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.locks.LockSupport;
+import java.net.Socket;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 class NetworkThreadsTest {
-    private static final long TASK_NANOS = 100_000;
-
+    /** A slower machine only lowers the count, because each task takes at least 1 ms of the quantum. */
     @Test
     @Timeout(30)
     void pollsItsSocketsAlthoughTasksKeepArriving() throws Exception {
@@ -27,25 +27,24 @@ class NetworkThreadsTest {
                             new ChannelInboundHandlerAdapter())
                     .get()
                     .closeFuture();
-            Semaphore finishedTasks = new Semaphore(0);
-            loop.execute(new Runnable() {
+            Socket peer = server.accept();
+            AtomicInteger taskCount = new AtomicInteger();
+            loop.submit(new Callable<Void>() {
                 @Override
-                public void run() {
-                    LockSupport.parkNanos(TASK_NANOS);
-                    finishedTasks.release();
+                public Void call() throws Exception {
+                    peer.close();
+                    Thread.sleep(1);
                     if (!closing.isDone()) {
-                        loop.execute(this);
+                        taskCount.incrementAndGet();
+                        loop.submit(this);
                     }
+                    return null;
                 }
             });
-            finishedTasks.acquire();
-            server.accept().close();
-            finishedTasks.drainPermits();
             closing.get();
 
-            assertThat(finishedTasks.availablePermits())
-                    .as("tasks before the close was read")
-                    .isLessThan(500);
+            // Netty checks the quantum after every 64 tasks.
+            assertThat(taskCount.get()).as("tasks before the close was read").isLessThanOrEqualTo(3 * 64);
         }
     }
 }
