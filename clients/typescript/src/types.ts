@@ -6,12 +6,12 @@ export interface PatchFields {
   title?: string;
   readers?: string[];
   attributes?: Attributes;
+  /** The caller's own counter for the document. It makes the write safe to retry. */
+  source_version?: number;
 }
 
 export interface PutFields extends PatchFields {
   text: string;
-  /** The caller's own counter for the document. It makes the write safe to retry. */
-  source_version?: number;
 }
 
 export interface WriteCondition {
