@@ -75,11 +75,23 @@ groups:
         for: 10m
         labels: { severity: warning }
         annotations: { summary: "Requests to the embedder of {{ $labels.pool }} time out or are throttled" }
-      - alert: WorthwiseChunksQuarantined
-        expr: max(worthwise_vector_chunks_quarantined) > 0
+      - alert: WorthwiseEmbedderErrors
+        expr: >-
+          sum by (pool) (rate(worthwise_embedder_failures_total{kind="input"}[5m]))
+          > 0.4 + 2 * sum by (pool) (rate(worthwise_embedder_requests_seconds_count[5m]))
+        for: 5m
+        labels: { severity: critical }
+        annotations: { summary: "The embedder of {{ $labels.pool }} answers most requests with 400, 500 or invalid vectors" }
+      - alert: WorthwiseEmbedderRequestsTooLarge
+        expr: sum by (pool) (increase(worthwise_embedder_failures_total{kind="request_too_large"}[15m])) > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations: { summary: "Single requests exceed the token rate limit or size limit of the embedder of {{ $labels.pool }}" }
+      - alert: WorthwiseChunksRejected
+        expr: max(worthwise_vector_chunks_rejected) > 0
         for: 30m
         labels: { severity: warning }
-        annotations: { summary: "The embedder keeps failing for {{ $value }} chunks" }
+        annotations: { summary: "The embedder refuses {{ $value }} chunks in every form" }
       - alert: WorthwiseDiskLow
         expr: worthwise_disk_free_bytes / worthwise_disk_capacity_bytes < 0.2
         for: 5m

@@ -60,6 +60,8 @@ export interface Freshness {
   committed_version: number;
   searchable_version: number;
   lag_ms: number;
+  /** Chunks that the embedder refuses in every form. They are not searchable. */
+  rejected_chunk_count: number;
 }
 
 export interface Workspace {
@@ -118,6 +120,9 @@ export interface Operation {
     missing_count: number;
     orphaned_count: number;
     mismatched_count: number;
+    pending_chunk_count: number;
+    rejected_chunk_count: number;
+    rejected_documents: { workspace_id: string; document_id: string; chunk_count: number }[];
   } | null;
 }
 

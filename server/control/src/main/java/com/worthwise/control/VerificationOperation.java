@@ -118,14 +118,16 @@ final class VerificationOperation extends SweepOperation {
                             exception.getStatus(), "cannot verify " + replicaName + ": " + exception.getMessage());
                 })
                 .thenApply(response -> {
-                    // Documents and pending chunks are counted once, and differences once for each replica.
+                    // Documents and chunks are counted once, and differences once for each replica.
                     VerificationCounts.Builder counts = response.getCounts().toBuilder();
                     boolean first = replica.equals(shard.getReplicas(0));
                     if (!first || shard.getStore() != Role.METADATA) {
                         counts.clearCheckedDocumentCount();
                     }
                     if (!first) {
-                        counts.clearPendingChunkCount();
+                        counts.clearPendingChunkCount()
+                                .clearRejectedChunkCount()
+                                .clearRejectedDocuments();
                     }
                     return new Visit(
                             response.hasNextKey()
@@ -153,6 +155,11 @@ final class VerificationOperation extends SweepOperation {
                 .setOrphanedCount(left.getOrphanedCount() + right.getOrphanedCount())
                 .setMismatchedCount(left.getMismatchedCount() + right.getMismatchedCount())
                 .setPendingChunkCount(left.getPendingChunkCount() + right.getPendingChunkCount())
+                .setRejectedChunkCount(left.getRejectedChunkCount() + right.getRejectedChunkCount())
+                .addAllRejectedDocuments(Stream.concat(
+                                left.getRejectedDocumentsList().stream(), right.getRejectedDocumentsList().stream())
+                        .limit(StoreMethods.MAX_REJECTED_DOCUMENT_COUNT)
+                        .toList())
                 .build();
     }
 }

@@ -17,8 +17,17 @@ public final class EmbeddingException extends RuntimeException {
          * fault only if other inputs succeed.
          */
         INPUT,
+        /** The server says that an input exceeds the model's length limit: bisect the batch, and divide that input. */
+        INPUT_TOO_LONG,
+        /** The request exceeds a size limit or the whole token rate limit, so only a smaller one can succeed. */
+        REQUEST_TOO_LARGE,
         /** A wrong URL, key, model or dimension count, or an exhausted quota: alert, keep the work and retry slowly. */
-        CONFIGURATION
+        CONFIGURATION;
+
+        /** Returns true if the same call may keep failing while calls with other inputs succeed. */
+        public boolean dependsOnInput() {
+            return this != RETRYABLE && this != CONFIGURATION;
+        }
     }
 
     private final Kind kind;

@@ -7,12 +7,21 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Classifies the error responses of embedding servers. A body is never quoted, because it can echo an input or key. */
 final class ErrorResponses {
     private static final long MAX_RETRY_DELAY_MILLIS = 120_000;
     private static final int INSPECTED_BODY_BYTES = 4096;
+
+    /** Common wordings. A refusal in other words takes more calls to confirm, with the same result. */
+    private static final Pattern INPUT_TOO_LONG = Pattern.compile(
+            "context (length|size)|too large to process|input is too long|too many tokens|less than \\d+ tokens",
+            Pattern.CASE_INSENSITIVE);
+
+    private static final Set<Integer> INPUT_STATUSES = Set.of(400, 413, 422, 424, 500);
 
     private ErrorResponses() {}
 
@@ -24,9 +33,17 @@ final class ErrorResponses {
         if (status == 429 && body.contains("insufficient_quota")) {
             return new EmbeddingException(Kind.CONFIGURATION, message + ": the account's quota is exhausted");
         }
+        if (INPUT_STATUSES.contains(status) && INPUT_TOO_LONG.matcher(body).find()) {
+            return new EmbeddingException(Kind.INPUT_TOO_LONG, message + ": an input is too long for the model");
+        }
+        if (status == 413 || (status == 429 && body.contains("Request too large"))) {
+            return new EmbeddingException(
+                    Kind.REQUEST_TOO_LARGE,
+                    message + ": one request exceeds its " + (status == 413 ? "size limit" : "token rate limit"));
+        }
         Duration retryDelay = parseRetryDelay(response.headers(), wallClockMillis);
         return switch (status) {
-            case 400, 413, 422 ->
+            case 400, 422 ->
                 new EmbeddingException(
                         Kind.INPUT,
                         message + "; if every batch fails, check " + EmbedderSettings.MODEL.key() + " and "

@@ -81,6 +81,12 @@ class OpenAiEmbedderTest {
                 400 | secret                                                                   | INPUT
                 422 | secret                                                                   | INPUT
                 424 | secret                                                                   | INPUT
+                400 | secret: maximum context length is 512 tokens                             | INPUT_TOO_LONG
+                500 | secret: input is too large to process                                    | INPUT_TOO_LONG
+                500 | secret: input (602 tokens) is too large to process                       | INPUT_TOO_LONG
+                413 | secret                                                                   | REQUEST_TOO_LARGE
+                429 | Request too large for secret on tokens per min (TPM)                     | REQUEST_TOO_LARGE
+                429 | Rate limit reached for secret on tokens per min (TPM)                    | RETRYABLE
                 401 | secret                                                                   | CONFIGURATION
                 404 | secret                                                                   | CONFIGURATION
                 429 | {'error':{'code':'insufficient_quota'}}                                  | CONFIGURATION

@@ -19,6 +19,9 @@ import com.worthwise.runtime.rpc.RpcMethod;
 
 /** The remote procedures of a node with a store role. The replica ID in a request selects the store. */
 public final class StoreMethods {
+    /** The most documents with rejected chunks that a verification names. */
+    public static final int MAX_REJECTED_DOCUMENT_COUNT = 100;
+
     /** Metadata store. */
     public static final RpcMethod<GetMetadataRequest, GetMetadataResponse> GET_METADATA =
             new RpcMethod<>(601, "get_metadata", GetMetadataRequest.parser(), GetMetadataResponse.parser());

@@ -2,6 +2,7 @@ package com.worthwise.store;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.StoreMethods;
 import com.worthwise.protocol.message.VerificationCounts;
 import com.worthwise.protocol.message.VerifyReplicaResponse;
 import java.util.ArrayList;
@@ -34,6 +35,13 @@ public final class VerificationReport {
 
     public void addPendingChunks(int chunkCount) {
         counts.setPendingChunkCount(counts.getPendingChunkCount() + chunkCount);
+    }
+
+    public void addRejectedChunks(ByteString documentKey, int chunkCount) {
+        counts.setRejectedChunkCount(counts.getRejectedChunkCount() + chunkCount);
+        if (counts.getRejectedDocumentsCount() < StoreMethods.MAX_REJECTED_DOCUMENT_COUNT) {
+            counts.addRejectedDocumentsBuilder().setDocumentKey(documentKey).setChunkCount(chunkCount);
+        }
     }
 
     void addCheckedDocument() {

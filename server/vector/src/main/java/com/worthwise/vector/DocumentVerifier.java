@@ -9,6 +9,7 @@ import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.store.VerificationReport;
 import com.worthwise.vector.pending.PendingChunk;
 import com.worthwise.vector.pending.PendingDocument;
+import com.worthwise.vector.pending.RejectedChunks;
 import com.worthwise.vector.rows.DocumentRow;
 import com.worthwise.vector.rows.ModelIdentity;
 import com.worthwise.vector.rows.VectorRows;
@@ -16,7 +17,7 @@ import com.worthwise.vector.rows.VectorTables;
 import java.util.List;
 import java.util.Set;
 
-/** Checks that each chunk of a document has exactly one of a vector and a pending entry, and that nothing else does. */
+/** Checks that each chunk of a document has exactly one of a vector, a pending entry and a rejection. */
 final class DocumentVerifier {
     private final ModelIdentity model;
     private final VectorCodec codec;
@@ -47,11 +48,23 @@ final class DocumentVerifier {
                 }
             }
         }
+        Set<ChunkHash> rejectedHashes = RejectedChunks.readHashes(snapshot, key);
+        for (ChunkHash hash : rejectedHashes) {
+            if (!unseenHashes.remove(hash)) {
+                report.addOrphaned(key, "rejected chunkHash=" + hash);
+            }
+        }
+        if (!rejectedHashes.isEmpty()) {
+            report.addRejectedChunks(key, rejectedHashes.size());
+        }
         byte[] pendingRow = snapshot.getValue(VectorTables.PENDING, key.toByteArray());
         List<PendingChunk> pendingChunks = pendingRow == null
                 ? List.of()
                 : PendingDocument.decodeRow(key, pendingRow).getChunks();
         for (PendingChunk chunk : pendingChunks) {
+            if (chunk.isRetry() && rejectedHashes.contains(chunk.getHash())) {
+                continue;
+            }
             if (!unseenHashes.remove(chunk.getHash())) {
                 report.addOrphaned(key, "pending chunkHash=" + chunk.getHash());
             } else if (!chunk.getHash().equals(row.getHash(chunk.getSlot()))) {

@@ -2,7 +2,9 @@ package com.worthwise.vector;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import com.worthwise.protocol.ChunkHash;
 import com.worthwise.protocol.ChunkList;
+import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.Freshness;
 import com.worthwise.protocol.message.ReportBacklogRequest;
@@ -23,6 +25,7 @@ import com.worthwise.vector.embedding.VectorSupplier;
 import com.worthwise.vector.pending.PendingAge;
 import com.worthwise.vector.pending.PendingChunk;
 import com.worthwise.vector.pending.PendingSet;
+import com.worthwise.vector.pending.RejectedChunks;
 import com.worthwise.vector.rows.DocumentRow;
 import com.worthwise.vector.rows.SlotChanges;
 import com.worthwise.vector.rows.VectorRows;
@@ -35,9 +38,13 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The rows of one vector replica. It makes every write, on the replica's loop. */
-final class VectorStore implements Store {
+final class VectorStore implements Store, VectorSink {
+    private static final Logger LOGGER = LoggerFactory.getLogger(VectorStore.class);
     private static final byte[] EMPTY_VALUE = {};
 
     /** A size check opens a cursor, which drains the write-back buffer on the loop. */
@@ -52,6 +59,7 @@ final class VectorStore implements Store {
     private final OpenStores openStores;
     private final VectorSupplier supplier;
     private final PendingSet pendingSet;
+    private final RejectedChunks rejectedChunks;
     private final PullServer pullServer;
     private final ReplicaIndexes indexes;
     private final DocumentVerifier verifier;
@@ -69,8 +77,9 @@ final class VectorStore implements Store {
         this.embedding = embedding;
         this.search = search;
         this.openStores = openStores;
-        supplier = new VectorSupplier(embedding, replica, openStores::getResidentCapacity, this::storeVectors);
+        supplier = new VectorSupplier(embedding, replica, openStores::getResidentCapacity, this);
         pendingSet = supplier.getPendingSet();
+        rejectedChunks = new RejectedChunks(replica, pendingSet, embedding.metrics());
         pullServer = new PullServer(replica, embedding.model(), pendingSet, supplier, pullReadExecutor);
         indexes = new ReplicaIndexes(search, replica);
         verifier = new DocumentVerifier(embedding.model(), embedding.codec());
@@ -78,6 +87,7 @@ final class VectorStore implements Store {
 
     void start() {
         supplier.updatePeers();
+        rejectedChunks.recoverState();
         pendingSet.recoverState();
         indexes.loadLargeWorkspaces();
     }
@@ -105,7 +115,8 @@ final class VectorStore implements Store {
     SearchVectorsResponse searchVectors(SearchVectorsRequest request, Freshness freshness, long deadlineMillis) {
         SearchVectorsResponse.Builder response = SearchVectorsResponse.newBuilder()
                 .setFreshness(
-                        pendingSet.readWorkspaceAge(request.getWorkspaceKey()).limitFreshness(freshness));
+                        pendingSet.readWorkspaceAge(request.getWorkspaceKey()).limitFreshness(freshness).toBuilder()
+                                .setRejectedChunkCount(rejectedChunks.getCount(request.getWorkspaceKey())));
         if (request.getCandidateCount() > 0) {
             new VectorSearch(search, replica.getDatabase(), indexes, request, deadlineMillis).findCandidates(response);
         } else if (request.getStandby()) {
@@ -118,6 +129,7 @@ final class VectorStore implements Store {
     public Runnable applyChanges(ChangeBatch batch, WriteBatch mutations) {
         for (ByteString workspaceKey : batch.deletedWorkspaceKeys()) {
             pendingSet.deleteWorkspace(workspaceKey, mutations);
+            rejectedChunks.deleteWorkspace(workspaceKey);
             indexes.dropWorkspace(workspaceKey);
         }
         Freshness previous = batch.previousFreshness();
@@ -185,6 +197,7 @@ final class VectorStore implements Store {
     public void close() {
         openStores.removeStore(replica.getReplicaId(), this);
         supplier.close();
+        rejectedChunks.close();
         indexes.close();
     }
 
@@ -204,6 +217,8 @@ final class VectorStore implements Store {
         for (int slot = removedSlots.nextSetBit(0); slot >= 0; slot = removedSlots.nextSetBit(slot + 1)) {
             byte[] key = VectorRows.createKey(UnsafeByteOperations.unsafeWrap(change.key()), slot);
             mutations.delete(VectorTables.VECTORS, key);
+            ChunkHash hash = new DocumentRow(Objects.requireNonNull(previousRow)).getHash(slot);
+            rejectedChunks.removeChunk(VectorRows.getDocumentKey(key), Objects.requireNonNull(hash), mutations);
             if (VectorRows.isSampled(key)) {
                 mutations.delete(VectorTables.SAMPLES, key);
             }
@@ -215,7 +230,26 @@ final class VectorStore implements Store {
         embedding.metrics().unchangedChunks.increment(slots.unchangedCount());
     }
 
-    private int storeVectors(List<VectorSink.ChunkVector> vectors) {
+    @Override
+    public void rejectChunks(List<PendingChunk> chunks) {
+        List<PendingChunk> pendingChunks =
+                chunks.stream().filter(PendingChunk::isPending).toList();
+        pendingChunks.stream()
+                .filter(chunk -> rejectedChunks.getCount(chunk.getWorkspaceKey()) == 0)
+                .findFirst()
+                .ifPresent(chunk -> LOGGER.warn(
+                        "a chunk cannot be embedded and will be retried slowly; verify lists its document: workspaceKey={}",
+                        KeyRanges.formatKey(chunk.getWorkspaceKey())));
+        WriteBatch mutations = new WriteBatch();
+        pendingChunks.forEach(chunk -> rejectedChunks.addChunk(chunk, mutations));
+        pendingSet.completeChunks(pendingChunks, mutations);
+        replica.getDatabase().write(mutations);
+        finishCommit();
+        replica.recheckWaitingReads();
+    }
+
+    @Override
+    public int storeVectors(List<VectorSink.ChunkVector> vectors) {
         WriteBatch mutations = new WriteBatch();
         List<PendingChunk> storedChunks = new ArrayList<>(vectors.size());
         List<ByteString> sampledWorkspaceKeys = new ArrayList<>();
@@ -237,6 +271,7 @@ final class VectorStore implements Store {
             chunk.setStoredCode(vector.code());
             storedChunks.add(chunk);
         }
+        rejectedChunks.removeStoredChunks(storedChunks, mutations);
         pendingSet.completeChunks(storedChunks, mutations);
         replica.getDatabase().write(mutations);
         finishCommit();

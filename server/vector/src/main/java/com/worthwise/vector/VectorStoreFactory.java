@@ -124,7 +124,7 @@ public final class VectorStoreFactory implements StoreFactory {
 
     @Override
     public List<Table> getDetailTables() {
-        return List.of(VectorTables.VECTORS, VectorTables.SAMPLES, VectorTables.PENDING);
+        return List.of(VectorTables.VECTORS, VectorTables.SAMPLES, VectorTables.PENDING, VectorTables.REJECTED);
     }
 
     @Override

@@ -18,7 +18,7 @@ class FollowerBacklogTest {
 
     @Test
     void keepsUpWithAnOwnerWhoseFeedIsBehind() {
-        cluster.embedder.serviceTime = Duration.ofMillis(4);
+        cluster.embedder.serviceTime = () -> Duration.ofMillis(4);
         cluster.embedder.stallCalls();
         cluster.importDocuments("large", 10_000, 8);
         cluster.runFor(1000);

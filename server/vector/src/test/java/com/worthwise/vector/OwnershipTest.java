@@ -120,7 +120,7 @@ class OwnershipTest {
 
     @Test
     void ownerThatResumesDuringABacklogTakesItsWorkBack() {
-        cluster.embedder.serviceTime = Duration.ofMillis(50);
+        cluster.embedder.serviceTime = () -> Duration.ofMillis(50);
         cluster.importDocuments("w", 900, 8);
         cluster.runFor(500);
         cluster.getReplica(1).node.pause();
@@ -183,7 +183,7 @@ class OwnershipTest {
 
     @Test
     void splitDuringABacklogEmbedsNothingAgain() {
-        cluster.embedder.serviceTime = Duration.ofMillis(20);
+        cluster.embedder.serviceTime = () -> Duration.ofMillis(20);
         cluster.importDocuments("w", 3000, 8);
         writeDocumentsFor(1000);
         ByteString splitKey = List.copyOf(cluster.log.liveDocuments.keySet()).get(cluster.log.liveDocuments.size() / 2);

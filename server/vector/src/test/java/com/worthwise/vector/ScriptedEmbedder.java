@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import com.worthwise.embedder.Embedder;
 import com.worthwise.embedder.EmbeddingException;
+import com.worthwise.embedder.RefusalCheck;
 import com.worthwise.embedder.fake.FakeEmbedding;
 import com.worthwise.simulator.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** One simulated embedding server for all nodes. It records every input, and fails or stalls as the test says. */
 final class ScriptedEmbedder implements Embedder {
@@ -20,15 +23,17 @@ final class ScriptedEmbedder implements Embedder {
     /** The inputs of every call, in order of arrival. */
     final List<List<String>> calls = new ArrayList<>();
 
-    /** The inputs of the calls that succeeded. */
+    /** The inputs of the calls that succeeded, without probes. */
     final List<String> embeddedTexts = new ArrayList<>();
 
     String model = "scripted";
     Function<String, float[]> embedding = text -> FakeEmbedding.embedText(text, DIMENSIONS);
     Duration latency = Duration.ofMillis(50);
 
-    /** If it is not zero, the server works on one call at a time, for this long. */
-    Duration serviceTime = Duration.ZERO;
+    /** Returns the time for which a call occupies one of {@link #workerCount} workers. Other calls queue. */
+    Supplier<Duration> serviceTime = () -> Duration.ZERO;
+
+    int workerCount = 1;
 
     /** Returns the failure of a call, or null. */
     Function<List<String>, EmbeddingException> faults = _ -> null;
@@ -36,7 +41,7 @@ final class ScriptedEmbedder implements Embedder {
     private final Simulation simulation;
     private final List<Runnable> stalledCalls = new ArrayList<>();
     private boolean stalled;
-    private long busyUntilNanos;
+    private final PriorityQueue<Long> workerFreeNanos = new PriorityQueue<>();
 
     ScriptedEmbedder(Simulation simulation) {
         this.simulation = simulation;
@@ -64,13 +69,18 @@ final class ScriptedEmbedder implements Embedder {
                 result.completeExceptionally(failure);
                 return;
             }
-            embeddedTexts.addAll(inputs);
+            if (!texts.equals(List.of(RefusalCheck.PROBE_TEXT))) {
+                embeddedTexts.addAll(inputs);
+            }
             result.complete(inputs.stream().map(embedding).toList());
         };
         if (stalled) {
             stalledCalls.add(completion);
         } else {
-            busyUntilNanos = Math.max(busyUntilNanos, simulation.getNowNanos()) + serviceTime.toNanos();
+            long freeNanos = workerFreeNanos.size() < workerCount ? 0 : workerFreeNanos.remove();
+            long busyUntilNanos = Math.max(freeNanos, simulation.getNowNanos())
+                    + serviceTime.get().toNanos();
+            workerFreeNanos.add(busyUntilNanos);
             simulation.schedule(latency.plusNanos(busyUntilNanos - simulation.getNowNanos()), completion);
         }
         return result;

@@ -38,8 +38,12 @@ import java.util.stream.Stream;
 final class TestReplica implements ReadAdmission {
     private static final Table POSITION = new Table("position", Table.Layout.SMALL_VALUES);
     private static final byte[] POSITION_KEY = {0};
-    private static final List<Table> COPIED_TABLES =
-            List.of(VectorTables.DOCUMENTS, VectorTables.VECTORS, VectorTables.SAMPLES, VectorTables.PENDING);
+    private static final List<Table> COPIED_TABLES = List.of(
+            VectorTables.DOCUMENTS,
+            VectorTables.VECTORS,
+            VectorTables.SAMPLES,
+            VectorTables.PENDING,
+            VectorTables.REJECTED);
     private static final int MAX_BATCH_SIZE = 500;
 
     final SimulatedNode node;

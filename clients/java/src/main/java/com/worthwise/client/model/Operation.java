@@ -1,6 +1,7 @@
 package com.worthwise.client.model;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A split, verification, drain, compaction, move or repair. {@code progress} is from 0 to 1. */
@@ -11,7 +12,18 @@ public record Operation(
         @Nullable String detail,
         double progress,
         @Nullable Verification result) {
-    public record Verification(long checkedDocumentCount, long missingCount, long orphanedCount, long mismatchedCount) {
+    /** A document with {@code chunkCount} chunks that the embedder refuses in every form. */
+    public record RejectedDocument(String workspaceId, String documentId, int chunkCount) {}
+
+    /** {@code rejectedDocuments} has the first 100. */
+    public record Verification(
+            long checkedDocumentCount,
+            long missingCount,
+            long orphanedCount,
+            long mismatchedCount,
+            long pendingChunkCount,
+            long rejectedChunkCount,
+            List<RejectedDocument> rejectedDocuments) {
         public long countDifferences() {
             return missingCount + orphanedCount + mismatchedCount;
         }

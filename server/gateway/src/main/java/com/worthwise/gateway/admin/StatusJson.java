@@ -3,10 +3,12 @@ package com.worthwise.gateway.admin;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.worthwise.gateway.http.JsonOutput;
 import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.ShardTables;
 import com.worthwise.protocol.message.ClusterStatus;
 import com.worthwise.protocol.message.NodeDescriptor;
 import com.worthwise.protocol.message.OperationStatus;
+import com.worthwise.protocol.message.RejectedDocument;
 import com.worthwise.protocol.message.VerificationCounts;
 import java.io.IOException;
 import java.util.Locale;
@@ -40,6 +42,16 @@ final class StatusJson {
         json.writeNumberField("orphaned_count", counts.getOrphanedCount());
         json.writeNumberField("mismatched_count", counts.getMismatchedCount());
         json.writeNumberField("pending_chunk_count", counts.getPendingChunkCount());
+        json.writeNumberField("rejected_chunk_count", counts.getRejectedChunkCount());
+        json.writeArrayFieldStart("rejected_documents");
+        for (RejectedDocument document : counts.getRejectedDocumentsList()) {
+            json.writeStartObject();
+            json.writeStringField("workspace_id", Keys.getWorkspaceId(document.getDocumentKey()));
+            json.writeStringField("document_id", Keys.getDocumentId(document.getDocumentKey()));
+            json.writeNumberField("chunk_count", document.getChunkCount());
+            json.writeEndObject();
+        }
+        json.writeEndArray();
         json.writeEndObject();
     }
 

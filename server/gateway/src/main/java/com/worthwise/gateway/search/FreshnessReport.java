@@ -6,7 +6,7 @@ import java.io.IOException;
 import java.util.List;
 
 /** The {@code freshness} object of the API. */
-public record FreshnessReport(long committedVersion, long searchableVersion, long lagMillis) {
+public record FreshnessReport(long committedVersion, long searchableVersion, long lagMillis, long rejectedChunkCount) {
     /**
      * Combines the {@code limits} of the replicas that a response depends on.
      *
@@ -17,7 +17,9 @@ public record FreshnessReport(long committedVersion, long searchableVersion, lon
             long committedVersion, long logTimeMillis, long minChangeLogTimeMillis, List<Freshness> limits) {
         long searchableVersion = committedVersion;
         long lagMillis = 0;
+        long rejectedChunkCount = 0;
         for (Freshness limit : limits) {
+            rejectedChunkCount += limit.getRejectedChunkCount();
             if (limit.getVersion() < committedVersion) {
                 searchableVersion = Math.min(searchableVersion, limit.getVersion());
                 lagMillis = Math.max(
@@ -25,7 +27,7 @@ public record FreshnessReport(long committedVersion, long searchableVersion, lon
                         Math.max(1, logTimeMillis - Math.max(minChangeLogTimeMillis, limit.getLogTimeMillis())));
             }
         }
-        return new FreshnessReport(committedVersion, searchableVersion, lagMillis);
+        return new FreshnessReport(committedVersion, searchableVersion, lagMillis, rejectedChunkCount);
     }
 
     public void writeField(JsonGenerator json) throws IOException {
@@ -33,6 +35,7 @@ public record FreshnessReport(long committedVersion, long searchableVersion, lon
         json.writeNumberField("committed_version", committedVersion);
         json.writeNumberField("searchable_version", searchableVersion);
         json.writeNumberField("lag_ms", lagMillis);
+        json.writeNumberField("rejected_chunk_count", rejectedChunkCount);
         json.writeEndObject();
     }
 }

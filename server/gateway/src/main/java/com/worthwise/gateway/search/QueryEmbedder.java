@@ -3,6 +3,7 @@ package com.worthwise.gateway.search;
 import com.google.protobuf.ByteString;
 import com.worthwise.embedder.Embedder;
 import com.worthwise.embedder.EmbeddingException;
+import com.worthwise.embedder.RefusalCheck;
 import com.worthwise.gateway.http.ApiException;
 import com.worthwise.gateway.http.ErrorCode;
 import com.worthwise.runtime.Clock;
@@ -38,11 +39,16 @@ final class QueryEmbedder {
     private static final class Query {
         final ByteString text;
         final CompletableFuture<float[]> vector = new CompletableFuture<>();
+        final RefusalCheck refusalCheck = new RefusalCheck();
         long retryDelayMillis;
         volatile String lastError = "no response";
 
         Query(ByteString text) {
             this.text = text;
+        }
+
+        ByteString getNextInput() {
+            return refusalCheck.isProbeDue() ? RefusalCheck.PROBE_TEXT : text;
         }
 
         boolean isRetry() {
@@ -105,16 +111,16 @@ final class QueryEmbedder {
     }
 
     private void sendBatch(List<Query> batch) {
-        embedder.embedTexts(batch.stream().map(query -> query.text).toList()).whenComplete((vectors, failure) -> {
+        embedder.embedTexts(batch.stream().map(Query::getNextInput).toList()).whenComplete((vectors, failure) -> {
             boolean backlogged;
             synchronized (this) {
                 backlogged = runningCallCount-- == MAX_CONCURRENT_CALL_COUNT;
             }
             for (int index = 0; index < batch.size(); index++) {
                 if (failure == null) {
-                    batch.get(index).vector.complete(vectors.get(index));
+                    handleVector(batch.get(index), vectors.get(index));
                 } else {
-                    handleFailure(batch.get(index), Futures.unwrapFailure(failure));
+                    handleFailure(batch.get(index), batch.size() == 1, Futures.unwrapFailure(failure));
                 }
             }
             if (backlogged) {
@@ -123,12 +129,36 @@ final class QueryEmbedder {
         });
     }
 
-    private void handleFailure(Query query, Throwable failure) {
+    private void handleVector(Query query, float[] vector) {
+        if (!query.refusalCheck.isProbeDue()) {
+            query.vector.complete(vector);
+            return;
+        }
+        query.refusalCheck.recordProbeSuccess();
+        if (query.refusalCheck.isRefusalConfirmed()) {
+            query.vector.completeExceptionally(new ApiException(
+                    ErrorCode.INVALID_REQUEST,
+                    "the embedder refuses this query and accepts others: " + query.lastError));
+        } else {
+            enqueueQuery(query);
+        }
+    }
+
+    private void handleFailure(Query query, boolean alone, Throwable failure) {
         query.lastError = String.valueOf(failure.getMessage());
         if (!(failure instanceof EmbeddingException exception)
                 || exception.getKind() == EmbeddingException.Kind.CONFIGURATION) {
             query.vector.completeExceptionally(query.createError());
             return;
+        }
+        if (alone && exception.getKind().dependsOnInput()) {
+            if (!query.refusalCheck.isProbeDue()) {
+                query.refusalCheck.recordInputFailure(exception.getKind());
+                query.retryDelayMillis = Math.max(1, query.retryDelayMillis);
+                enqueueQuery(query);
+                return;
+            }
+            query.refusalCheck.resetOutcomes();
         }
         query.retryDelayMillis =
                 Math.clamp(2 * query.retryDelayMillis, FIRST_RETRY_DELAY_MILLIS, MAX_RETRY_DELAY_MILLIS);

@@ -182,7 +182,7 @@ final class SearchExecution {
     private SearchResult createResult() {
         long committedVersion = join.getWorkspace().getLatestVersion();
         if (isWorkspaceAbsent()) {
-            return new SearchResult(List.of(), new FreshnessReport(committedVersion, committedVersion, 0), false);
+            return new SearchResult(List.of(), new FreshnessReport(committedVersion, committedVersion, 0, 0), false);
         }
         List<Hit> hits = new ArrayList<>(join.getHits());
         hits.sort((left, right) -> Float.compare(right.score(), left.score()));

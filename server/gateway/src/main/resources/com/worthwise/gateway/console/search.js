@@ -34,6 +34,9 @@ function createSummary({ hits, freshness, partial }, durationMillis) {
       ? createBadge("good", "Up to date")
       : createBadge("warning", `${freshness.lag_ms} ms behind`),
     partial ? createBadge("bad", "Partial") : "",
+    freshness.rejected_chunk_count > 0
+      ? createBadge("warning", `Chunks rejected by the embedder: ${freshness.rejected_chunk_count}`)
+      : "",
     `${hits.length} ${hits.length === 1 ? "hit" : "hits"} in ${Math.round(durationMillis)} ms`,
     createElement(
       "span",

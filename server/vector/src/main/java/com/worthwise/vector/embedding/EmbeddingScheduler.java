@@ -1,7 +1,6 @@
 package com.worthwise.vector.embedding;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.embedder.Embedder;
 import com.worthwise.embedder.EmbeddingException;
 import com.worthwise.index.AdaptiveEncoder;
@@ -10,6 +9,7 @@ import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.NodeEnvironment;
+import com.worthwise.runtime.timing.RetryPolicy;
 import com.worthwise.vector.metrics.VectorMetrics;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,21 +27,22 @@ import org.slf4j.event.Level;
  * decompresses texts, builds requests and quantizes vectors on the worker pool, because a replica's loop limits the
  * edits of its shard. Its queue is bounded by the replicas' resident chunks.
  *
- * <p>A task is retried until it succeeds or is withdrawn. After a failure that an input may have caused, the batch is
- * divided by workspace and then halved, and a single input that fails waits longer each time. Other failures pause all
- * calls.
+ * <p>A task is retried until it succeeds, is rejected or is withdrawn. After a failure that an input may have caused,
+ * the batch is divided by workspace and then halved, and {@link EmbeddingTask} handles a single input that fails. Other
+ * failures pause all calls, and make batches smaller if they persist.
  */
 public final class EmbeddingScheduler {
     private static final Logger LOGGER = LoggerFactory.getLogger(EmbeddingScheduler.class);
     private static final long LINGER_MILLIS = 10;
-    private static final long MIN_BACKOFF_MILLIS = 50;
-    private static final long MAX_BACKOFF_MILLIS = 2000;
+    private static final RetryPolicy RETRY_POLICY = RetryPolicy.ofMillis(50, 2000);
     private static final long MAX_INPUT_BACKOFF_MILLIS = 200;
     private static final long CONFIGURATION_BACKOFF_MILLIS = 5000;
     private static final long MAX_REQUESTED_BACKOFF_MILLIS = 120_000;
-    private static final long MAX_QUARANTINE_BACKOFF_MILLIS = 30_000;
     private static final long LOG_INTERVAL_MILLIS = 10_000;
-    private static final int QUARANTINE_FAILURE_COUNT = 3;
+    private static final int MIN_BATCH_BYTES = 2048;
+
+    /** After this many consecutive timeouts or refusals, the size of the batches may be their cause. */
+    private static final int OVERSIZE_FAILURE_COUNT = 3;
 
     /** More consecutive failures than halving a batch explains, which suggests that the server is broken. */
     private static final int SERVER_FAILURE_COUNT = 12;
@@ -56,7 +57,7 @@ public final class EmbeddingScheduler {
     private final FairQueue<EmbeddingTask> queue = new FairQueue<>(EmbeddingTask::getWorkspaceKey);
 
     private int callCount;
-    private long successCount;
+    private long batchBytesLimit;
     private int consecutiveFailureCount;
     private long lastBackoffStartMillis = Long.MIN_VALUE;
     private long pausedUntilMillis = Long.MIN_VALUE;
@@ -77,6 +78,7 @@ public final class EmbeddingScheduler {
         encoder = new AdaptiveEncoder(codec);
         this.metrics = metrics;
         concurrencyLimit = new ConcurrencyLimit(maxCallCount);
+        batchBytesLimit = embedder.getMaxBatchBytes();
     }
 
     void submitTasks(List<EmbeddingTask> tasks) {
@@ -85,7 +87,7 @@ public final class EmbeddingScheduler {
 
     private void queueTasks(List<EmbeddingTask> tasks) {
         for (EmbeddingTask task : tasks) {
-            task.text = task.source.decompressText();
+            task.resetInput();
         }
         synchronized (this) {
             if (queue.isEmpty()) {
@@ -112,22 +114,21 @@ public final class EmbeddingScheduler {
             Call call = next;
             List<ByteString> texts = new ArrayList<>(call.tasks.size());
             for (EmbeddingTask task : call.tasks) {
-                texts.add(task.text);
+                texts.add(task.getNextInput());
             }
             embedder.embedTexts(texts)
                     .whenComplete((vectors, failure) -> workers.execute(() -> finishCall(
                             failure == null
-                                    ? recordSuccess(call, encodeVectors(vectors))
+                                    ? recordVectors(call, vectors)
                                     : recordFailure(call, Futures.unwrapFailure(failure)))));
         }
     }
 
-    private List<ByteString> encodeVectors(List<float[]> vectors) {
-        List<ByteString> codes = new ArrayList<>(vectors.size());
-        for (float[] vector : vectors) {
-            codes.add(UnsafeByteOperations.unsafeWrap(encoder.encodeVector(vector)));
+    private List<EmbeddingTask> recordVectors(Call call, List<float[]> vectors) {
+        for (int index = 0; index < vectors.size(); index++) {
+            call.tasks.get(index).recordVector(vectors.get(index), encoder);
         }
-        return codes;
+        return recordSuccess(call);
     }
 
     private synchronized @Nullable Call prepareCall() {
@@ -163,12 +164,12 @@ public final class EmbeddingScheduler {
         boolean isolated = first.isolationSize > 0;
         int maxSize = isolated ? first.isolationSize : embedder.getMaxBatchInputs();
         List<EmbeddingTask> batch = new ArrayList<>(List.of(first));
-        long batchBytes = first.text.size();
+        long batchBytes = first.getNextInput().size();
         while (batch.size() < maxSize && !queue.isEmpty()) {
             EmbeddingTask task = isolated ? queue.peekWorkspace(first.getWorkspaceKey()) : queue.peekNext();
             if (task == null
                     || task.isolationSize != first.isolationSize
-                    || batchBytes + task.text.size() > embedder.getMaxBatchBytes()) {
+                    || batchBytes + task.getNextInput().size() > batchBytesLimit) {
                 break;
             }
             if (isolated) {
@@ -177,7 +178,7 @@ public final class EmbeddingScheduler {
                 queue.takeNext();
             }
             task.inFlight = true;
-            batchBytes += task.text.size();
+            batchBytes += task.getNextInput().size();
             batch.add(task);
         }
         return batch;
@@ -192,20 +193,30 @@ public final class EmbeddingScheduler {
         startCalls();
     }
 
-    /** Returns the finished tasks. They stay in flight, so that their clients wait for the vectors. */
-    private synchronized List<EmbeddingTask> recordSuccess(Call call, List<ByteString> codes) {
+    private synchronized List<EmbeddingTask> recordSuccess(Call call) {
         callCount--;
-        successCount++;
         consecutiveFailureCount = 0;
+        batchBytesLimit = Math.min(embedder.getMaxBatchBytes(), batchBytesLimit + batchBytesLimit / 16);
         concurrencyLimit.recordSuccess(call.startMillis, clock.getMonotonicMillis(), call.concurrentCount);
         metrics.concurrencyLimit.set(concurrencyLimit.getLimit());
-        for (int index = 0; index < call.tasks.size(); index++) {
-            call.tasks.get(index).code = codes.get(index);
-        }
-        return call.tasks;
+        return requeueTasks(call);
     }
 
-    /** Queues the tasks of {@code call} again, and returns those that were withdrawn. */
+    /** Queues the unfinished tasks again, and returns the others. Those stay in flight, so that their clients wait. */
+    private List<EmbeddingTask> requeueTasks(Call call) {
+        List<EmbeddingTask> finishedTasks = new ArrayList<>();
+        for (EmbeddingTask task : call.tasks.reversed()) {
+            if (task.isFinished()) {
+                finishedTasks.add(task);
+            } else {
+                task.inFlight = false;
+                queue.addFirst(task);
+            }
+        }
+        return finishedTasks.reversed();
+    }
+
+    /** Returns the finished tasks of {@code call}. */
     private synchronized List<EmbeddingTask> recordFailure(Call call, Throwable failure) {
         callCount--;
         long nowMillis = clock.getMonotonicMillis();
@@ -221,33 +232,39 @@ public final class EmbeddingScheduler {
                             exception.getMessage());
         }
         pauseCalls(call, exception, nowMillis);
-        boolean inputSuspected = exception.getKind() == EmbeddingException.Kind.INPUT;
-        boolean oneWorkspace = call.tasks.stream()
-                        .map(EmbeddingTask::getWorkspaceKey)
-                        .distinct()
-                        .count()
-                == 1;
-        List<EmbeddingTask> withdrawnTasks = new ArrayList<>();
-        for (EmbeddingTask task : call.tasks.reversed()) {
-            task.inFlight = false;
-            if (task.withdrawn) {
-                withdrawnTasks.add(task);
-            } else if (inputSuspected && call.tasks.size() == 1) {
-                deferTask(task);
-            } else {
-                if (inputSuspected) {
-                    task.isolationSize = oneWorkspace ? (call.tasks.size() + 1) / 2 : call.tasks.size();
-                }
-                queue.addFirst(task);
+        EmbeddingException.Kind kind = exception.getKind();
+        if (kind == EmbeddingException.Kind.REQUEST_TOO_LARGE
+                || (kind == EmbeddingException.Kind.RETRYABLE && consecutiveFailureCount >= OVERSIZE_FAILURE_COUNT)) {
+            long callBytes = call.tasks.stream()
+                    .mapToLong(task -> task.getNextInput().size())
+                    .sum();
+            batchBytesLimit = Math.clamp(callBytes / 2, MIN_BATCH_BYTES, batchBytesLimit);
+        }
+        EmbeddingTask first = call.tasks.getFirst();
+        if (kind.dependsOnInput()) {
+            boolean oneWorkspace =
+                    call.tasks.stream().allMatch(task -> task.getWorkspaceKey().equals(first.getWorkspaceKey()));
+            call.tasks.forEach(
+                    task -> task.isolationSize = oneWorkspace ? (call.tasks.size() + 1) / 2 : call.tasks.size());
+        }
+        if (kind.dependsOnInput() && call.tasks.size() == 1) {
+            boolean probeFailed = first.isProbing();
+            first.recordRefusal(kind);
+            if (probeFailed && !first.withdrawn) {
+                deferTask(first);
+                return List.of();
             }
         }
-        return withdrawnTasks;
+        return requeueTasks(call);
     }
 
     private void pauseCalls(Call call, EmbeddingException exception, long nowMillis) {
-        boolean inputSuspected = exception.getKind() == EmbeddingException.Kind.INPUT;
-        // An input that failed before says nothing new about the server. Calls that were in flight together count once.
-        if (inputSuspected ? call.tasks.getFirst().failureCount == 0 : call.startMillis >= lastBackoffStartMillis) {
+        boolean inputSuspected = exception.getKind().dependsOnInput();
+        // An input that failed alone before says nothing new about the server. Calls in flight together count once.
+        EmbeddingTask first = call.tasks.getFirst();
+        if (inputSuspected
+                ? first.isProbing() || (first.isolationSize != 1 && !first.chunk.isRetry())
+                : call.startMillis >= lastBackoffStartMillis) {
             consecutiveFailureCount++;
             lastBackoffStartMillis = nowMillis + 1;
         }
@@ -255,8 +272,8 @@ public final class EmbeddingScheduler {
             return;
         }
         long backoffMillis = switch (exception.getKind()) {
-            case INPUT -> MAX_INPUT_BACKOFF_MILLIS;
-            case RETRYABLE -> computeBackoffMillis(consecutiveFailureCount, MAX_BACKOFF_MILLIS);
+            case INPUT, INPUT_TOO_LONG, REQUEST_TOO_LARGE -> MAX_INPUT_BACKOFF_MILLIS;
+            case RETRYABLE -> RETRY_POLICY.getDelay(consecutiveFailureCount).toMillis();
             case CONFIGURATION -> CONFIGURATION_BACKOFF_MILLIS;
         };
         Duration requestedDelay = exception.getRetryDelay();
@@ -269,18 +286,8 @@ public final class EmbeddingScheduler {
     }
 
     private void deferTask(EmbeddingTask task) {
-        task.isolationSize = 1;
-        task.failureCount++;
-        // While nothing else succeeds, the server may be at fault, so the retries stay frequent.
-        boolean confirmed = successCount > task.successCountAtFailure;
-        task.successCountAtFailure = successCount;
-        task.confirmedFailureCount += confirmed ? 1 : 0;
-        boolean quarantined = task.confirmedFailureCount >= QUARANTINE_FAILURE_COUNT;
-        if (confirmed && task.confirmedFailureCount == QUARANTINE_FAILURE_COUNT) {
-            task.client.reportQuarantine(task);
-        }
-        long maxMillis = quarantined ? MAX_QUARANTINE_BACKOFF_MILLIS : MAX_BACKOFF_MILLIS;
-        timer.schedule(Duration.ofMillis(computeBackoffMillis(task.failureCount + 1, maxMillis)), () -> {
+        task.inFlight = false;
+        timer.schedule(RETRY_POLICY.getDelay(task.probeFailureCount), () -> {
             synchronized (this) {
                 if (!task.withdrawn) {
                     queue.addFirst(task);
@@ -288,10 +295,6 @@ public final class EmbeddingScheduler {
             }
             startCalls();
         });
-    }
-
-    private static long computeBackoffMillis(int failureCount, long maxMillis) {
-        return Math.min(maxMillis, MIN_BACKOFF_MILLIS << Math.clamp(failureCount - 1, 0, 20));
     }
 
     private record Call(List<EmbeddingTask> tasks, long startMillis, int concurrentCount) {}

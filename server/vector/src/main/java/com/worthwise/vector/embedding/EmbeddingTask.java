@@ -1,28 +1,28 @@
 package com.worthwise.vector.embedding;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import com.worthwise.embedder.EmbeddingException;
+import com.worthwise.embedder.RefusalCheck;
+import com.worthwise.index.AdaptiveEncoder;
 import com.worthwise.vector.pending.ChunkText;
 import com.worthwise.vector.pending.PendingChunk;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One chunk in the hands of the {@link EmbeddingScheduler}, whose lock guards the mutable fields. */
+/**
+ * One chunk that was submitted to the {@link EmbeddingScheduler}. The scheduler's lock guards the mutable fields, but
+ * the input and the result of a task in flight belong to its call.
+ */
 final class EmbeddingTask {
     /** The replica that submitted a task. It is called on any thread, and must not block. */
     interface Client {
-        /** Returns finished tasks: each has a {@link #code}, or was withdrawn during a call that failed. */
+        /** Returns finished tasks: each has a {@link #code}, is {@link #rejected}, or was withdrawn during a call. */
         void returnTasks(List<EmbeddingTask> tasks);
-
-        /** Reports that the embedder keeps failing for {@code task} alone. The scheduler goes on retrying it. */
-        void reportQuarantine(EmbeddingTask task);
     }
 
     final Client client;
     final PendingChunk chunk;
-    final ChunkText source;
-
-    /** The decompressed {@link #source}, which is set before the task is queued. */
-    ByteString text = ByteString.EMPTY;
 
     boolean inFlight;
     boolean withdrawn;
@@ -30,16 +30,18 @@ final class EmbeddingTask {
     /** 0, or after a failure that an input may have caused: the most tasks, all of one workspace, in its next batch. */
     int isolationSize;
 
-    /** The failures of calls with only this task. */
-    int failureCount;
+    /** The failures of this task's probes. */
+    int probeFailureCount;
 
-    /** Those of {@link #failureCount} before which another call had succeeded. */
-    int confirmedFailureCount;
-
-    long successCountAtFailure;
+    /** True if the embedder works, and refuses the chunk in every form. */
+    boolean rejected;
 
     @Nullable
     ByteString code;
+
+    private final ChunkText source;
+    private final RefusalCheck refusalCheck = new RefusalCheck();
+    private ChunkInput input = new ChunkInput(ByteString.EMPTY);
 
     EmbeddingTask(Client client, PendingChunk chunk, ChunkText source) {
         this.client = client;
@@ -49,5 +51,55 @@ final class EmbeddingTask {
 
     ByteString getWorkspaceKey() {
         return chunk.getWorkspaceKey();
+    }
+
+    /** Makes the whole text the next input. The first call decompresses it. */
+    void resetInput() {
+        input = new ChunkInput(source.decompressText());
+        refusalCheck.resetOutcomes();
+    }
+
+    boolean isProbing() {
+        return refusalCheck.isProbeDue();
+    }
+
+    boolean isFinished() {
+        return code != null || rejected || withdrawn;
+    }
+
+    ByteString getNextInput() {
+        return isProbing() ? RefusalCheck.PROBE_TEXT : input.getNextPart();
+    }
+
+    /** Records the {@code vector} of {@link #getNextInput}. */
+    void recordVector(float[] vector, AdaptiveEncoder encoder) {
+        if (isProbing()) {
+            refusalCheck.recordProbeSuccess();
+            if (refusalCheck.isRefusalConfirmed()) {
+                refusalCheck.resetOutcomes();
+                rejected = !input.divideNextPart();
+            }
+            return;
+        }
+        refusalCheck.resetOutcomes();
+        float[] chunkVector = input.addVector(vector);
+        if (chunkVector != null) {
+            code = UnsafeByteOperations.unsafeWrap(encoder.encodeVector(chunkVector));
+        }
+    }
+
+    /** Records that a call with only {@link #getNextInput} failed with a {@code kind} that depends on the input. */
+    void recordRefusal(EmbeddingException.Kind kind) {
+        boolean refusedBefore = chunk.isRetry() || input.isDivided();
+        if (isProbing()) {
+            probeFailureCount++;
+            resetInput();
+        } else if (refusedBefore && input.divideNextPart()) {
+            refusalCheck.resetOutcomes();
+        } else if (chunk.isRetry()) {
+            rejected = true;
+        } else {
+            refusalCheck.recordInputFailure(kind);
+        }
     }
 }

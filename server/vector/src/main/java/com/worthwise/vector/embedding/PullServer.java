@@ -14,6 +14,7 @@ import com.worthwise.vector.message.PulledVector;
 import com.worthwise.vector.message.RequestedChunk;
 import com.worthwise.vector.pending.PendingChunk;
 import com.worthwise.vector.pending.PendingSet;
+import com.worthwise.vector.pending.RejectedChunks;
 import com.worthwise.vector.rows.DocumentRow;
 import com.worthwise.vector.rows.ModelIdentity;
 import com.worthwise.vector.rows.VectorRows;
@@ -113,7 +114,7 @@ public final class PullServer {
             }
             PendingChunk chunk = pull.chunks[pull.readyCount];
             boolean awaited = chunk != null
-                    ? chunk.isPending() && !chunk.isQuarantined()
+                    ? chunk.isPending() && !chunk.isRetry()
                     : requested.getDocumentVersion() > replica.getAppliedVersion()
                             || pendingSet.maySpillDocument(requested.getDocumentKey(), requested.getDocumentVersion());
             if (awaited) {
@@ -172,8 +173,8 @@ public final class PullServer {
         if (chunk == null) {
             return null;
         }
-        if (chunk.isQuarantined()) {
-            return createMiss(PulledVector.Status.QUARANTINED);
+        if (chunk.isRetry()) {
+            return createMiss(PulledVector.Status.REJECTED);
         }
         return createMiss(supplier.isSubmitted(chunk) ? PulledVector.Status.EMBEDDING : PulledVector.Status.PENDING);
     }
@@ -184,6 +185,9 @@ public final class PullServer {
         PulledVector vector = readSlot(documentKey, requested.getSlot(), hash);
         if (vector != null) {
             return vector;
+        }
+        if (RejectedChunks.isRejected(replica.getDatabase(), documentKey, hash)) {
+            return createMiss(PulledVector.Status.REJECTED);
         }
         byte[] row = replica.getDatabase().getValue(VectorTables.DOCUMENTS, documentKey.toByteArray());
         int slot = row == null ? -1 : new DocumentRow(row).findSlot(hash);

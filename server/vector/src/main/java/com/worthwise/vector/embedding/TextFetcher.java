@@ -6,6 +6,7 @@ import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.FetchDocumentsRequest;
 import com.worthwise.protocol.message.FetchDocumentsResponse;
 import com.worthwise.runtime.Futures;
+import com.worthwise.runtime.timing.RetryPolicy;
 import com.worthwise.store.ReplicaHandle;
 import com.worthwise.vector.pending.PendingChunk;
 import com.worthwise.vector.pending.PendingDocument;
@@ -23,18 +24,20 @@ final class TextFetcher {
     private static final int MAX_RESPONSE_BYTES = 4 << 20;
     private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
-    private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
     private final EmbeddingContext context;
     private final ReplicaHandle replica;
+    private final VectorSink sink;
     private final Consumer<List<PendingChunk>> router;
     private final FairQueue<PendingChunk> queue = new FairQueue<>(PendingChunk::getWorkspaceKey);
     private int requestCount;
+    private long failureCount;
 
     /** {@code router} gets each chunk back: at once with its text, or after a delay without. */
-    TextFetcher(EmbeddingContext context, ReplicaHandle replica, Consumer<List<PendingChunk>> router) {
+    TextFetcher(EmbeddingContext context, ReplicaHandle replica, VectorSink sink, Consumer<List<PendingChunk>> router) {
         this.context = context;
         this.replica = replica;
+        this.sink = sink;
         this.router = router;
     }
 
@@ -73,6 +76,7 @@ final class TextFetcher {
 
     private void handleResponse(List<List<PendingChunk>> chunksByDocument, FetchDocumentsResponse response) {
         requestCount--;
+        failureCount = 0;
         context.metrics().fetchedDocuments.increment(response.getDocumentsCount());
         Map<ByteString, Change> documentsByKey = new HashMap<>();
         response.getDocumentsList().forEach(document -> documentsByKey.put(document.getKey(), document));
@@ -81,7 +85,12 @@ final class TextFetcher {
         for (int index = 0; index < chunksByDocument.size(); index++) {
             PendingDocument document = chunksByDocument.get(index).getFirst().getDocument();
             Change source = documentsByKey.get(document.getKey());
-            if (source != null) {
+            if (source != null && source.getKind() == Change.Kind.DOCUMENT_TOMBSTONE) {
+                // The feed has not removed the document at this version, so the log has no intact copy of its text.
+                if (source.getVersion() <= replica.getAppliedVersion()) {
+                    sink.rejectChunks(chunksByDocument.get(index));
+                }
+            } else if (source != null) {
                 document.extractTexts(source);
             }
             for (PendingChunk chunk : chunksByDocument.get(index)) {
@@ -91,14 +100,14 @@ final class TextFetcher {
         }
         if (!supersededChunks.isEmpty()) {
             // Only the feed may remove a chunk, because a still later version can bring it back.
-            replica.getLoop().schedule(RETRY_DELAY, () -> router.accept(supersededChunks));
+            replica.getLoop().schedule(RetryPolicy.BACKGROUND.maxDelay(), () -> router.accept(supersededChunks));
         }
         router.accept(readyChunks);
     }
 
     private void handleFailure(List<List<PendingChunk>> chunksByDocument, Throwable failure) {
         context.node().router().learnFromFailure(failure);
-        replica.getLoop().schedule(RETRY_DELAY, () -> {
+        replica.getLoop().schedule(RetryPolicy.BACKGROUND.getDelay(++failureCount), () -> {
             requestCount--;
             router.accept(chunksByDocument.stream().flatMap(List::stream).toList());
         });

@@ -1,6 +1,8 @@
 package com.worthwise.vector.embedding;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.runtime.timing.LingerPolicy;
+import com.worthwise.runtime.timing.RetryPolicy;
 import com.worthwise.store.ReplicaHandle;
 import com.worthwise.vector.message.PullVectorsRequest;
 import com.worthwise.vector.message.PullVectorsResponse;
@@ -36,10 +38,9 @@ final class VectorPuller {
     /** Consecutive chunks of a workspace have adjacent keys, which are cheaper to read and to insert. */
     private static final int READY_TURN_SIZE = 32;
 
-    private static final long PULL_INTERVAL_MILLIS = 40;
+    private static final Duration PULL_LINGER = Duration.ofMillis(40);
     private static final int MAX_WAIT_MILLIS = 200;
-    private static final Duration RETRY_DELAY = Duration.ofMillis(100);
-    private static final Duration QUARANTINE_RETRY_DELAY = Duration.ofSeconds(2);
+    private static final Duration RETRY_DELAY = RetryPolicy.BACKGROUND.firstDelay();
 
     private final EmbeddingContext context;
     private final ReplicaHandle replica;
@@ -49,7 +50,7 @@ final class VectorPuller {
     private final Consumer<List<PendingChunk>> router;
     private final PullQueue readyQueue = new PullQueue(false);
     private final PullQueue blockedQueue = new PullQueue(true);
-    private final CoalescedTask partialPullTask;
+    private final LingerPolicy partialPullTask;
 
     /** {@code router} gets back the chunks that this replica has to embed, and those whose retry is due. */
     VectorPuller(
@@ -65,8 +66,8 @@ final class VectorPuller {
         this.pendingSet = pendingSet;
         this.sink = sink;
         this.router = router;
-        partialPullTask = new CoalescedTask(
-                replica.getLoop(), context.node().environment().getClock(), PULL_INTERVAL_MILLIS, () -> {
+        partialPullTask =
+                new LingerPolicy(replica.getLoop(), context.node().environment().getClock(), PULL_LINGER, () -> {
                     readyQueue.startPulls(1);
                     blockedQueue.startPulls(1);
                 });
@@ -86,7 +87,7 @@ final class VectorPuller {
         readyQueue.startPulls(MAX_BATCH_SIZE);
         blockedQueue.startPulls(MAX_BATCH_SIZE);
         if (readyQueue.canStartPull(1) || blockedQueue.canStartPull(1)) {
-            partialPullTask.requestRun();
+            partialPullTask.scheduleFlush();
         }
     }
 
@@ -184,19 +185,28 @@ final class VectorPuller {
 
         private void storeResponse(PullVectorsResponse response) {
             List<VectorSink.ChunkVector> found = new ArrayList<>(chunks.size());
+            List<PendingChunk> rejectedChunks = new ArrayList<>();
             for (int index = 0; index < chunks.size(); index++) {
                 PulledVector vector = response.getVectors(index);
                 if (vector.getStatus() == PulledVector.Status.FOUND) {
                     found.add(new VectorSink.ChunkVector(chunks.get(index), vector.getCode()));
                     foundWorkspaceKeys.add(chunks.get(index).getWorkspaceKey());
+                } else if (vector.getStatus() == PulledVector.Status.REJECTED
+                        && response.getEmbedding()
+                        && !peers.isEmbedding()) {
+                    rejectedChunks.add(chunks.get(index));
+                    foundWorkspaceKeys.add(chunks.get(index).getWorkspaceKey());
                 } else if (statuses.get(chunks.get(index)) != PulledVector.Status.EMBEDDING) {
                     statuses.put(chunks.get(index), vector.getStatus());
                 }
             }
+            for (ByteString workspaceKey : foundWorkspaceKeys) {
+                blockedQueue.chunks.removeWorkspace(workspaceKey).forEach(readyQueue.chunks::addLast);
+            }
+            if (!rejectedChunks.isEmpty()) {
+                sink.rejectChunks(rejectedChunks);
+            }
             if (!found.isEmpty()) {
-                for (ByteString workspaceKey : foundWorkspaceKeys) {
-                    blockedQueue.chunks.removeWorkspace(workspaceKey).forEach(readyQueue.chunks::addLast);
-                }
                 context.metrics().pulledChunks.increment(sink.storeVectors(found));
             }
         }
@@ -211,15 +221,13 @@ final class VectorPuller {
                     && peers.haveOthersTimedOut(answeredPeers);
             List<PendingChunk> embeddableChunks = new ArrayList<>();
             List<PendingChunk> retriedChunks = new ArrayList<>();
-            List<PendingChunk> quarantinedChunks = new ArrayList<>();
+
             for (PendingChunk chunk : chunks) {
                 PulledVector.Status status = statuses.getOrDefault(chunk, PulledVector.Status.PENDING);
                 if (checked && status != PulledVector.Status.EMBEDDING) {
                     chunk.recordPeerCheck(generation);
                     embeddableChunks.add(chunk);
-                } else if (status == PulledVector.Status.QUARANTINED) {
-                    pendingSet.quarantineChunk(chunk);
-                    quarantinedChunks.add(chunk);
+
                 } else {
                     retriedChunks.add(chunk);
                     if (status != PulledVector.Status.SUPERSEDED
@@ -228,9 +236,7 @@ final class VectorPuller {
                     }
                 }
             }
-            if (!quarantinedChunks.isEmpty()) {
-                replica.getLoop().schedule(QUARANTINE_RETRY_DELAY, () -> router.accept(quarantinedChunks));
-            }
+
             if (origin.blocked) {
                 int resolvedCount = requestedCount - retriedChunks.size();
                 origin.pullLimit =

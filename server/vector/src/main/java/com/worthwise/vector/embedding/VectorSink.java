@@ -5,10 +5,12 @@ import com.worthwise.vector.pending.PendingChunk;
 import java.util.List;
 
 /** Where a replica's new vectors go. It is called on the replica's loop. */
-@FunctionalInterface
 public interface VectorSink {
     /** Stores the vector of each chunk that is still pending, discards the others, and returns the number stored. */
     int storeVectors(List<ChunkVector> vectors);
+
+    /** Records that each of {@code chunks} that is still pending cannot be embedded. */
+    void rejectChunks(List<PendingChunk> chunks);
 
     /** The code of one chunk's vector. */
     record ChunkVector(PendingChunk chunk, ByteString code) {}

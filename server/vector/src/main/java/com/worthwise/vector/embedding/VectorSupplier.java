@@ -1,10 +1,11 @@
 package com.worthwise.vector.embedding;
 
-import com.worthwise.protocol.KeyRanges;
+import com.worthwise.runtime.timing.LingerPolicy;
 import com.worthwise.store.ReplicaHandle;
 import com.worthwise.vector.pending.ChunkText;
 import com.worthwise.vector.pending.PendingChunk;
 import com.worthwise.vector.pending.PendingSet;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,26 +13,23 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.IntSupplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Drives each resident chunk of one replica until it has a vector or is cancelled. At any time a chunk is with exactly
+ * Drives each resident chunk of one replica until it has a vector, or is rejected or cancelled. At any time a chunk is with exactly
  * one of the puller, the text fetcher and the scheduler. It runs on the replica's loop.
  */
 public final class VectorSupplier {
-    private static final Logger LOGGER = LoggerFactory.getLogger(VectorSupplier.class);
 
-    private static final long STORE_INTERVAL_MILLIS = 25;
+    private static final Duration STORE_LINGER = Duration.ofMillis(25);
 
     private final EmbeddingContext context;
-    private final ReplicaHandle replica;
+    
     private final VectorSink sink;
     private final PendingSet pendingSet;
     private final PeerGroup peers;
     private final VectorPuller puller;
     private final TextFetcher textFetcher;
-    private final CoalescedTask storeTask;
+    private final LingerPolicy storeTask;
     private final EmbeddingTask.Client schedulerClient = new SchedulerClient();
     private final Map<PendingChunk, EmbeddingTask> submittedTasks = new LinkedHashMap<>();
     private final Queue<List<EmbeddingTask>> returnedTasks = new ConcurrentLinkedQueue<>();
@@ -40,17 +38,14 @@ public final class VectorSupplier {
     /** {@code capacity} is that of the replica's {@link PendingSet}. */
     public VectorSupplier(EmbeddingContext context, ReplicaHandle replica, IntSupplier capacity, VectorSink sink) {
         this.context = context;
-        this.replica = replica;
+        
         this.sink = sink;
         pendingSet = new PendingSet(replica.getDatabase(), capacity, new PendingListener(), context.metrics());
         peers = new PeerGroup(context, replica, this::handlePeerChange);
         puller = new VectorPuller(context, replica, peers, pendingSet, sink, this::routeChunks);
-        textFetcher = new TextFetcher(context, replica, this::routeChunks);
-        storeTask = new CoalescedTask(
-                replica.getLoop(),
-                context.node().environment().getClock(),
-                STORE_INTERVAL_MILLIS,
-                this::storeReturnedTasks);
+        textFetcher = new TextFetcher(context, replica, sink, this::routeChunks);
+        storeTask = new LingerPolicy(
+                replica.getLoop(), context.node().environment().getClock(), STORE_LINGER, this::storeReturnedTasks);
     }
 
     public PendingSet getPendingSet() {
@@ -126,32 +121,27 @@ public final class VectorSupplier {
     /** Stores the results of all calls that have finished, in one write. */
     private void storeReturnedTasks() {
         List<VectorSink.ChunkVector> vectors = new ArrayList<>();
+        List<PendingChunk> rejectedChunks = new ArrayList<>();
         List<PendingChunk> withdrawnChunks = new ArrayList<>();
         for (List<EmbeddingTask> tasks = returnedTasks.poll(); tasks != null; tasks = returnedTasks.poll()) {
             for (EmbeddingTask task : tasks) {
                 submittedTasks.remove(task.chunk);
-                if (task.code == null) {
+                if (task.rejected) {
+                    rejectedChunks.add(task.chunk);
+                } else if (task.code == null) {
                     withdrawnChunks.add(task.chunk);
                 } else {
                     vectors.add(new VectorSink.ChunkVector(task.chunk, task.code));
                 }
             }
         }
+        if (!rejectedChunks.isEmpty()) {
+            sink.rejectChunks(rejectedChunks);
+        }
         if (!vectors.isEmpty()) {
             context.metrics().embeddedChunks.increment(sink.storeVectors(vectors));
         }
         routeChunks(withdrawnChunks);
-    }
-
-    private void quarantineChunk(PendingChunk chunk) {
-        if (chunk.isPending() && !chunk.isQuarantined()) {
-            LOGGER.warn(
-                    "the embedder fails for one chunk, which will be retried slowly: documentKey={} chunkHash={}",
-                    KeyRanges.formatKey(chunk.getDocument().getKey()),
-                    chunk.getHash());
-            pendingSet.quarantineChunk(chunk);
-            pendingSet.finishCommit();
-        }
     }
 
     private final class PendingListener implements PendingSet.Listener {
@@ -180,12 +170,7 @@ public final class VectorSupplier {
         @Override
         public void returnTasks(List<EmbeddingTask> tasks) {
             returnedTasks.add(tasks);
-            storeTask.requestRun();
-        }
-
-        @Override
-        public void reportQuarantine(EmbeddingTask task) {
-            replica.getLoop().execute(() -> quarantineChunk(task.chunk));
+            storeTask.scheduleFlush();
         }
     }
 }

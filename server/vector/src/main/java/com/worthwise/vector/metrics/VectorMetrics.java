@@ -25,7 +25,7 @@ public final class VectorMetrics {
     public final Counter indexLoads;
     public final Counter indexEvictions;
     public final AtomicLong pendingChunks = new AtomicLong();
-    public final AtomicLong quarantinedChunks = new AtomicLong();
+    public final AtomicLong rejectedChunks = new AtomicLong();
     public final AtomicLong concurrencyLimit = new AtomicLong();
     public final AtomicLong indexBytes = new AtomicLong();
 
@@ -51,7 +51,7 @@ public final class VectorMetrics {
         indexLoads = registerCounter("index.loads", "Workspaces whose sign codes were loaded");
         indexEvictions = registerCounter("index.evictions", "Evictions of a workspace's full codes or sign codes");
         registerGauge("chunks.pending", "Chunks without a vector", pendingChunks);
-        registerGauge("chunks.quarantined", "Pending chunks for which alone the embedder fails", quarantinedChunks);
+        registerGauge("chunks.rejected", "Chunks that the embedder refuses in every form", rejectedChunks);
         registerGauge("embedding.concurrency_limit", "Current limit on concurrent embedder calls", concurrencyLimit);
         registerGauge("index.bytes", "Estimated heap bytes of the index cache", indexBytes);
     }

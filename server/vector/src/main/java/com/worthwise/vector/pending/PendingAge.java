@@ -15,7 +15,7 @@ public record PendingAge(long version, long logTimeMillis) {
     public Freshness limitFreshness(Freshness freshness) {
         return version == Long.MAX_VALUE
                 ? freshness
-                : Freshness.newBuilder()
+                : freshness.toBuilder()
                         .setVersion(Math.min(freshness.getVersion(), version - 1))
                         .setLogTimeMillis(Math.min(freshness.getLogTimeMillis(), logTimeMillis))
                         .build();

@@ -15,7 +15,6 @@ public final class PendingChunk {
     private final PendingAge age;
 
     boolean pending = true;
-    boolean quarantined;
 
     private @Nullable ChunkText text;
     private @Nullable ByteString storedCode;
@@ -53,8 +52,9 @@ public final class PendingChunk {
         return pending;
     }
 
-    public boolean isQuarantined() {
-        return quarantined;
+    /** Returns true if the chunk was rejected before. It then limits no freshness. Thread-safe. */
+    public boolean isRetry() {
+        return age.equals(PendingAge.NONE);
     }
 
     public @Nullable ChunkText getText() {

@@ -10,6 +10,7 @@ import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.runtime.disk.WriteBatch;
 import com.worthwise.store.ChangeBatch;
 import com.worthwise.vector.metrics.VectorMetrics;
+import com.worthwise.vector.rows.DocumentRow;
 import com.worthwise.vector.rows.SlotChanges;
 import com.worthwise.vector.rows.VectorTables;
 import java.util.ArrayList;
@@ -69,7 +70,6 @@ public final class PendingSet {
     private List<PendingChunk> admittedChunks = new ArrayList<>();
     private long pendingCount;
     private long untrackedCount;
-    private int quarantinedCount;
     private boolean overflowedInBatch;
     private byte[] sweepKey = {};
     private volatile PendingAge untrackedAge = PendingAge.NONE;
@@ -197,7 +197,7 @@ public final class PendingSet {
         }
     }
 
-    /** Removes {@code chunks}, which must be pending, because their vectors are in {@code mutations}. */
+    /** Removes {@code chunks}, which must be pending, because their vectors or rejections are in {@code mutations}. */
     public void completeChunks(List<PendingChunk> chunks, WriteBatch mutations) {
         Set<PendingDocument> documents = new LinkedHashSet<>();
         for (PendingChunk chunk : chunks) {
@@ -215,17 +215,21 @@ public final class PendingSet {
         }
     }
 
-    /** Stops counting a pending {@code chunk} against the capacity, so that it does not block the chunks behind it. */
-    public void quarantineChunk(PendingChunk chunk) {
-        if (chunk.quarantined || quarantinedCount >= capacity.getAsInt()) {
+    /** Makes the rejected chunks with {@code hashes} pending again, unless their document or workspace has a backlog. */
+    public void retryChunks(ByteString documentKey, DocumentRow row, List<ChunkHash> hashes, WriteBatch mutations) {
+        WorkspaceBacklog backlog = findOrTrackBacklog(Keys.getWorkspaceKey(documentKey));
+        if (backlog == null || backlog.residentDocuments.containsKey(documentKey)) {
             return;
         }
-        WorkspaceBacklog backlog = getBacklog(chunk.getWorkspaceKey());
-        chunk.quarantined = true;
-        quarantinedCount++;
-        metrics.quarantinedChunks.incrementAndGet();
-        budget.countActiveChunks(backlog, -1);
-        changedBacklogs.add(backlog);
+        PendingDocument document = new PendingDocument(documentKey, backlog.key);
+        document.version = row.getVersion();
+        if (mayAdmitDocument(backlog, document)) {
+            hashes.forEach(
+                    hash -> document.chunks.add(new PendingChunk(document, row.findSlot(hash), hash, PendingAge.NONE)));
+            document.writeRow(mutations);
+            countChunks(backlog, hashes.size());
+            admitChunks(backlog, document, hashes.size());
+        }
     }
 
     /** Records that a pull found no vector of the workspace, which has a resident chunk. */
@@ -264,7 +268,7 @@ public final class PendingSet {
             long minVersion = Long.MAX_VALUE;
             for (PendingDocument document : List.copyOf(backlog.residentDocuments.values())) {
                 minVersion = Math.min(minVersion, document.version);
-                if (document.chunks.stream().noneMatch(chunk -> chunk.quarantined || listener.isSubmitted(chunk))) {
+                if (document.chunks.stream().noneMatch(listener::isSubmitted)) {
                     cancelChunks(backlog, document);
                     metrics.evictedChunks.increment(document.chunks.size());
                     backlog.residentDocuments.remove(document.getKey());
@@ -390,7 +394,6 @@ public final class PendingSet {
     /** Removes this replica's chunks from the node's gauges. */
     public void close() {
         metrics.pendingChunks.addAndGet(-pendingCount);
-        metrics.quarantinedChunks.addAndGet(-quarantinedCount);
     }
 
     private WorkspaceBacklog getBacklog(ByteString workspaceKey) {
@@ -522,12 +525,7 @@ public final class PendingSet {
 
     private void releaseChunk(WorkspaceBacklog backlog, PendingChunk chunk) {
         chunk.pending = false;
-        if (chunk.quarantined) {
-            quarantinedCount--;
-            metrics.quarantinedChunks.decrementAndGet();
-        } else {
-            budget.countActiveChunks(backlog, -1);
-        }
+        budget.countActiveChunks(backlog, -1);
     }
 
     private void spillDocument(@Nullable WorkspaceBacklog backlog, PendingDocument document, WriteBatch mutations) {

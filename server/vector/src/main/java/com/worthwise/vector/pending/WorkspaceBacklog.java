@@ -11,7 +11,7 @@ final class WorkspaceBacklog {
     final ByteString key;
     final Map<ByteString, PendingDocument> residentDocuments = new LinkedHashMap<>();
 
-    /** The resident chunks that count against the workspace's share of memory: all but the quarantined ones. */
+    /** The resident chunks that count against the workspace's share of memory. */
     int activeCount;
 
     int maxShare = ResidentBudget.MAX_WORKSPACE_SHARE;
@@ -81,11 +81,11 @@ final class WorkspaceBacklog {
         publishedAge = new PendingAge(version, logTimeMillis);
     }
 
-    /** Returns true if a chunk at or below {@code version} may be pending without being quarantined. */
+    /** Returns true if a chunk at or below {@code version} may be pending. */
     boolean hasActiveChunk(long version) {
         return getSpilledAge().version() <= version
                 || residentDocuments.values().stream()
                         .flatMap(document -> document.chunks.stream())
-                        .anyMatch(chunk -> !chunk.quarantined && chunk.getAge().version() <= version);
+                        .anyMatch(chunk -> chunk.getAge().version() <= version);
     }
 }

@@ -19,6 +19,9 @@ public final class VectorTables {
     /** Document key to the document's chunks that have no vector. */
     public static final Table PENDING = new Table("pending", Table.Layout.QUEUE);
 
+    /** Document key and chunk hash of each chunk that the embedder refuses in every form, with an empty value. */
+    public static final Table REJECTED = new Table("rejected", Table.Layout.QUEUE);
+
     /** The pending documents that are not in memory, by workspace and version. It is rebuilt at every start. */
     public static final Table SPILLED = new Table("spilled", Table.Layout.QUEUE);
 

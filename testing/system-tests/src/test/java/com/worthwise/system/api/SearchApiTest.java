@@ -213,6 +213,35 @@ class SearchApiTest {
                 .containsExactly("plan");
     }
 
+    @Test
+    void refusedChunkIsReportedAndRefusedQueryIsInvalid() throws Exception {
+        embedder.updateConfig(
+                "{\"documents\": {\"failing_text\": \"refusedword\"}, \"queries\": {\"failing_text\": \"refusedword\"}}");
+        workspace.putText("refused", "refusedword");
+        workspace.putText("page", "plan");
+
+        Reply reply = workspace.searchAllChunks();
+
+        assertThat(reply.listHitValues("document_id")).containsExactly("page");
+        assertThat(reply.getFreshness("rejected_chunk_count")).isEqualTo(1);
+        assertThat(workspace.getWorkspace().getFreshness("rejected_chunk_count"))
+                .isEqualTo(1);
+        ApiClient client = workspace.client();
+        JsonNode result = client.waitForOperation(
+                        client.sendRequest("POST", "/v1/admin/verifications", Map.of("workspace_id", workspace.id())))
+                .required("result");
+        assertThat(result.required("rejected_chunk_count").asLong()).isEqualTo(1);
+        assertThat(result.required("rejected_documents"))
+                .containsExactly(ApiClient.parseJson(
+                        Map.of("workspace_id", workspace.id(), "document_id", "refused", "chunk_count", 1)));
+        workspace
+                .searchDocuments("{'query': 'refusedword', 'timeout_ms': 60000}")
+                .requireProblem(400, "invalid_request", "refuses this query");
+        workspace.deleteDocument("refused");
+        assertThat(workspace.searchAllChunks().getFreshness("rejected_chunk_count"))
+                .isZero();
+    }
+
     private List<String> findDocuments(String fields) {
         return workspace.searchLatest("{'query': 'plan', " + fields + "}").listHitValues("document_id").stream()
                 .sorted()

@@ -57,7 +57,23 @@ public abstract class OperationCommand extends ClientCommand {
         }
         return "Checked " + TerminalText.formatCount(result.checkedDocumentCount(), "document") + ": "
                 + result.missingCount() + " missing, " + result.orphanedCount() + " orphaned, "
-                + result.mismatchedCount() + " mismatched.";
+                + result.mismatchedCount() + " mismatched." + formatRejections(result);
+    }
+
+    private static String formatRejections(Operation.Verification result) {
+        if (result.rejectedChunkCount() == 0) {
+            return "";
+        }
+        StringBuilder text = new StringBuilder(
+                "\nThe embedder rejects " + TerminalText.formatCount(result.rejectedChunkCount(), "chunk") + ":");
+        long unlistedCount = result.rejectedChunkCount();
+        for (Operation.RejectedDocument document : result.rejectedDocuments()) {
+            text.append("\n  ")
+                    .append(TerminalText.escapeLine(document.chunkCount() + " in workspace " + document.workspaceId()
+                            + ", document " + document.documentId()));
+            unlistedCount -= document.chunkCount();
+        }
+        return text + (unlistedCount == 0 ? "" : "\n  " + unlistedCount + " in other documents");
     }
 
     @Command(name = "split", description = "Split a workspace's largest shard of one store.")

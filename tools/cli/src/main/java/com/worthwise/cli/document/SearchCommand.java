@@ -90,6 +90,11 @@ public final class SearchCommand extends WorkspaceCommand {
                                 ? "up to date at version " + freshness.committedVersion()
                                 : freshness.lagMs() + " ms behind: version " + freshness.searchableVersion() + " of "
                                         + freshness.committedVersion() + " is searchable")
+                .append(
+                        freshness.rejectedChunkCount() == 0
+                                ? ""
+                                : "; the embedder rejects "
+                                        + TerminalText.formatCount(freshness.rejectedChunkCount(), "chunk"))
                 .toString();
     }
 

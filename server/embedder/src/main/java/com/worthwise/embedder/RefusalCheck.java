@@ -1,0 +1,47 @@
+package com.worthwise.embedder;
+
+import com.google.protobuf.ByteString;
+
+/**
+ * Tells an input that the embedder refuses from an embedder that fails, which can answer with the same status. The
+ * caller sends the input alone, or {@link #PROBE_TEXT} while {@link #isProbeDue}, and records each outcome.
+ *
+ * <p>Round {@code r} needs {@code r} failures of the input and then {@code r} successes of the probe. A server that
+ * fails at random passes four rounds with a probability of at most 2^-20, and one that fails periodically never does.
+ */
+public final class RefusalCheck {
+    public static final ByteString PROBE_TEXT = ByteString.copyFromUtf8("availability probe");
+
+    private static final int AMBIGUOUS_ROUND_COUNT = 4;
+
+    private int requiredRoundCount = AMBIGUOUS_ROUND_COUNT;
+    private int round = 1;
+    private int outcomeCount;
+
+    public boolean isProbeDue() {
+        return outcomeCount >= round;
+    }
+
+    public boolean isRefusalConfirmed() {
+        return round > requiredRoundCount;
+    }
+
+    /** {@code kind} must depend on the input. One round confirms a failure whose response names the cause. */
+    public void recordInputFailure(EmbeddingException.Kind kind) {
+        requiredRoundCount = kind == EmbeddingException.Kind.INPUT ? AMBIGUOUS_ROUND_COUNT : round;
+        outcomeCount++;
+    }
+
+    public void recordProbeSuccess() {
+        if (++outcomeCount == 2 * round) {
+            round++;
+            outcomeCount = 0;
+        }
+    }
+
+    /** Starts again. Call it when the probe fails as an input can, or when the input succeeds or changes. */
+    public void resetOutcomes() {
+        round = 1;
+        outcomeCount = 0;
+    }
+}
