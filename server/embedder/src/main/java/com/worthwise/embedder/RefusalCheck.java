@@ -14,6 +14,9 @@ public final class RefusalCheck {
 
     private static final int AMBIGUOUS_ROUND_COUNT = 4;
 
+    /** An outage that ends before the first probe passes one round. */
+    private static final int MIN_ROUND_COUNT = 2;
+
     private int requiredRoundCount = AMBIGUOUS_ROUND_COUNT;
     private int round = 1;
     private int outcomeCount;
@@ -26,9 +29,10 @@ public final class RefusalCheck {
         return round > requiredRoundCount;
     }
 
-    /** {@code kind} must depend on the input. One round confirms a failure whose response names the cause. */
+    /** {@code kind} must depend on the input. Fewer rounds confirm a failure whose response names the cause. */
     public void recordInputFailure(EmbeddingException.Kind kind) {
-        requiredRoundCount = kind == EmbeddingException.Kind.INPUT ? AMBIGUOUS_ROUND_COUNT : round;
+        requiredRoundCount =
+                kind == EmbeddingException.Kind.INPUT ? AMBIGUOUS_ROUND_COUNT : Math.max(round, MIN_ROUND_COUNT);
         outcomeCount++;
     }
 

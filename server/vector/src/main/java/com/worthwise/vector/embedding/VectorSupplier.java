@@ -23,7 +23,7 @@ public final class VectorSupplier {
     private static final Duration STORE_LINGER = Duration.ofMillis(25);
 
     private final EmbeddingContext context;
-    
+
     private final VectorSink sink;
     private final PendingSet pendingSet;
     private final PeerGroup peers;
@@ -38,7 +38,7 @@ public final class VectorSupplier {
     /** {@code capacity} is that of the replica's {@link PendingSet}. */
     public VectorSupplier(EmbeddingContext context, ReplicaHandle replica, IntSupplier capacity, VectorSink sink) {
         this.context = context;
-        
+
         this.sink = sink;
         pendingSet = new PendingSet(replica.getDatabase(), capacity, new PendingListener(), context.metrics());
         peers = new PeerGroup(context, replica, this::handlePeerChange);
