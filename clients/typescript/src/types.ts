@@ -51,7 +51,7 @@ export interface Chunk {
   text: string;
 }
 
-export interface Document extends DocumentEntry, Required<PatchFields> {
+export interface Document extends DocumentEntry, Required<Omit<PatchFields, "source_version">> {
   text: string;
   chunks: Chunk[];
 }

@@ -20,6 +20,7 @@ import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.Table;
 import com.worthwise.runtime.format.RowFormat;
+import com.worthwise.runtime.format.RowMigration;
 import com.worthwise.runtime.format.StoredFormat;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcHandler;
@@ -61,7 +62,7 @@ public final class LogService implements RoleService {
         replicas = raftHost.openPartitionReplicas(new StateMachineFactory<PartitionReplica>() {
             @Override
             public RowFormat getRowFormat() {
-                return new RowFormat(StoredFormat.LOG_ROWS, Map.of());
+                return new RowFormat(StoredFormat.LOG_ROWS, Map.of(1, RowMigration.COMPATIBLE));
             }
 
             @Override

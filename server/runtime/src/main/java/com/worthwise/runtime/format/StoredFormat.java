@@ -13,7 +13,7 @@ public enum StoredFormat {
     RECORD_FILE(1, 2),
 
     /** The segments of the write-ahead log, and the commands in them. */
-    WRITE_AHEAD_LOG(1, 1),
+    WRITE_AHEAD_LOG(1, 2),
 
     /** Blob files, and the references to them in rows. */
     BLOB_FILE(1, 1),
@@ -22,7 +22,7 @@ public enum StoredFormat {
     CONTROLLER_ROWS(1, 1),
 
     /** The rows of a partition replica. */
-    LOG_ROWS(1, 1),
+    LOG_ROWS(1, 2),
 
     /** The rows of a text replica. */
     TEXT_ROWS(1, 1),
