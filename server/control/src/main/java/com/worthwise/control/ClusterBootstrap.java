@@ -18,6 +18,7 @@ import com.worthwise.protocol.message.Role;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
+import com.worthwise.runtime.timing.RetryPolicy;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
@@ -34,7 +35,6 @@ import org.slf4j.LoggerFactory;
  */
 final class ClusterBootstrap {
     private static final Logger LOGGER = LoggerFactory.getLogger(ClusterBootstrap.class);
-    private static final Duration RETRY_DELAY = Duration.ofMillis(100);
     private static final Duration CREATE_TIMEOUT = Duration.ofSeconds(10);
 
     private final LeaderContext context;
@@ -166,7 +166,9 @@ final class ClusterBootstrap {
                 _ -> createPartition(planned, attemptCount + 1),
                 failure -> {
                     LOGGER.debug("partition {} is not created yet: {}", planned.getPartitionId(), failure.getMessage());
-                    context.schedule(RETRY_DELAY, () -> createPartition(planned, attemptCount + 1));
+                    context.schedule(
+                            RetryPolicy.FOREGROUND.getDelay(attemptCount + 1),
+                            () -> createPartition(planned, attemptCount + 1));
                 });
     }
 

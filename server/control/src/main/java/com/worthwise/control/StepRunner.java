@@ -13,6 +13,7 @@ import com.worthwise.protocol.message.ChangeMembershipRequest;
 import com.worthwise.protocol.message.ChangeMembershipRequest.Action;
 import com.worthwise.protocol.message.CreatePartitionReplicaRequest;
 import com.worthwise.protocol.message.Replica;
+import com.worthwise.runtime.timing.RetryPolicy;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -28,7 +29,6 @@ import org.slf4j.LoggerFactory;
  */
 final class StepRunner {
     private static final Logger LOGGER = LoggerFactory.getLogger(StepRunner.class);
-    private static final long RETRY_DELAY_MILLIS = 500;
     /** How long a membership change may take to appear in a heartbeat. */
     private static final long OBSERVATION_TIMEOUT_MILLIS = 3000;
 
@@ -86,7 +86,8 @@ final class StepRunner {
                             describeStep(step),
                             failure.getMessage());
                     context.metrics.countStep(step, false);
-                    long retryMillis = context.getNowMillis() + RETRY_DELAY_MILLIS;
+                    long retryMillis = context.getNowMillis()
+                            + RetryPolicy.BACKGROUND.maxDelay().toMillis();
                     running.finished = () -> context.getNowMillis() >= retryMillis;
                 });
     }

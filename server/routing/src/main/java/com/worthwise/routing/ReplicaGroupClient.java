@@ -6,6 +6,7 @@ import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcMethod;
 import com.worthwise.runtime.rpc.RpcStatus;
+import com.worthwise.runtime.timing.RetryPolicy;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -14,8 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Calls the members of one Raft group, following redirects and remembering who answered. Thread-safe. */
 public final class ReplicaGroupClient {
-    private static final Duration RETRY_DELAY = Duration.ofMillis(20);
-    private static final long MAX_RETRY_DELAY_MILLIS = 200;
+    private static final Duration MIN_ATTEMPT_TIMEOUT = Duration.ofMillis(20);
 
     private final NodeEnvironment environment;
     private final Runnable onUnreachable;
@@ -208,14 +208,16 @@ public final class ReplicaGroupClient {
             int roundLength = memberAddresses.size() + 1;
             boolean roundEnded = attemptCount % roundLength == 0;
             long delayMillis = roundEnded
-                    ? Math.min(MAX_RETRY_DELAY_MILLIS, RETRY_DELAY.toMillis() * (attemptCount / roundLength))
+                    ? RetryPolicy.FOREGROUND
+                            .getDelay(attemptCount / roundLength)
+                            .toMillis()
                     : 0;
             if (roundEnded) {
                 onUnreachable.run();
             }
             // An attempt with almost no time left would turn a definite refusal into an unknown outcome.
-            boolean outOfTime =
-                    getRemainingNanos() <= RETRY_DELAY.plusMillis(delayMillis).toNanos();
+            boolean outOfTime = getRemainingNanos()
+                    <= MIN_ATTEMPT_TIMEOUT.plusMillis(delayMillis).toNanos();
             if (outOfTime || (mode == Mode.LEADER_ONCE && !status.isDefiniteRefusal())) {
                 result.completeExceptionally(failure);
             } else if (roundEnded) {

@@ -7,6 +7,7 @@ import com.worthwise.routing.NodeContext;
 import com.worthwise.routing.PartitionRoute;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
+import com.worthwise.runtime.timing.RetryPolicy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -19,8 +20,6 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** Routes writes to the queues of their partitions and decides which ones to send again. Thread-safe. */
 public final class LogWriter {
-    private static final long RETRY_DELAY_STEP_MILLIS = 10;
-    private static final long MAX_RETRY_DELAY_MILLIS = 200;
 
     private final NodeContext context;
     private final GatewayMetrics metrics;
@@ -91,8 +90,9 @@ public final class LogWriter {
         if (!status.isDefiniteRefusal()) {
             metrics.countEvent(GatewayMetrics.Event.RESENT_WRITE);
         }
-        long delayMillis = Math.min(MAX_RETRY_DELAY_MILLIS, RETRY_DELAY_STEP_MILLIS * write.countRetry());
-        context.environment().getTimer().schedule(Duration.ofMillis(delayMillis), () -> routeWrite(write));
+        int retryCount = write.countRetry();
+        Duration delay = retryCount == 0 ? Duration.ZERO : RetryPolicy.FOREGROUND.getDelay(retryCount);
+        context.environment().getTimer().schedule(delay, () -> routeWrite(write));
     }
 
     private void routeWrite(PendingWrite write) {

@@ -14,6 +14,7 @@ import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcMethod;
 import com.worthwise.runtime.rpc.RpcStatus;
+import com.worthwise.runtime.timing.RetryPolicy;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -26,8 +27,6 @@ public final class PartitionReader {
 
     /** After this long, a request or its response is assumed to be lost. */
     private static final long ATTEMPT_TIMEOUT_MILLIS = 2000;
-
-    private static final Duration RETRY_DELAY = Duration.ofMillis(20);
 
     private final NodeEnvironment environment;
     private final PartitionRouter router;
@@ -61,23 +60,29 @@ public final class PartitionReader {
     public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> readFromLeader(
             ByteString key, RpcMethod<Q, R> method, long timeoutMillis, Function<PartitionRoute, Q> createRequest) {
         return readUntilDeadline(
-                key, method, createRequest, environment.getClock().getMonotonicMillis() + timeoutMillis);
+                key, method, createRequest, environment.getClock().getMonotonicMillis() + timeoutMillis, 1);
     }
 
     private <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> readUntilDeadline(
-            ByteString key, RpcMethod<Q, R> method, Function<PartitionRoute, Q> createRequest, long deadlineMillis) {
+            ByteString key,
+            RpcMethod<Q, R> method,
+            Function<PartitionRoute, Q> createRequest,
+            long deadlineMillis,
+            int attemptNumber) {
         return router.callWithRoute(key, route -> {
                     long timeoutMillis = Math.min(ATTEMPT_TIMEOUT_MILLIS, getRemainingMillis(deadlineMillis));
                     return route.getClient()
                             .readFromLeader(method, createRequest.apply(route), Duration.ofMillis(timeoutMillis));
                 })
                 .exceptionallyCompose(failure -> {
+                    Duration delay = RetryPolicy.FOREGROUND.getDelay(attemptNumber);
                     if (RpcException.fromFailure(failure).getStatus() == RpcStatus.OVERLOADED
-                            || getRemainingMillis(deadlineMillis) <= 2 * RETRY_DELAY.toMillis()) {
+                            || getRemainingMillis(deadlineMillis) <= 2 * delay.toMillis()) {
                         return CompletableFuture.failedFuture(failure);
                     }
-                    return Futures.createDelay(environment.getTimer(), RETRY_DELAY)
-                            .thenCompose(_ -> readUntilDeadline(key, method, createRequest, deadlineMillis));
+                    return Futures.createDelay(environment.getTimer(), delay)
+                            .thenCompose(_ ->
+                                    readUntilDeadline(key, method, createRequest, deadlineMillis, attemptNumber + 1));
                 });
     }
 
