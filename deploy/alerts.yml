@@ -97,6 +97,11 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk free" }
+      - alert: WorthwiseErasureOverdue
+        expr: worthwise_erasure_overdue_seconds > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} has not erased removed content within erasure.max_delay" }
       - alert: WorthwiseDiskFaulty
         expr: >-
           increase(worthwise_store_disk_failures_total[1h]) > 0 or increase(worthwise_store_rebuilds_total[1h]) > 0

@@ -22,6 +22,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** Hosts the Raft groups of a node on one write-ahead log. Thread-safe. */
 public final class RaftHost {
@@ -82,6 +83,11 @@ public final class RaftHost {
     public CompletableFuture<RecoverLostNodeResponse> recoverFromLostNode(
             String lostAddress, Collection<String> logAddresses, boolean dataLossAccepted) {
         return new LostNodeRecovery(host, lostAddress, logAddresses, dataLossAccepted).start();
+    }
+
+    /** Completes once no file of the write-ahead log holds an entry that a local replica had applied at this call. */
+    public CompletableFuture<@Nullable Void> eraseAppliedEntries() {
+        return host.wal.eraseAppliedRecords();
     }
 
     private <S extends StateMachine> LocalReplicas<S> openReplicas(

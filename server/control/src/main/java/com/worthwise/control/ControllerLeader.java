@@ -91,6 +91,7 @@ final class ControllerLeader {
         if (heartbeat.getDirectoryVersion() != context.state.getDirectoryVersion()) {
             response.setDirectory(createDirectory(heartbeat.getDirectoryVersion()));
         }
+        operations.findErasureRequest(heartbeat).ifPresent(response::setErasure);
         return CompletableFuture.completedFuture(response.build());
     }
 

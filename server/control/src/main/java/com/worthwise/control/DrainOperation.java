@@ -13,11 +13,12 @@ import com.worthwise.runtime.rpc.RpcStatus;
 import java.util.Set;
 import java.util.function.Supplier;
 
-/** Waits until the planner has moved every replica off a node, and then removes the node from the registry. */
+/** Waits until the planner has moved every replica off a node and, if it is running, until it has erased its files. It then removes the node from the registry. */
 final class DrainOperation extends Operation {
     private final String address;
     private final Supplier<Set<String>> drainingAddresses;
     private int remainingCount;
+    private boolean erasing;
 
     DrainOperation(ClusterObserver cluster, OperationRecord record, Supplier<Set<String>> drainingAddresses) {
         super(cluster, record);
@@ -60,12 +61,26 @@ final class DrainOperation extends Operation {
         }
     }
 
+    boolean isErasing(String nodeAddress) {
+        return erasing && address.equals(nodeAddress);
+    }
+
     @Override
     void advance() {
         // A partition whose shards are unknown may have replicas on the node.
         cluster.partitions().getPartitions().forEach(TrackedPartition::getDescriptor);
         String name = cluster.registry().getName(address);
         int replicaCount = cluster.countReplicas(address);
+        TrackedNode node = cluster.registry().findNode(address);
+        erasing = replicaCount == 0;
+        if (erasing
+                && node != null
+                && cluster.registry().getHealth(address).isUp()
+                && (node.hasReplicas() || !node.hasErased(record.getStatus().getOperationId()))) {
+            String waitReason = node.erasure.getWaitReason();
+            setDetail("node " + name + " " + (waitReason.isEmpty() ? "is erasing its files" : waitReason));
+            return;
+        }
         if (replicaCount == 0) {
             finishOperation(OperationStatus.State.SUCCEEDED, "node " + name + " holds no replica and can be stopped");
             return;
@@ -75,7 +90,6 @@ final class DrainOperation extends Operation {
             record.getStatusBuilder().setProgress(1 - (1 - progress) * replicaCount / remainingCount);
         }
         remainingCount = replicaCount;
-        TrackedNode node = cluster.registry().findNode(address);
         if (node != null) {
             requireRemainingNodes(cluster.registry(), node.descriptor, drainingAddresses.get());
         }

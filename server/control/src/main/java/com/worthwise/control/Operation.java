@@ -37,6 +37,11 @@ abstract class Operation {
     /** Adds the changes that must commit together with the final state. */
     void addFinalChanges(ControllerCommand.Builder command) {}
 
+    /** Returns what is saved of the record. */
+    OperationRecord createDurableRecord() {
+        return record.build();
+    }
+
     /** The final state is durable. */
     void onFinished() {}
 
@@ -94,7 +99,7 @@ abstract class Operation {
     }
 
     final void saveRecord() {
-        OperationRecord current = record.build();
+        OperationRecord current = createDurableRecord();
         if (saving || current.equals(savedRecord)) {
             return;
         }

@@ -3,11 +3,14 @@ package com.worthwise.control;
 import com.worthwise.control.message.ControllerCommand;
 import com.worthwise.control.message.OperationRecord;
 import com.worthwise.control.message.SplitProgress;
+import com.worthwise.control.message.SweepProgress;
 import com.worthwise.control.planner.ClusterView.PendingSplit;
 import com.worthwise.control.planner.Step;
 import com.worthwise.control.planner.Subject;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.ShardTables;
+import com.worthwise.protocol.message.ErasureRequest;
+import com.worthwise.protocol.message.HeartbeatRequest;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.OperationStatus;
 import com.worthwise.protocol.message.Role;
@@ -17,10 +20,12 @@ import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -34,7 +39,11 @@ final class OperationManager {
     /** In the order in which they started. */
     private final Map<String, Operation> operations = new LinkedHashMap<>();
 
+    /** The final statuses of this term that have more than their durable record. */
+    private final Map<String, OperationStatus> fullStatuses = new HashMap<>();
+
     private final SplitBackoff splitBackoff;
+    private final ErasureRequests erasureRequests;
     private final Set<String> startingDrainAddresses = new HashSet<>();
     private int startingCount;
     private long scannedIndex = -1;
@@ -43,6 +52,7 @@ final class OperationManager {
         this.cluster = cluster;
         context = cluster.context();
         splitBackoff = new SplitBackoff(context);
+        erasureRequests = new ErasureRequests(context.state);
         adoptOperations();
     }
 
@@ -95,9 +105,13 @@ final class OperationManager {
             throw createRejection("operation " + operationId + " is unknown, or finished too long ago");
         }
         Operation operation = operations.get(operationId);
-        return operation != null && ControllerState.isRunning(record)
-                ? operation.getRunningStatus()
-                : record.getStatus();
+        if (operation == null) {
+            return fullStatuses.getOrDefault(operationId, record.getStatus());
+        }
+        if (ControllerState.isRunning(record)) {
+            return operation.getRunningStatus();
+        }
+        return operation.isRunning() ? record.getStatus() : operation.record.getStatus();
     }
 
     List<OperationStatus> listRunningStatuses() {
@@ -110,7 +124,7 @@ final class OperationManager {
 
     void advanceOperations() {
         adoptOperations();
-        operations.values().removeIf(operation -> !ControllerState.isRunning(operation.getSavedRecord()));
+        removeFinishedOperations();
         Set<List<Object>> splitWorkspaces = new HashSet<>();
         for (Operation operation : operations.values()) {
             SplitProgress split = operation.record.getSplit();
@@ -131,6 +145,19 @@ final class OperationManager {
             }
         }
         return addresses;
+    }
+
+    /** Returns the erasure that the sender of {@code heartbeat} owes for its drain or for a compaction. */
+    Optional<ErasureRequest> findErasureRequest(HeartbeatRequest heartbeat) {
+        for (Operation operation : operations.values()) {
+            if (operation instanceof DrainOperation drain
+                    && drain.isErasing(heartbeat.getNode().getAddress())) {
+                return Optional.of(ErasureRequest.newBuilder()
+                        .setOperationId(drain.record.getStatus().getOperationId())
+                        .build());
+            }
+        }
+        return Optional.ofNullable(erasureRequests.findRequest(heartbeat.getErasure()));
     }
 
     List<PendingSplit> listPendingSplits() {
@@ -167,6 +194,19 @@ final class OperationManager {
                 .sorted(Comparator.comparingLong(OperationRecord::getStartIndex))
                 .forEach(record ->
                         operations.computeIfAbsent(record.getStatus().getOperationId(), _ -> createOperation(record)));
+    }
+
+    private void removeFinishedOperations() {
+        for (Operation operation : List.copyOf(operations.values())) {
+            OperationStatus status = operation.record.getStatus();
+            if (!ControllerState.isRunning(operation.getSavedRecord())) {
+                operations.remove(status.getOperationId());
+                if (!status.equals(operation.getSavedRecord().getStatus())) {
+                    fullStatuses.put(status.getOperationId(), status);
+                }
+            }
+        }
+        fullStatuses.keySet().removeIf(operationId -> context.state.findOperation(operationId) == null);
     }
 
     private Operation createOperation(OperationRecord record) {
@@ -206,9 +246,9 @@ final class OperationManager {
                 yield record;
             }
             case COMPACTION ->
-                createRecord("compaction", "compacting store replicas")
-                        .setCompaction(SweepOperation.createProgress(
-                                cluster, request.getCompaction().getWorkspaceKey()));
+                createRecord("compaction", "waiting to start")
+                        .setCompaction(SweepProgress.newBuilder()
+                                .setWorkspaceKey(request.getCompaction().getWorkspaceKey()));
             case DRAIN ->
                 createRecord("drain", "waiting to start")
                         .setDrainedAddress(DrainOperation.validateDrain(

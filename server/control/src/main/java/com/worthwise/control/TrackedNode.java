@@ -1,5 +1,6 @@
 package com.worthwise.control;
 
+import com.worthwise.protocol.message.ErasureStatus;
 import com.worthwise.protocol.message.HeartbeatRequest;
 import com.worthwise.protocol.message.NodeDescriptor;
 import com.worthwise.protocol.message.PartitionReplicaStatus;
@@ -20,6 +21,7 @@ final class TrackedNode {
     long stableAtMillis;
     long freeDiskBytes;
     long totalDiskBytes;
+    ErasureStatus erasure = ErasureStatus.getDefaultInstance();
 
     private Map<Long, StoreReplica> storeReplicas = Map.of();
     private Map<Long, GroupReplica> groupReplicas = Map.of();
@@ -46,6 +48,15 @@ final class TrackedNode {
     @Nullable
     GroupReplica findGroupReplica(long groupId) {
         return groupReplicas.get(groupId);
+    }
+
+    boolean hasReplicas() {
+        return !storeReplicas.isEmpty() || !groupReplicas.isEmpty();
+    }
+
+    /** Returns true if every replica of the latest heartbeat has been erased for {@code operationId}. */
+    boolean hasErased(String operationId) {
+        return erasure.getConfirmed() && erasure.getOperationId().equals(operationId);
     }
 
     boolean isCatchingUp() {
@@ -75,6 +86,7 @@ final class TrackedNode {
             current.recentAverages.addSample(status, nowMillis);
             stores.put(status.getReplicaId(), current);
         }
+        erasure = heartbeat.getErasure();
         storeReplicas = stores;
         Map<Long, GroupReplica> groups = new HashMap<>();
         heartbeat.getPartitionReplicasList().forEach(status -> recordGroupReplica(groups, status, nowMillis));

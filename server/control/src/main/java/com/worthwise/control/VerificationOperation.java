@@ -26,6 +26,7 @@ import java.util.stream.Stream;
  * waits until it is back or replaced, and the operation fails after the stall timeout.
  */
 final class VerificationOperation extends SweepOperation {
+    private static final String EXAMPLES_PREFIX = ", such as: ";
     private static final Duration COMPARISON_TIMEOUT = Duration.ofMinutes(1);
 
     /** For each partition, a version that it had after the operation began. */
@@ -61,6 +62,16 @@ final class VerificationOperation extends SweepOperation {
         record.getStatusBuilder().setVerification(addCounts(record.getStatus().getVerification(), counts));
     }
 
+    /** Examples name documents, whose IDs must not outlive their workspace in the controller's files. */
+    @Override
+    OperationRecord createDurableRecord() {
+        OperationRecord.Builder durable = record.build().toBuilder();
+        durable.getVerificationBuilder().clearFindings();
+        durable.getStatusBuilder().setDetail(record.getStatus().getDetail().split(EXAMPLES_PREFIX, 2)[0]);
+        durable.getStatusBuilder().getVerificationBuilder().clearRejectedDocuments();
+        return durable.build();
+    }
+
     @Override
     void finishSweep() {
         VerificationCounts counts = record.getStatus().getVerification();
@@ -69,7 +80,7 @@ final class VerificationOperation extends SweepOperation {
                 OperationStatus.State.SUCCEEDED,
                 differenceCount == 0
                         ? "every store replica agrees with the log"
-                        : differenceCount + " differences, such as: "
+                        : differenceCount + " differences" + EXAMPLES_PREFIX
                                 + String.join("; ", getProgress().getFindingsList()));
     }
 

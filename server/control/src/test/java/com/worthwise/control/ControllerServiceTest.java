@@ -300,16 +300,29 @@ class ControllerServiceTest {
     }
 
     @Test
-    void failsAVerificationThatCannotReachAReplicaButCompactsTheOthers() {
+    void failsAVerificationAndDelaysACompactionThatCannotReachAReplica() {
         FakeCluster cluster = FakeCluster.startCluster(3, SETTINGS.with(ControlSettings.REPAIR_DELAY, "1h"));
         cluster.nodes.get(FakeCluster.getAddress(1)).crash();
         OperationStatus verification = cluster.waitForOperation(cluster.startOperation(createVerification()));
         assertThat(verification.getState()).isEqualTo(OperationStatus.State.FAILED);
         assertThat(verification.getDetail()).contains("node node1 is down");
+        String compactionId = cluster.startOperation(StartOperationRequest.newBuilder()
+                .setCompaction(StartOperationRequest.Compaction.getDefaultInstance()));
+        cluster.simulation.runFor(Duration.ofSeconds(20));
+        assertThat(cluster.getOperation(compactionId).getState()).isEqualTo(OperationStatus.State.RUNNING);
+        assertThat(cluster.getOperation(compactionId).getDetail()).contains("node node1 is down");
+        cluster.startNode(1);
+        assertThat(cluster.waitForOperation(compactionId).getState()).isEqualTo(OperationStatus.State.SUCCEEDED);
+    }
+
+    @Test
+    void failsACompactionWhileALostNodeHoldsReplicas() {
+        FakeCluster cluster = FakeCluster.startCluster(3, SETTINGS);
+        cluster.nodes.get(FakeCluster.getAddress(1)).crash();
         OperationStatus compaction = cluster.waitForOperation(cluster.startOperation(StartOperationRequest.newBuilder()
                 .setCompaction(StartOperationRequest.Compaction.getDefaultInstance())));
-        assertThat(compaction.getState()).isEqualTo(OperationStatus.State.SUCCEEDED);
-        assertThat(compaction.getDetail()).contains("on node node1");
+        assertThat(compaction.getState()).isEqualTo(OperationStatus.State.FAILED);
+        assertThat(compaction.getDetail()).contains("node node1 is down");
     }
 
     @Test

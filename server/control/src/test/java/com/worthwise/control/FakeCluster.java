@@ -28,6 +28,7 @@ import com.worthwise.protocol.message.VerifyReplicaRequest;
 import com.worthwise.protocol.message.VerifyReplicaResponse;
 import com.worthwise.routing.ControllerLink;
 import com.worthwise.routing.NodeContext;
+import com.worthwise.routing.NodeEraser;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcMethod;
 import com.worthwise.runtime.rpc.RpcStatus;
@@ -127,6 +128,9 @@ final class FakeCluster {
                         response.hasDirectory() ? response.getDirectory().getVersion() : directoryVersion;
             }
         });
+        NodeEraser eraser = new NodeEraser(node, List::of);
+        eraser.start();
+        context.controllerLink().addParticipant(eraser);
         context.controllerLink().start();
     }
 
@@ -257,7 +261,6 @@ final class FakeCluster {
                         .addSplitKeys(ClusterModel.findMiddleKey(request.getRange()))
                         .build());
         registerHandler(node, StoreMethods.VERIFY_REPLICA, request -> verifier.apply(address, request));
-        registerHandler(node, StoreMethods.COMPACT_REPLICA, _ -> Empty.getDefaultInstance());
     }
 
     private ClusterModel.Partition getLedPartition(String address, long partitionId) {

@@ -8,11 +8,14 @@ import com.worthwise.consensus.RaftHost;
 import com.worthwise.consensus.ReplicaStatus;
 import com.worthwise.consensus.StateMachineFactory;
 import com.worthwise.log.state.LogTables;
+import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.LogMethods;
 import com.worthwise.protocol.message.ChangeMembershipRequest;
 import com.worthwise.protocol.message.CreatePartitionReplicaRequest;
 import com.worthwise.protocol.message.CreatePartitionReplicaResponse;
 import com.worthwise.protocol.message.Replica;
+import com.worthwise.routing.ClosedReplica;
+import com.worthwise.routing.ErasureTarget;
 import com.worthwise.routing.NodeContext;
 import com.worthwise.routing.RoleService;
 import com.worthwise.runtime.Futures;
@@ -27,6 +30,7 @@ import com.worthwise.runtime.rpc.RpcHandler;
 import com.worthwise.runtime.rpc.RpcMethod;
 import com.worthwise.runtime.rpc.RpcStatus;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -91,6 +95,20 @@ public final class LogService implements RoleService {
     @Override
     public CompletableFuture<@Nullable Void> stopGracefully() {
         return getReplicas().stopGracefully();
+    }
+
+    @Override
+    public List<ErasureTarget> listErasureTargets() {
+        List<ErasureTarget> targets = new ArrayList<>();
+        for (ReplicaStatus status : getReplicas().listStatuses()) {
+            PartitionReplica replica = getReplicas().findStateMachine(status.groupId());
+            targets.add(
+                    replica == null
+                            ? new ClosedReplica("log partition " + status.groupId(), KeyRanges.ALL_KEYS)
+                            : replica.getEraser());
+        }
+        targets.add(new WalEraser(raftHost, environment.getTimer()));
+        return targets;
     }
 
     private void registerHandlers() {

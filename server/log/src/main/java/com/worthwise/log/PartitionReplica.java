@@ -51,6 +51,7 @@ final class PartitionReplica implements StateMachine {
     private final StateWaiters waiters;
     private final PartitionReads reads;
     private final RowPurger purger;
+    private final PartitionEraser eraser;
     private volatile @Nullable LeaderWriter writer;
     private volatile long sizeBytes;
     private boolean purgeScheduled;
@@ -67,6 +68,7 @@ final class PartitionReplica implements StateMachine {
         reads = new PartitionReads(context, group, state, tail, waiters, logClock);
         purger = new RowPurger(database, compaction -> context.submitCompaction(() -> runOnDatabase(compaction)));
         sizeBytes = database.getSizeBytes();
+        eraser = new PartitionEraser(context.getEnvironment(), group, database, state, () -> purgeScheduled);
         context.addReplica(this);
         group.getEventLoop().scheduleRepeatedly(PERIODIC_TASK_INTERVAL, this::runPeriodicTasks);
         schedulePurge();
@@ -74,6 +76,10 @@ final class PartitionReplica implements StateMachine {
 
     PartitionReads getReads() {
         return reads;
+    }
+
+    PartitionEraser getEraser() {
+        return eraser;
     }
 
     RaftGroup getGroup() {
@@ -195,6 +201,7 @@ final class PartitionReplica implements StateMachine {
     @Override
     public void onClosed() {
         waiters.close();
+        eraser.close();
         context.removeReplica(this);
     }
 

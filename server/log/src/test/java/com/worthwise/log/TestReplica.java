@@ -43,7 +43,7 @@ final class TestReplica implements PartitionState.Listener {
 
     private final Disk disk;
     private final long partitionId;
-    private final Database database;
+    final Database database;
     final ChangeTail tail = new ChangeTail();
     PartitionState state;
     TestReplica child;

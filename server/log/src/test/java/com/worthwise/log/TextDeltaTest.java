@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.log.message.CopyPage;
+import com.worthwise.log.state.BaseTextEraser;
 import com.worthwise.log.state.PartitionQueries;
 import com.worthwise.log.write.TextEncoder;
 import com.worthwise.protocol.DocumentText;
 import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.PageText;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.FetchChangesRequest;
 import com.worthwise.protocol.message.WriteOperation;
@@ -44,6 +46,42 @@ final class TextDeltaTest {
         assertThat(readText()).isEqualTo("second " + BASE);
         replica.write(List.of(second, Operations.createPatch(KEY, "title"), first));
         assertThat(readText()).isEqualTo(BASE + " first");
+    }
+
+    @Test
+    void erasedChunkOfTheBaseReachesNoConcurrentDeltaAndNoStore() {
+        String text = BASE + " removed";
+        long version = replica.write(Operations.createPut(KEY, text)).getVersion();
+        WriteOperation delayed = encodePut(text + " delayed");
+        replica.write(encodePut(text + " first"));
+        replica.write(encodePut(BASE + " second"));
+
+        new BaseTextEraser(replica.database).commitStep(prepareErasure());
+
+        Change stored = replica.read(reader -> PartitionQueries.getDocument(reader, KEY))
+                .getDocument();
+        assertThat(new String(new PageText(stored.getPageText()).readText(), StandardCharsets.UTF_8))
+                .contains("a".repeat(100))
+                .doesNotContain("removed");
+        assertThat(prepareErasure().replacements()).isEmpty();
+        assertThat(replica.write(delayed).getOutcome()).isEqualTo(Outcome.BASE_REPLACED);
+        assertThat(readText()).isEqualTo(BASE + " second");
+        assertThat(replica.fetch(Operations.createFetch(Operations.PARTITION_ID, KeyRanges.ALL_KEYS, version))
+                        .getChangesList())
+                .map(TextDeltaTest::decodeText)
+                .containsExactly(BASE + " second");
+    }
+
+    @Test
+    void erasureDoesNotRestoreABaseThatWasReplacedMeanwhile() {
+        replica.write(encodePut(BASE + " edit"));
+        BaseTextEraser.Step step = prepareErasure();
+        assertThat(step.replacements()).hasSize(1);
+        replica.write(Operations.createPut(KEY, "other text"));
+
+        new BaseTextEraser(replica.database).commitStep(step);
+
+        assertThat(readText()).isEqualTo("other text");
     }
 
     @Test
@@ -220,6 +258,10 @@ final class TextDeltaTest {
         return encoder.encodeTexts(
                         WriteRequest.newBuilder().addOperations(operation).build(), response)
                 .getOperations(0);
+    }
+
+    private BaseTextEraser.Step prepareErasure() {
+        return replica.read(reader -> BaseTextEraser.prepareStep(reader, ByteString.EMPTY));
     }
 
     private String readText() {

@@ -8,7 +8,9 @@ import com.worthwise.log.LogService;
 import com.worthwise.protocol.message.NodeDescriptor;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.routing.DirectoryCache;
+import com.worthwise.routing.ErasureTarget;
 import com.worthwise.routing.NodeContext;
+import com.worthwise.routing.NodeEraser;
 import com.worthwise.routing.RoleService;
 import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.http.HttpHandler;
@@ -20,6 +22,7 @@ import com.worthwise.vector.VectorStoreFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The services of one node. They start from the log outwards and stop in the reverse order. */
@@ -28,6 +31,7 @@ public final class Node {
     private final DirectoryCache directory;
     private final List<RoleService> services = new ArrayList<>();
     private final @Nullable GatewayService gateway;
+    private final NodeEraser eraser;
     private volatile boolean started;
     private volatile boolean stopping;
 
@@ -71,12 +75,26 @@ public final class Node {
         if (gateway != null) {
             services.add(gateway);
         }
+        List<ErasureTarget> unusedLogFiles = roles.contains(Role.LOG)
+                ? List.of()
+                : UnusedReplicaFiles.findFiles(environment.getDisk(), "raft/state");
+        List<ErasureTarget> unusedStoreFiles =
+                stores.isEmpty() ? UnusedReplicaFiles.findFiles(environment.getDisk(), "store") : List.of();
+        eraser = new NodeEraser(
+                environment,
+                () -> Stream.concat(
+                                services.stream().map(RoleService::listErasureTargets),
+                                Stream.of(unusedLogFiles, unusedStoreFiles))
+                        .flatMap(List::stream)
+                        .toList());
     }
 
     /** Opens the local replicas, which blocks on the disk, and starts the heartbeats. */
     public void start() {
         directory.start();
         services.forEach(RoleService::start);
+        eraser.start();
+        context.controllerLink().addParticipant(eraser);
         context.controllerLink().start();
         started = true;
     }
@@ -96,6 +114,7 @@ public final class Node {
 
     public CompletableFuture<@Nullable Void> stopGracefully() {
         stopping = true;
+        eraser.stop();
         CompletableFuture<@Nullable Void> result = CompletableFuture.completedFuture(null);
         for (RoleService service : services.reversed()) {
             result = result.thenCompose(_ -> service.stopGracefully());

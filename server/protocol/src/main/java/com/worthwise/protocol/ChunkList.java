@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.function.IntPredicate;
 
 /**
  * A view of the chunks of one document, in text order. A hash can occur more than once.
@@ -64,6 +65,17 @@ public final class ChunkList {
             hashes.add(getHash(chunkIndex));
         }
         return hashes;
+    }
+
+    /** Returns the entries whose index {@code selected} accepts. */
+    public ChunkList selectChunks(IntPredicate selected) {
+        ByteBuffer entries = ByteBuffer.allocate(bytes.size());
+        for (int chunkIndex = 0; chunkIndex < getChunkCount(); chunkIndex++) {
+            if (selected.test(chunkIndex)) {
+                entries.put(buffer.slice(chunkIndex * ENTRY_BYTES, ENTRY_BYTES));
+            }
+        }
+        return new ChunkList(UnsafeByteOperations.unsafeWrap(entries.array(), 0, entries.position()));
     }
 
     public ByteString toBytes() {

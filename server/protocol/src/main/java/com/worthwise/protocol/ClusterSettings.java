@@ -3,6 +3,7 @@ package com.worthwise.protocol;
 import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.Throttle;
 import com.worthwise.runtime.settings.Setting;
+import java.time.Duration;
 import java.util.List;
 
 /** Settings that more than one role reads. */
@@ -19,7 +20,12 @@ public final class ClusterSettings {
             1_000_000,
             "Time that the store replicas of a node, or its log replicas, spend on the backlog of an outage, as a percentage of one thread. New writes do not count. A higher value restores redundancy sooner, and slows requests meanwhile.");
 
-    public static final List<Setting<?>> ALL = List.of(COPY_BYTES_PER_SECOND, RECOVERY_BUSY_PERCENT);
+    public static final Setting<Duration> ERASURE_MAX_DELAY = Setting.ofDuration(
+            "erasure.max_delay",
+            "24h",
+            "Time within which deleted and replaced content leaves the files of a running node. The node rewrites each replica that has changed once or twice in this time.");
+
+    public static final List<Setting<?>> ALL = List.of(ERASURE_MAX_DELAY, COPY_BYTES_PER_SECOND, RECOVERY_BUSY_PERCENT);
 
     private ClusterSettings() {}
 

@@ -54,6 +54,17 @@ public final class DocumentText {
                 .readRange(offset < 0 ? ~offset : offset, chunks.getLengthBytes(chunkIndex));
     }
 
+    /** Returns true if the text of every chunk has the hash that the chunk list gives. */
+    public boolean matchesChunkHashes() {
+        for (int index = 0; index < sourceOffsets.length; index++) {
+            byte[] text = readChunk(index);
+            if (!ChunkHash.hashText(text, 0, text.length).equals(chunks.getHash(index))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     public byte[] readText() {
         byte[] baseText = Objects.requireNonNull(basePage).readText();
         if (literals == null) {

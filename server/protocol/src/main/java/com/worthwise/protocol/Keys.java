@@ -46,6 +46,11 @@ public final class Keys {
         return rowKey.substring(0, getSegmentEnd(rowKey, getSegmentEnd(rowKey, 0)));
     }
 
+    /** Returns {@code key} up to the hash of its document ID, for a shard boundary, which outlives the document. */
+    public static ByteString removeDocumentId(ByteString key) {
+        return key.substring(0, Math.min(key.size(), getSegmentEnd(key, 0) + HASH_BYTES));
+    }
+
     public static String getWorkspaceId(ByteString key) {
         return key.substring(SEGMENT_HEADER_BYTES, getSegmentEnd(key, 0)).toStringUtf8();
     }

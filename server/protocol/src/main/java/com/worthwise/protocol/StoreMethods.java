@@ -1,6 +1,5 @@
 package com.worthwise.protocol;
 
-import com.google.protobuf.Empty;
 import com.worthwise.protocol.message.CopyRowsRequest;
 import com.worthwise.protocol.message.CopyRowsResponse;
 import com.worthwise.protocol.message.FindSplitKeyRequest;
@@ -45,10 +44,6 @@ public final class StoreMethods {
     /** Any store. Returns the status now, whereas a heartbeat can be old. */
     public static final RpcMethod<ReplicaRequest, StoreReplicaStatus> GET_REPLICA_STATUS =
             new RpcMethod<>(405, "get_replica_status", ReplicaRequest.parser(), StoreReplicaStatus.parser());
-
-    /** Any store. Returns when the compaction has finished. */
-    public static final RpcMethod<ReplicaRequest, Empty> COMPACT_REPLICA =
-            new RpcMethod<>(406, "compact_replica", ReplicaRequest.parser(), Empty.parser());
 
     /** Any store. The replica must have caught up, and may be retired. */
     public static final RpcMethod<CopyRowsRequest, CopyRowsResponse> COPY_ROWS =

@@ -81,20 +81,51 @@ public final class TextDeltas {
         text.substring(position).copyTo(literals);
         return TextDelta.newBuilder()
                 .setBaseVersion(getBaseVersion(previous))
+                .setPreviousTextVersion(previous.getTextVersion())
                 .setBaseBytes(baseBytes)
                 .setBaseOffsets(UnsafeByteOperations.unsafeWrap(offsets.array()))
                 .setLiterals(PageText.compressText(literals.array()))
                 .build();
     }
 
+    /** Returns true if {@code current} uses every chunk of their common base page that {@code next} uses. */
+    public static boolean retainsBaseChunks(TextDelta current, TextDelta next) {
+        int[] currentOffsets = decodeBaseOffsets(current);
+        Arrays.sort(currentOffsets);
+        return Arrays.stream(decodeBaseOffsets(next))
+                .allMatch(offset -> offset < 0 || Arrays.binarySearch(currentOffsets, offset) >= 0);
+    }
+
+    /**
+     * Returns {@code basePage} with zeros in place of the text that {@code delta} does not use. Offsets do not change,
+     * and a later delta uses no further chunk of the base, so the result serves this text version and all later ones.
+     */
+    public static ByteString eraseUnusedText(ByteString basePage, ChunkList chunks, TextDelta delta) {
+        byte[] baseText = new PageText(basePage).readText();
+        byte[] usedText = new byte[baseText.length];
+        int[] offsets = decodeBaseOffsets(delta);
+        for (int index = 0; index < offsets.length; index++) {
+            if (offsets[index] >= 0) {
+                System.arraycopy(baseText, offsets[index], usedText, offsets[index], chunks.getLengthBytes(index));
+            }
+        }
+        return Arrays.equals(baseText, usedText) ? basePage : PageText.compressText(usedText);
+    }
+
+    /** Returns the start of each chunk of {@code delta} in the base page, or -1 for a chunk in the literals. */
+    public static int[] decodeBaseOffsets(TextDelta delta) {
+        int[] offsets = new int[delta.getBaseOffsets().size() / Integer.BYTES];
+        delta.getBaseOffsets().asReadOnlyByteBuffer().asIntBuffer().get(offsets);
+        return offsets;
+    }
+
     /** Returns the start of each chunk in the base page, or -1 for a chunk in the literals. */
     static int[] decodeBaseOffsets(ChunkList chunks, @Nullable TextDelta delta) {
-        int[] offsets = new int[chunks.getChunkCount()];
-        if (delta == null) {
-            Arrays.setAll(offsets, chunks::getStartByte);
-        } else {
-            delta.getBaseOffsets().asReadOnlyByteBuffer().asIntBuffer().get(offsets);
+        if (delta != null) {
+            return decodeBaseOffsets(delta);
         }
+        int[] offsets = new int[chunks.getChunkCount()];
+        Arrays.setAll(offsets, chunks::getStartByte);
         return offsets;
     }
 

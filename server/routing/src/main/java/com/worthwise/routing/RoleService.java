@@ -1,5 +1,6 @@
 package com.worthwise.routing;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -13,4 +14,9 @@ public interface RoleService {
 
     /** Hands over leadership, finishes accepted requests and flushes. The process exits afterwards. */
     CompletableFuture<@Nullable Void> stopGracefully();
+
+    /** Returns the files that can hold content of documents, in a stable order. Thread-safe. */
+    default List<ErasureTarget> listErasureTargets() {
+        return List.of();
+    }
 }

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -69,5 +70,28 @@ public final class Futures {
                 onFailure.accept(unwrapFailure(failure));
             }
         }));
+    }
+
+    /**
+     * Tests {@code condition} on {@code loop} every {@code interval}. The result is true once it holds, or false after
+     * {@code timeout}. It never completes if the loop closes.
+     */
+    public static CompletableFuture<Boolean> pollCondition(
+            EventLoop loop, Duration interval, Duration timeout, BooleanSupplier condition) {
+        CompletableFuture<Boolean> result = new CompletableFuture<>();
+        loop.execute(new Runnable() {
+            private long remainingCount = timeout.dividedBy(interval);
+
+            @Override
+            public void run() {
+                boolean satisfied = condition.getAsBoolean();
+                if (satisfied || remainingCount-- == 0) {
+                    result.complete(satisfied);
+                } else {
+                    loop.schedule(interval, this);
+                }
+            }
+        });
+        return result;
     }
 }

@@ -1,6 +1,5 @@
 package com.worthwise.store;
 
-import com.google.protobuf.Empty;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.LogMethods;
 import com.worthwise.protocol.StoreMethods;
@@ -26,7 +25,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 
-/** Serves the requests that are the same for every store: status, copying, verification, split keys and compaction. */
+/** Serves the requests that are the same for every store: status, copying, verification and split keys. */
 final class MaintenanceHandlers {
     private static final int MAX_RUNNING_REQUEST_COUNT = 256;
     private static final Duration SCAN_ATTEMPT_TIMEOUT = Duration.ofSeconds(3);
@@ -49,7 +48,6 @@ final class MaintenanceHandlers {
         transport.registerHandler(StoreMethods.COPY_ROWS, this::copyRows);
         transport.registerHandler(StoreMethods.VERIFY_REPLICA, this::verifyReplica);
         transport.registerHandler(StoreMethods.FIND_SPLIT_KEY, this::findSplitKey);
-        transport.registerHandler(StoreMethods.COMPACT_REPLICA, this::compactReplica);
     }
 
     private CompletableFuture<StoreReplicaStatus> getStatus(ReplicaRequest request) {
@@ -116,16 +114,6 @@ final class MaintenanceHandlers {
                             .findSplitKeys(() -> ReplicaDatabase.openCursor(
                                     view.rows(), database.getDocumentTable(), request.getRange())),
                     result);
-        });
-    }
-
-    private CompletableFuture<Empty> compactReplica(ReplicaRequest request) {
-        return startOnLoop(request.getReplicaId(), (replica, result) -> {
-            replica.getReplicaDatabase().writeCheckpoint();
-            replica.runInBackground(() -> {
-                replica.getReplicaDatabase().compactAllTables();
-                result.complete(Empty.getDefaultInstance());
-            });
         });
     }
 

@@ -121,13 +121,6 @@ final class ReplicaDatabase {
         }
     }
 
-    /** Blocks while it compacts every table. */
-    void compactAllTables() {
-        for (Table table : allTables) {
-            database.compactRange(table, new byte[0], new byte[0]);
-        }
-    }
-
     private static ReplicaCheckpoint readCheckpoint(Database database) {
         byte[] value = database.getValue(CHECKPOINT_TABLE, CHECKPOINT_KEY);
         try {

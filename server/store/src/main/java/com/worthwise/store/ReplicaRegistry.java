@@ -1,12 +1,18 @@
 package com.worthwise.store;
 
+import com.google.protobuf.ByteString;
+import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.ShardTables;
 import com.worthwise.protocol.message.Assignment;
+import com.worthwise.protocol.message.PartitionDescriptor;
 import com.worthwise.protocol.message.Replica;
 import com.worthwise.protocol.message.ReplicaManifest;
 import com.worthwise.protocol.message.Role;
+import com.worthwise.protocol.message.ShardDescriptor;
 import com.worthwise.protocol.message.StoreReplicaStatus;
 import com.worthwise.protocol.message.StoreReplicaStatus.State;
+import com.worthwise.routing.ClosedReplica;
+import com.worthwise.routing.ErasureTarget;
 import com.worthwise.routing.NodeContext;
 import com.worthwise.routing.PartitionRoute;
 import com.worthwise.runtime.EventLoop;
@@ -23,6 +29,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,6 +50,7 @@ final class ReplicaRegistry implements StoreReplica.Listener {
     private final ReplicaFiles files;
     private final EventLoop loop;
     private final Map<Long, Entry> entries = new ConcurrentSkipListMap<>();
+    private final List<Entry> entriesWithoutRole = new CopyOnWriteArrayList<>();
     private final Set<Long> confirmingPartitionIds = new HashSet<>();
     private volatile boolean assignmentsKnown;
     private volatile boolean confirming;
@@ -52,6 +60,13 @@ final class ReplicaRegistry implements StoreReplica.Listener {
     private record Entry(ReplicaManifest manifest, @Nullable StoreReplica replica) {
         StoreReplicaStatus getStatus() {
             return replica == null ? StoreReplica.describeClosedReplica(manifest) : replica.getStatus();
+        }
+
+        ErasureTarget getErasureTarget() {
+            ShardDescriptor shard = manifest.getShard();
+            return replica == null
+                    ? new ClosedReplica(ReplicaEraser.formatName(shard), shard.getRange())
+                    : replica.getEraser();
         }
 
         boolean isReady() {
@@ -76,6 +91,8 @@ final class ReplicaRegistry implements StoreReplica.Listener {
                 entries.put(manifest.getReplicaId(), new Entry(manifest, null));
                 loop.execute(() -> openReplica(manifest));
             } else {
+                entriesWithoutRole.add(new Entry(manifest, null));
+                loop.execute(() -> deleteWhenReplaced(manifest));
                 LOGGER.warn(
                         "keeping a replica closed, because the node lacks its role: replicaId={} role={}",
                         manifest.getReplicaId(),
@@ -99,6 +116,12 @@ final class ReplicaRegistry implements StoreReplica.Listener {
         return entries.values().stream()
                 .filter(entry -> entry.manifest().getShard().getStore() == store)
                 .map(Entry::getStatus);
+    }
+
+    List<ErasureTarget> listErasureTargets() {
+        return Stream.concat(entries.values().stream(), entriesWithoutRole.stream())
+                .map(Entry::getErasureTarget)
+                .toList();
     }
 
     /** Returns true if every replica that is in a shard table serves, those that are only assigned included. */
@@ -147,12 +170,42 @@ final class ReplicaRegistry implements StoreReplica.Listener {
             try {
                 files.deleteReplica(replicaId);
                 entries.remove(replicaId);
+                entriesWithoutRole.removeIf(entry -> entry.manifest().getReplicaId() == replicaId);
                 LOGGER.info("deleted a retired replica: replicaId={}", replicaId);
             } catch (DiskException e) {
                 LOGGER.error("cannot delete a retired replica: replicaId={} {}", replicaId, e.getMessage());
                 loop.schedule(REOPEN_DELAY, () -> handleRetirement(replicaId));
             }
         });
+    }
+
+    /** Deletes a replica of a role that the node lacks, once its partition no longer lists it. */
+    private void deleteWhenReplaced(ReplicaManifest manifest) {
+        ByteString startKey = manifest.getShard().getRange().getStartKey();
+        CompletableFuture<Boolean> replaced = node.router()
+                .callWithRoute(
+                        startKey,
+                        route -> PartitionTracker.readPartition(route).thenApply(response -> {
+                            PartitionDescriptor partition = response.getPartition();
+                            node.router().learnDescriptor(partition);
+                            return KeyRanges.containsKey(partition.getRange(), startKey)
+                                    && partition.getEpoch()
+                                            > manifest.getLocation().getEpoch()
+                                    && PartitionTracker.createManifest(partition, route, manifest.getReplicaId())
+                                            == null;
+                        }));
+        Runnable retry = () -> loop.schedule(REOPEN_DELAY, () -> deleteWhenReplaced(manifest));
+        Futures.handleOnLoop(
+                replaced,
+                loop,
+                isReplaced -> {
+                    if (isReplaced) {
+                        handleRetirement(manifest.getReplicaId());
+                    } else {
+                        retry.run();
+                    }
+                },
+                _ -> retry.run());
     }
 
     private boolean hasMissingReplica(Assignment assignment) {

@@ -71,6 +71,7 @@ final class SplitKeyFinder {
                 .setChunkCount(totalChunkCount)
                 .addAllSplitKeys(chosenCandidates.stream()
                         .map(this::getSplitKey)
+                        .filter(key -> Keys.compareKeys(key, request.getRange().getStartKey()) > 0)
                         .distinct()
                         .toList())
                 .build();
@@ -141,6 +142,6 @@ final class SplitKeyFinder {
         Workspace workspace = candidate.workspace();
         return workspace.precedingWeight > 0 && workspace.weight <= SMALL_WORKSPACE_SHARE / partCount
                 ? workspace.key
-                : candidate.key();
+                : Keys.removeDocumentId(candidate.key());
     }
 }

@@ -4,6 +4,7 @@ import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.ReportBacklogRequest;
 import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.runtime.disk.WriteBatch;
+import java.util.concurrent.CompletableFuture;
 
 /** What the rows of one replica contain. Methods are called on the replica's loop unless they say otherwise. */
 public interface Store {
@@ -58,6 +59,15 @@ public interface Store {
 
     /** Adds the workspaces with the most pending chunks to {@code report}. */
     default void addWorkspaceBacklogs(ReportBacklogRequest.Builder report) {}
+
+    /**
+     * Erases deleted and replaced content from live rows and from the store's own files. The replica has applied the
+     * removals. When the result completes, on any thread, the runtime erases the obsolete rows of the database.
+     * Calls can overlap.
+     */
+    default CompletableFuture<?> eraseRemovedContent() {
+        return CompletableFuture.completedFuture(true);
+    }
 
     /** Releases memory and stops background work. The runtime then closes the loop and the database. */
     default void close() {}

@@ -54,6 +54,7 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
     private final WaitingReads waitingReads = new WaitingReads();
     private final BacklogReporter backlogReporter;
     private final OutageRecovery recovery;
+    private final ReplicaEraser eraser = new ReplicaEraser(this);
     private final LongAdder readCount = new LongAdder();
     private final LongAdder readNanos = new LongAdder();
     private final WorkSampler workSampler;
@@ -163,6 +164,10 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
         if (!key.isEmpty()) {
             workSampler.recordWork(key, elapsedNanos);
         }
+    }
+
+    ReplicaEraser getEraser() {
+        return eraser;
     }
 
     WorkSampler getWorkSampler() {
@@ -377,7 +382,11 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
             refreshStatus();
             waitingReads.resumeReads();
             if (state == State.RETIRED) {
-                scheduleDeletion();
+                // The target of an aborted transition has no successor that could pull from it.
+                scheduleDeletion(
+                        isTransitionTarget()
+                                ? Duration.ZERO
+                                : context.environment().getSettings().get(StoreSettings.RETIREMENT_GRACE));
             }
         }
         Store openStore = store;
@@ -434,11 +443,8 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
                 () -> task.accept(() -> scheduleWithJitter(meanInterval, random, task)));
     }
 
-    private void scheduleDeletion() {
-        // The target of an aborted transition has no successor that could pull from it.
-        Duration grace = isTransitionTarget()
-                ? Duration.ZERO
-                : context.environment().getSettings().get(StoreSettings.RETIREMENT_GRACE);
+    /** Deletes the retired replica after {@code grace}, unless an earlier call does so sooner. Thread-safe. */
+    void scheduleDeletion(Duration grace) {
         loop.schedule(grace, () -> {
             close();
             listener.handleRetirement(replicaId);
@@ -458,6 +464,7 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
         }
         status = status.toBuilder().setState(state).build();
         loop.close();
+        eraser.close();
         waitingReads.resumeReads();
         if (openStore != null) {
             openStore.close();

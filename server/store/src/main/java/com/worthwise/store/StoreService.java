@@ -5,6 +5,7 @@ import com.worthwise.protocol.message.HeartbeatRequest;
 import com.worthwise.protocol.message.HeartbeatResponse;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.routing.ControllerLink;
+import com.worthwise.routing.ErasureTarget;
 import com.worthwise.routing.NodeContext;
 import com.worthwise.routing.RoleService;
 import com.worthwise.runtime.Throttle;
@@ -58,5 +59,10 @@ public final class StoreService implements RoleService {
     @Override
     public CompletableFuture<@Nullable Void> stopGracefully() {
         return registry.stopGracefully();
+    }
+
+    @Override
+    public List<ErasureTarget> listErasureTargets() {
+        return registry.listErasureTargets();
     }
 }

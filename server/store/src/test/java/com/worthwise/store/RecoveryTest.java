@@ -15,7 +15,6 @@ import com.worthwise.protocol.message.ChunkReference;
 import com.worthwise.protocol.message.CopyRowsRequest;
 import com.worthwise.protocol.message.CopyRowsResponse;
 import com.worthwise.protocol.message.GetChunkTextsRequest;
-import com.worthwise.protocol.message.ReplicaRequest;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.StoreReplicaStatus.State;
 import com.worthwise.runtime.rpc.RpcStatus;
@@ -184,10 +183,8 @@ class RecoveryTest {
         cluster.waitUntilInSync();
         List<CopyRowsResponse.TableRows> before = exportRows(1);
 
-        cluster.callReplica(
-                1,
-                StoreMethods.COMPACT_REPLICA,
-                ReplicaRequest.newBuilder().setReplicaId(1).build());
+        cluster.simulation.waitForResult(
+                cluster.getService(1).listErasureTargets().getFirst().eraseRemovedContent());
         assertThat(exportRows(1)).isEqualTo(before);
         restartAndAssertCaughtUpBeforeServing(disk);
 

@@ -32,7 +32,8 @@ class SplitKeyTest {
         FindSplitKeyResponse response = findSplitKey(false);
 
         assertThat(response.getChunkCount()).isEqualTo(9000);
-        assertThat(keys.indexOf(response.getSplitKeys(0))).isBetween(1480, 1520);
+        assertThat(keys.stream().map(Keys::removeDocumentId).toList().indexOf(response.getSplitKeys(0)))
+                .isBetween(1480, 1520);
         assertThat(findSplitKey(true).getSplitKeysList()).isEmpty();
     }
 
@@ -74,7 +75,10 @@ class SplitKeyTest {
         List<ByteString> keysBySize = findSplitKeys(request).getSplitKeysList();
         assertThat(keysBySize).hasSize(3).allMatch(Keys::isWorkspaceBoundary).isSortedAccordingTo(Keys::compareKeys);
         assertThat(findSplitKeys(request.setWorkShare(1)).getSplitKeysList())
-                .containsExactly(hotKeys.get(10), hotKeys.get(20), hotKeys.get(30));
+                .containsExactlyElementsOf(Stream.of(10, 20, 30)
+                        .map(hotKeys::get)
+                        .map(Keys::removeDocumentId)
+                        .toList());
         cluster.simulation.runFor(Duration.ofSeconds(31));
         assertThat(findSplitKeys(request).getSplitKeysList()).isEqualTo(keysBySize);
     }

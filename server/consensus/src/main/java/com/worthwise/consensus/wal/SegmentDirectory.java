@@ -29,6 +29,7 @@ final class SegmentDirectory {
     private final Deque<String> sparePaths = new ArrayDeque<>();
     private long firstNumber = 1;
     private long lastNumber;
+    private long minReusableNumber;
 
     SegmentDirectory(Disk disk, RandomGenerator random, int maxSpareCount) {
         this.disk = disk;
@@ -98,10 +99,18 @@ final class SegmentDirectory {
         return segment;
     }
 
+    /** Deletes the spare files and excludes the existing segments from reuse, since a reused file keeps old frames. */
+    void preventReuse() {
+        minReusableNumber = lastNumber + 1;
+        while (!sparePaths.isEmpty()) {
+            disk.deletePath(sparePaths.remove());
+        }
+    }
+
     void reclaimSegmentsBefore(long number) {
         for (; firstNumber < number; firstNumber++) {
             String sparePath = retireSegment(firstNumber);
-            if (sparePaths.size() < maxSpareCount) {
+            if (sparePaths.size() < maxSpareCount && firstNumber >= minReusableNumber) {
                 sparePaths.add(sparePath);
             } else {
                 disk.deletePath(sparePath);

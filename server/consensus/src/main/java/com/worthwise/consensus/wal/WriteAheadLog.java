@@ -10,9 +10,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Group commit for many logs. Thread-safe. Appending only queues a record: the WAL's own event loop serializes all queued
@@ -41,6 +45,7 @@ public final class WriteAheadLog {
     private final SegmentDirectory directory;
     private SegmentFile segment;
     private boolean failed;
+    private final NavigableMap<Long, CompletableFuture<@Nullable Void>> erasuresBySegment = new TreeMap<>();
 
     private final Object queueLock = new Object();
     private final List<Waiter> waiters = new ArrayList<>();
@@ -52,6 +57,7 @@ public final class WriteAheadLog {
     private volatile long durableSequence;
     private volatile long firstSegment;
     private volatile long currentSegment;
+    private volatile long minRetainedSegment;
     private volatile boolean queueFull;
     private volatile boolean diskNearlyFull;
 
@@ -181,7 +187,34 @@ public final class WriteAheadLog {
 
     public boolean needsCheckpoint(long logId) {
         long current = currentSegment;
-        return current - pinnedSegmentsByLogId.getOrDefault(logId, current) >= SEGMENTS_PER_CHECKPOINT;
+        long pinned = pinnedSegmentsByLogId.getOrDefault(logId, current);
+        return current - pinned >= SEGMENTS_PER_CHECKPOINT || pinned < minRetainedSegment;
+    }
+
+    /**
+     * Starts a segment in a new file and asks every log for a checkpoint. The result completes once all earlier files
+     * are deleted, so that only the entries which those checkpoints did not cover remain.
+     */
+    public CompletableFuture<@Nullable Void> eraseAppliedRecords() {
+        CompletableFuture<@Nullable Void> erasure = new CompletableFuture<>();
+        loop.execute(() -> {
+            synchronized (fileLock) {
+                syncNow();
+                directory.preventReuse();
+                startSegment();
+                segment.sync();
+                minRetainedSegment = currentSegment;
+                erasuresBySegment.put(currentSegment, erasure);
+            }
+        });
+        return erasure;
+    }
+
+    private void startSegment() {
+        segment.seal();
+        segment.close();
+        segment = directory.createSegment();
+        currentSegment = directory.getLastNumber();
     }
 
     private void syncAndNotify() {
@@ -206,10 +239,7 @@ public final class WriteAheadLog {
         long startNanos = environment.getClock().getMonotonicNanos();
         try {
             if (segment.getSizeBytes() >= segmentBytes) {
-                segment.seal();
-                segment.close();
-                segment = directory.createSegment();
-                currentSegment = directory.getLastNumber();
+                startSegment();
             }
             for (WalRecord record : records) {
                 segment.appendRecord(record);
@@ -233,6 +263,9 @@ public final class WriteAheadLog {
             }
             directory.reclaimSegmentsBefore(oldestNeeded);
             firstSegment = directory.getFirstNumber();
+            while (!erasuresBySegment.isEmpty() && erasuresBySegment.firstKey() <= firstSegment) {
+                erasuresBySegment.pollFirstEntry().getValue().complete(null);
+            }
         }
     }
 }

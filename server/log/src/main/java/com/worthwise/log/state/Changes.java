@@ -3,7 +3,9 @@ package com.worthwise.log.state;
 import com.google.protobuf.ByteString;
 import com.worthwise.log.message.DocumentRow;
 import com.worthwise.log.message.WorkspaceRow;
+import com.worthwise.protocol.TextDeltas;
 import com.worthwise.protocol.message.Change;
+import com.worthwise.protocol.message.TextDelta;
 import com.worthwise.protocol.message.WorkspaceState;
 
 /** Converts stored rows to the messages that other roles receive. */
@@ -13,6 +15,16 @@ public final class Changes {
     /** Returns the version of the put that wrote the page of {@code row}, or 0 if it is not a live document. */
     static long getBaseVersion(DocumentRow row) {
         return row.hasDelta() ? row.getDelta().getBaseVersion() : row.getTextVersion();
+    }
+
+    /** Returns true if {@code row} has the base page of {@code delta}, and no replica can have erased a chunk that it uses. */
+    static boolean hasBaseChunks(DocumentRow row, TextDelta delta) {
+        // An entry without previous_text_version was written by a release that erased nothing.
+        return delta.getBaseVersion() == getBaseVersion(row)
+                && (!row.hasDelta()
+                        || delta.getPreviousTextVersion() == 0
+                        || delta.getPreviousTextVersion() == row.getTextVersion()
+                        || TextDeltas.retainsBaseChunks(row.getDelta(), delta));
     }
 
     /** Returns the document without its page and its literals, or the tombstone. */

@@ -6,6 +6,7 @@ import com.worthwise.log.message.CopyPage;
 import com.worthwise.log.message.DocumentRow;
 import com.worthwise.log.message.LogCommand;
 import com.worthwise.log.message.PositionRow;
+import com.worthwise.protocol.DocumentText;
 import com.worthwise.protocol.TextDeltas;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.ChangePartitionRequest;
@@ -169,10 +170,18 @@ public final class PartitionState {
         StoredText text = reader.findText(document.getKey(), needsLiterals);
         DocumentRow row = reader.readDocument(document.getKey());
         checkStateSince(before, state -> state.requireKey(document.getKey()));
-        boolean unchanged = needsLiterals
-                ? row.getTextVersion() == document.getTextVersion()
-                : Changes.getBaseVersion(row) == TextDeltas.getBaseVersion(document);
-        return unchanged ? text : null;
+        if (text == null || row.getTextVersion() == document.getTextVersion()) {
+            return text;
+        }
+        // The chunks that a later delta dropped from the same base can have been erased.
+        return document.getDelta().hasLiterals()
+                        && Changes.getBaseVersion(row) == TextDeltas.getBaseVersion(document)
+                        && (TextDeltas.retainsBaseChunks(row.getDelta(), document.getDelta())
+                                || DocumentText.fromChange(text.addToChange(document.toBuilder())
+                                                .build())
+                                        .matchesChunkHashes())
+                ? text
+                : null;
     }
 
     /** Returns recent rows as hints. They can be of different states, and of deleted workspaces. */

@@ -234,9 +234,7 @@ final class WriteTransaction {
             return createResult(Outcome.VERSION_MISMATCH, liveVersion);
         }
         PutDocument put = operation.getPut();
-        if (fields.contains(Field.TEXT)
-                && put.hasDelta()
-                && put.getDelta().getBaseVersion() != Changes.getBaseVersion(previous)) {
+        if (fields.contains(Field.TEXT) && put.hasDelta() && !Changes.hasBaseChunks(previous, put.getDelta())) {
             return createResult(Outcome.BASE_REPLACED, 0);
         }
         if (operation.hasPatch() && liveVersion == 0) {
@@ -250,7 +248,8 @@ final class WriteTransaction {
         if (put.hasDelta()) {
             document.newText =
                     new StoredText(document.newText.page(), put.getDelta().getLiterals());
-            row.setDelta(put.getDelta().toBuilder().clearLiterals()).setTextVersion(lastVersion);
+            row.setDelta(put.getDelta().toBuilder().clearLiterals().clearPreviousTextVersion())
+                    .setTextVersion(lastVersion);
             return;
         }
         // Equal chunk lists can still differ in the whitespace between chunks, so they only select what to compare.

@@ -3,7 +3,6 @@ package com.worthwise.store.text;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
-import com.worthwise.protocol.ChunkHash;
 import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.DocumentText;
 import com.worthwise.protocol.PageText;
@@ -13,6 +12,7 @@ import com.worthwise.protocol.message.TextDelta;
 import com.worthwise.runtime.disk.DiskException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * A parsed row of the page table: a document's base page, or its delta. It shares the bytes of the row.
@@ -36,34 +36,53 @@ record PageRow(long baseVersion, ChunkList chunks, ByteString content) {
     static byte[] encodeBaseRow(Change document) {
         ByteString chunkList =
                 document.hasDelta() ? ByteString.EMPTY : document.getHeader().getChunkList();
-        return encodeRow(document, chunkList, document.getPageText());
+        return encodeRow(TextDeltas.getBaseVersion(document), chunkList, document.getPageText());
     }
 
     static byte[] encodeDeltaRow(Change document) {
         return encodeRow(
-                document,
+                TextDeltas.getBaseVersion(document),
                 document.getHeader().getChunkList(),
                 document.getDelta().toByteString());
     }
 
-    /** Returns true if {@code row} has the base page of {@code document}, which has a delta, and lists only its chunks. */
+    /** Returns true if {@code row} has the base text that the delta of {@code document} uses, and lists only its chunks. */
     static boolean isBaseRow(byte[] row, Change document) {
-        int chunkListBytes = row.length - HEADER_BYTES - document.getPageText().size();
-        if (chunkListBytes < 0) {
+        try {
+            PageRow base = parseRow(row);
+            Change stored = document.toBuilder().setPageText(base.content).build();
+            return base.baseVersion == TextDeltas.getBaseVersion(document)
+                    && base.createText().matchesChunkHashes()
+                    && differsOnlyByErasure(base.content, document.getPageText())
+                    && Arrays.equals(
+                            DocumentText.fromChange(stored).readText(),
+                            DocumentText.fromChange(document).readText());
+        } catch (RuntimeException _) {
+            // The row cannot be parsed or decompressed.
             return false;
         }
-        ChunkList chunks = new ChunkList(UnsafeByteOperations.unsafeWrap(row, HEADER_BYTES, chunkListBytes));
-        byte[] text = new PageText(document.getPageText()).readText();
-        for (int index = 0; index < chunks.getChunkCount(); index++) {
-            int start = chunks.getStartByte(index);
-            int length = chunks.getLengthBytes(index);
-            if (start < 0
-                    || start > text.length - length
-                    || !ChunkHash.hashText(text, start, length).equals(chunks.getHash(index))) {
-                return false;
-            }
-        }
-        return Arrays.equals(row, encodeRow(document, chunks.toBytes(), document.getPageText()));
+    }
+
+    /** The log and the store erase unused text at different times. */
+    private static boolean differsOnlyByErasure(ByteString storedPage, ByteString logPage) {
+        byte[] storedText = new PageText(storedPage).readText();
+        byte[] logText = new PageText(logPage).readText();
+        return storedText.length == logText.length
+                && IntStream.range(0, logText.length)
+                        .allMatch(index ->
+                                storedText[index] == logText[index] || storedText[index] == 0 || logText[index] == 0)
+                && (storedPage.equals(logPage) || !Arrays.equals(storedText, logText));
+    }
+
+    /** Returns this base row without the text and the chunk list entries that {@code deltaRow} does not use. */
+    byte[] eraseUnusedText(PageRow deltaRow) {
+        TextDelta delta = deltaRow.parseDelta();
+        int[] usedOffsets = TextDeltas.decodeBaseOffsets(delta);
+        Arrays.sort(usedOffsets);
+        ChunkList usedChunks =
+                chunks.selectChunks(index -> Arrays.binarySearch(usedOffsets, chunks.getStartByte(index)) >= 0);
+        return encodeRow(
+                baseVersion, usedChunks.toBytes(), TextDeltas.eraseUnusedText(content, deltaRow.chunks, delta));
     }
 
     /** Returns the text of this base row. */
@@ -73,17 +92,21 @@ record PageRow(long baseVersion, ChunkList chunks, ByteString content) {
 
     /** Returns the text that results from this delta row and {@code base}. */
     DocumentText createText(PageRow base) {
+        return new DocumentText(chunks, new PageText(base.content), parseDelta());
+    }
+
+    private TextDelta parseDelta() {
         try {
-            return new DocumentText(chunks, new PageText(base.content), TextDelta.parseFrom(content));
+            return TextDelta.parseFrom(content);
         } catch (InvalidProtocolBufferException e) {
             throw new DiskException(
                     DiskException.Kind.CORRUPT, "cannot parse the delta on baseVersion=" + baseVersion, e);
         }
     }
 
-    private static byte[] encodeRow(Change document, ByteString chunkList, ByteString content) {
+    private static byte[] encodeRow(long baseVersion, ByteString chunkList, ByteString content) {
         ByteBuffer row = ByteBuffer.allocate(HEADER_BYTES + chunkList.size() + content.size());
-        chunkList.copyTo(row.putLong(TextDeltas.getBaseVersion(document)).putInt(chunkList.size()));
+        chunkList.copyTo(row.putLong(baseVersion).putInt(chunkList.size()));
         content.copyTo(row);
         return row.array();
     }

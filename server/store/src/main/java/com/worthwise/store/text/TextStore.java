@@ -24,6 +24,8 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,11 +42,13 @@ final class TextStore implements Store {
     static final Table DOCUMENTS = new Table("documents", Table.Layout.SMALL_VALUES);
     static final Table PAGES = new Table("pages", Table.Layout.LARGE_VALUES);
 
+    private final Supplier<CompletableFuture<?>> baseRowEraser;
     private final DatabaseReader database;
     /** Text by document key and chunk hash. The hash determines the text, so a write invalidates nothing. */
     private final ValueCache chunkCache;
 
-    TextStore(DatabaseReader database, ValueCache chunkCache) {
+    TextStore(DatabaseReader database, ValueCache chunkCache, Supplier<CompletableFuture<?>> baseRowEraser) {
+        this.baseRowEraser = baseRowEraser;
         this.database = database;
         this.chunkCache = chunkCache;
     }
@@ -96,6 +100,11 @@ final class TextStore implements Store {
                             + " storedBaseVersion=" + getBaseVersion(documentRow) + " logBaseVersion="
                             + TextDeltas.getBaseVersion(document));
         }
+    }
+
+    @Override
+    public CompletableFuture<?> eraseRemovedContent() {
+        return baseRowEraser.get();
     }
 
     @Override
@@ -205,11 +214,11 @@ final class TextStore implements Store {
         return indexPairs[0] >= 0;
     }
 
-    private static long getTextVersion(byte[] documentRow) {
+    static long getTextVersion(byte[] documentRow) {
         return ByteBuffer.wrap(documentRow).getLong(DocumentRows.PREFIX_BYTES);
     }
 
-    private static long getBaseVersion(byte[] documentRow) {
+    static long getBaseVersion(byte[] documentRow) {
         return ByteBuffer.wrap(documentRow).getLong(DocumentRows.PREFIX_BYTES + Long.BYTES);
     }
 

@@ -60,7 +60,7 @@ public final class TextStoreFactory implements StoreFactory {
 
     @Override
     public Store openStore(ReplicaHandle replica) {
-        return new TextStore(replica.getDatabase(), chunkCache);
+        return new TextStore(replica.getDatabase(), chunkCache, () -> BaseRowEraser.eraseBaseRows(replica));
     }
 
     private record ChunkRead(List<ChunkReference> chunks) implements ReadOperation<TextStore, GetChunkTextsResponse> {

@@ -16,6 +16,7 @@ import com.worthwise.protocol.message.DocumentHeader;
 import com.worthwise.protocol.message.Freshness;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DatabaseReader;
+import com.worthwise.runtime.disk.DatabaseReader.Cursor;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.Table;
 import com.worthwise.runtime.disk.WriteBatch;
@@ -25,6 +26,7 @@ import com.worthwise.simulator.Simulation;
 import com.worthwise.store.ChangeBatch;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,7 +40,8 @@ class TextStoreTest {
             .startNode("a:1", Settings.DEFAULTS)
             .getDisk()
             .openDatabase("text", List.of(TextStore.DOCUMENTS, TextStore.PAGES));
-    private final TextStore store = new TextStore(new InterleavingReader(), new SimulatedValueCache());
+    private final TextStore store =
+            new TextStore(new InterleavingReader(), new SimulatedValueCache(), CompletableFuture::new);
     private Runnable afterBaseRead = () -> {};
     private Change latest = Change.getDefaultInstance();
 

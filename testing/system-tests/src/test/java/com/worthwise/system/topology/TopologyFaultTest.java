@@ -208,7 +208,7 @@ class TopologyFaultTest {
                     && newReplicaIds.contains(status.getReplicaId())) {
                 return Step.CONFIRMED_READY;
             }
-            boolean storeToStore = message.method().id() > StoreMethods.COMPACT_REPLICA.id()
+            boolean storeToStore = message.method().id() >= StoreMethods.COPY_ROWS.id()
                     && message.method().id() < 500;
             return storeToStore && !message.response() && !newReplicaIds.isEmpty() ? Step.COPYING : null;
         }

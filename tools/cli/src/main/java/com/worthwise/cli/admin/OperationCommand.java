@@ -112,7 +112,7 @@ public abstract class OperationCommand extends ClientCommand {
         }
     }
 
-    @Command(name = "compact", description = "Release the disk space of deleted rows now.")
+    @Command(name = "compact", description = "Erase deleted and replaced content from every replica now.")
     public static final class Compact extends OperationCommand {
         @Option(
                 names = {"-w", "--workspace"},

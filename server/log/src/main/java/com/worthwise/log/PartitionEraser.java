@@ -1,0 +1,145 @@
+package com.worthwise.log;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.consensus.RaftGroup;
+import com.worthwise.log.state.AppliedState;
+import com.worthwise.log.state.BaseTextEraser;
+import com.worthwise.log.state.PartitionState;
+import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.LogMethods;
+import com.worthwise.protocol.message.GetPartitionRequest;
+import com.worthwise.protocol.message.GetPartitionResponse;
+import com.worthwise.protocol.message.KeyRange;
+import com.worthwise.protocol.message.PartitionDescriptor;
+import com.worthwise.routing.ErasureTarget;
+import com.worthwise.runtime.Futures;
+import com.worthwise.runtime.NodeEnvironment;
+import com.worthwise.runtime.PendingResults;
+import com.worthwise.runtime.disk.Database;
+import com.worthwise.runtime.disk.DiskException;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Erases one partition replica. It waits until the replica has applied what the leader had committed and has purged
+ * the rows of deleted workspaces, overwrites the unused text of base pages, and then erases the database.
+ */
+final class PartitionEraser implements ErasureTarget {
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+    private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration PURGE_TIMEOUT = Duration.ofHours(1);
+
+    private final NodeEnvironment environment;
+    private final RaftGroup group;
+    private final Database database;
+    private final PartitionState state;
+    private final BooleanSupplier purging;
+    private final PendingResults results = new PendingResults();
+    /** After a split, the files hold the rows of the other side until the next erasure. */
+    private volatile KeyRange rangeInFiles = KeyRanges.ALL_KEYS;
+
+    /** {@code purging} tells, on the group's event loop, whether the {@link RowPurger} has work left. */
+    PartitionEraser(
+            NodeEnvironment environment,
+            RaftGroup group,
+            Database database,
+            PartitionState state,
+            BooleanSupplier purging) {
+        this.environment = environment;
+        this.group = group;
+        this.database = database;
+        this.state = state;
+        this.purging = purging;
+    }
+
+    @Override
+    public String getName() {
+        return "log partition " + group.getGroupId();
+    }
+
+    @Override
+    public boolean mayHoldKeys(KeyRange range) {
+        return KeyRanges.isOverlapping(rangeInFiles, range);
+    }
+
+    @Override
+    public CompletableFuture<?> eraseRemovedContent() {
+        String leaderAddress = group.getLeaderAddress();
+        if (!group.isServing() || leaderAddress.isEmpty()) {
+            return CompletableFuture.failedFuture(
+                    new RpcException(RpcStatus.UNAVAILABLE, "the replica is not serving, or knows no leader"));
+        }
+        GetPartitionRequest request = GetPartitionRequest.newBuilder()
+                .setPartitionId(group.getGroupId())
+                .setLinearizable(true)
+                .build();
+        return results.trackResult(environment
+                .getTransport()
+                .call(leaderAddress, LogMethods.GET_PARTITION, request, CALL_TIMEOUT)
+                .thenCompose(leader -> waitUntil(
+                        "apply version=" + leader.getAppliedVersion(), CATCH_UP_TIMEOUT, () -> hasApplied(leader)))
+                .thenCompose(_ -> waitUntil("purge deleted rows", PURGE_TIMEOUT, () -> !purging.getAsBoolean()))
+                .thenCompose(this::eraseFiles));
+    }
+
+    /** Fails the running erasures, whose event loop is closing. */
+    void close() {
+        results.failAll(new RpcException(RpcStatus.UNAVAILABLE, "the replica is closed"));
+    }
+
+    private boolean hasApplied(GetPartitionResponse leader) {
+        AppliedState applied = state.getApplied();
+        return !applied.copying()
+                && applied.getAppliedVersion() >= leader.getAppliedVersion()
+                && applied.partition().getEpoch() >= leader.getPartition().getEpoch();
+    }
+
+    /** Returns the descriptor as of this call, once {@code condition} holds. */
+    private CompletableFuture<PartitionDescriptor> waitUntil(
+            String action, Duration timeout, BooleanSupplier condition) {
+        PartitionDescriptor partition = state.getApplied().partition();
+        return Futures.pollCondition(group.getEventLoop(), POLL_INTERVAL, timeout, condition)
+                .thenApply(satisfied -> {
+                    if (!satisfied) {
+                        throw new RpcException(
+                                RpcStatus.TIMEOUT, "the replica did not " + action + " within " + timeout);
+                    }
+                    return partition;
+                });
+    }
+
+    private CompletableFuture<Void> eraseFiles(PartitionDescriptor partition) {
+        CompletableFuture<Boolean> baseTexts = new CompletableFuture<>();
+        eraseBaseTexts(partition.getEpoch() == 0 ? null : ByteString.EMPTY, baseTexts);
+        return baseTexts
+                .thenCompose(_ -> database.eraseObsoleteData())
+                .thenRun(() -> rangeInFiles = partition.getRange())
+                .whenComplete((_, failure) -> {
+                    if (failure != null && Futures.unwrapFailure(failure) instanceof DiskException diskFailure) {
+                        group.reportDiskFailure(diskFailure);
+                    }
+                });
+    }
+
+    private void eraseBaseTexts(@Nullable ByteString startKey, CompletableFuture<Boolean> result) {
+        if (startKey == null) {
+            result.complete(true);
+            return;
+        }
+        Futures.handleOnLoop(
+                CompletableFuture.supplyAsync(
+                        () -> state.readSnapshot(_ -> {}, reader -> BaseTextEraser.prepareStep(reader, startKey)),
+                        environment.getBackgroundExecutor()),
+                group.getEventLoop(),
+                step -> {
+                    new BaseTextEraser(database).commitStep(step);
+                    eraseBaseTexts(step.nextKey(), result);
+                },
+                result::completeExceptionally);
+    }
+}

@@ -1,0 +1,40 @@
+package com.worthwise.log;
+
+import com.worthwise.consensus.RaftHost;
+import com.worthwise.protocol.message.KeyRange;
+import com.worthwise.routing.ErasureTarget;
+import com.worthwise.runtime.EventLoop;
+import com.worthwise.runtime.Futures;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/** Erases the write-ahead log, which holds the commands of all partition replicas of the node. */
+record WalEraser(RaftHost raftHost, EventLoop timer) implements ErasureTarget {
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+    @Override
+    public String getName() {
+        return "the write-ahead log";
+    }
+
+    @Override
+    public boolean mayHoldKeys(KeyRange range) {
+        return true;
+    }
+
+    @Override
+    public boolean isShared() {
+        return true;
+    }
+
+    @Override
+    public CompletableFuture<?> eraseRemovedContent() {
+        return Futures.failAfterTimeout(
+                raftHost.eraseAppliedEntries().thenApply(_ -> true),
+                timer,
+                TIMEOUT,
+                () -> new RpcException(RpcStatus.TIMEOUT, "a replica took no checkpoint within " + TIMEOUT));
+    }
+}

@@ -1,0 +1,75 @@
+package com.worthwise.log.state;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import com.worthwise.log.message.DocumentRow;
+import com.worthwise.protocol.ChunkList;
+import com.worthwise.protocol.TextDeltas;
+import com.worthwise.runtime.disk.Database;
+import com.worthwise.runtime.disk.DatabaseReader;
+import com.worthwise.runtime.disk.WriteBatch;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Overwrites the text that edits have removed from the base pages of one replica, in steps of bounded size. */
+public final class BaseTextEraser {
+    private static final int STEP_BYTES = 1 << 20;
+
+    private final Database database;
+
+    /** The base pages to replace, and the start key of the next step, or null after the last row. */
+    public record Step(
+            List<Replacement> replacements, @Nullable ByteString nextKey) {}
+
+    /** A base page without its unused text. */
+    public record Replacement(ByteString documentKey, long baseVersion, ByteString basePage) {}
+
+    public BaseTextEraser(Database database) {
+        this.database = database;
+    }
+
+    /** Blocks while it examines the documents from {@code startKey}. Thread-safe. */
+    public static Step prepareStep(PartitionReader snapshot, ByteString startKey) {
+        List<Replacement> replacements = new ArrayList<>();
+        long readBytes = 0;
+        try (DatabaseReader.Cursor rows =
+                snapshot.getDatabase().openCursor(LogTables.ROWS, startKey.toByteArray(), LogTables.UNBOUNDED)) {
+            while (rows.advance()) {
+                ByteString key = UnsafeByteOperations.unsafeWrap(rows.getKey());
+                if (readBytes >= STEP_BYTES) {
+                    return new Step(replacements, key);
+                }
+                byte[] value = rows.getValue();
+                readBytes += key.size() + value.length;
+                DocumentRow row = LogTables.decodeDocument(LogTables.isWorkspaceKey(key) ? null : value);
+                StoredText text = row.hasDelta() ? snapshot.findText(key, false) : null;
+                ByteString stored = text == null ? null : text.page();
+                if (stored != null) {
+                    readBytes += stored.size() + row.getDelta().getBaseBytes();
+                    ByteString erased = TextDeltas.eraseUnusedText(
+                            stored, new ChunkList(row.getHeader().getChunkList()), row.getDelta());
+                    if (!erased.equals(stored)) {
+                        replacements.add(new Replacement(key, Changes.getBaseVersion(row), erased));
+                    }
+                }
+            }
+        }
+        return new Step(replacements, null);
+    }
+
+    /** Writes the base pages of {@code step} that no write has replaced meanwhile. Call it on the group's event loop. */
+    public void commitStep(Step step) {
+        WriteBatch batch = new WriteBatch();
+        for (Replacement replacement : step.replacements()) {
+            byte[] key = replacement.documentKey().toByteArray();
+            DocumentRow row = LogTables.decodeDocument(database.getValue(LogTables.ROWS, key));
+            if (Changes.getBaseVersion(row) == replacement.baseVersion()) {
+                batch.put(LogTables.TEXTS, key, replacement.basePage().toByteArray());
+            }
+        }
+        if (!batch.getMutations().isEmpty()) {
+            database.write(batch);
+        }
+    }
+}

@@ -1,0 +1,147 @@
+package com.worthwise.routing;
+
+import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.message.KeyRange;
+import com.worthwise.runtime.Clock;
+import com.worthwise.runtime.EventLoop;
+import com.worthwise.runtime.Futures;
+import com.worthwise.runtime.timing.RetryPolicy;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+
+/**
+ * Erases each target of a node once, those that appear later included. A target that fails is retried and delays no
+ * other. It runs on {@code loop}, and its getters are thread-safe.
+ */
+final class ErasurePass {
+    private final Clock clock;
+    private final EventLoop loop;
+    private final Supplier<List<ErasureTarget>> targetSource;
+    private final KeyRange range;
+    private final int maxRunningCount;
+    private final long startWallClockMillis;
+    private final Set<ErasureTarget> erasedTargets = ConcurrentHashMap.newKeySet();
+    private final Set<ErasureTarget> runningTargets = new HashSet<>();
+    private final Map<ErasureTarget, Failure> failures = new ConcurrentHashMap<>();
+    private List<ErasureTarget> knownTargets = List.of();
+    /** Counts the events after which the shared targets must be erased again. */
+    private long changeCount;
+
+    private boolean cancelled;
+
+    private record Failure(String reason, int count, long retryMillis) {}
+
+    ErasurePass(
+            Clock clock,
+            EventLoop loop,
+            Supplier<List<ErasureTarget>> targetSource,
+            KeyRange range,
+            int maxRunningCount) {
+        this.clock = clock;
+        this.loop = loop;
+        this.targetSource = targetSource;
+        this.range = range;
+        this.maxRunningCount = maxRunningCount;
+        startWallClockMillis = clock.getWallClockMillis();
+    }
+
+    long getStartWallClockMillis() {
+        return startWallClockMillis;
+    }
+
+    boolean coversAllKeys() {
+        return range.equals(KeyRanges.ALL_KEYS);
+    }
+
+    boolean isComplete() {
+        return targetSource.get().stream().noneMatch(this::needsErasure);
+    }
+
+    float getProgress() {
+        long remainingCount =
+                targetSource.get().stream().filter(this::needsErasure).count();
+        return 1 - (float) remainingCount / Math.max(1, remainingCount + erasedTargets.size());
+    }
+
+    /** Returns the last failure of a target that is not erased yet, or an empty string. */
+    String getWaitReason() {
+        for (ErasureTarget target : targetSource.get()) {
+            Failure failure = failures.get(target);
+            if (failure != null && needsErasure(target)) {
+                return "cannot erase " + target.getName() + ": " + failure.reason();
+            }
+        }
+        return "";
+    }
+
+    void cancelPass() {
+        cancelled = true;
+    }
+
+    /** Starts the erasures that are due. Call it periodically. */
+    void startErasures() {
+        List<ErasureTarget> targets = targetSource.get();
+        if (!targets.equals(knownTargets)) {
+            knownTargets = targets;
+            Set<ErasureTarget> current = new HashSet<>(targets);
+            erasedTargets.retainAll(current);
+            failures.keySet().retainAll(current);
+            invalidateSharedTargets();
+        }
+        targets.stream().filter(target -> !target.isShared()).forEach(this::startIfDue);
+        if (runningTargets.stream().allMatch(failures::containsKey)) {
+            targets.stream().filter(ErasureTarget::isShared).forEach(this::startIfDue);
+        }
+    }
+
+    private boolean needsErasure(ErasureTarget target) {
+        return !erasedTargets.contains(target) && target.mayHoldKeys(range);
+    }
+
+    private void startIfDue(ErasureTarget target) {
+        Failure previous = failures.get(target);
+        // Retries have slots of their own, because each can take a whole timeout.
+        long runningCount = runningTargets.stream()
+                .filter(running -> failures.containsKey(running) == (previous != null))
+                .count();
+        if (cancelled
+                || runningCount >= maxRunningCount
+                || !needsErasure(target)
+                || (previous != null && clock.getMonotonicMillis() < previous.retryMillis())
+                || !runningTargets.add(target)) {
+            return;
+        }
+        long changeCountAtStart = changeCount;
+        Futures.handleOnLoop(
+                target.eraseRemovedContent(),
+                loop,
+                _ -> {
+                    runningTargets.remove(target);
+                    failures.remove(target);
+                    if (!target.isShared()) {
+                        invalidateSharedTargets();
+                        erasedTargets.add(target);
+                    } else if (changeCount == changeCountAtStart) {
+                        erasedTargets.add(target);
+                    }
+                    startErasures();
+                },
+                failure -> {
+                    runningTargets.remove(target);
+                    int count = previous == null ? 1 : previous.count() + 1;
+                    long retryMillis = clock.getMonotonicMillis()
+                            + RetryPolicy.BACKGROUND.getDelay(count).toMillis();
+                    failures.put(target, new Failure(String.valueOf(failure.getMessage()), count, retryMillis));
+                    startErasures();
+                });
+    }
+
+    private void invalidateSharedTargets() {
+        changeCount++;
+        erasedTargets.removeIf(ErasureTarget::isShared);
+    }
+}

@@ -1,0 +1,24 @@
+package com.worthwise.routing;
+
+import com.worthwise.protocol.message.KeyRange;
+import java.util.concurrent.CompletableFuture;
+
+/** Files that a node erases together, such as those of one replica. Thread-safe. A pass erases equal targets once. */
+public interface ErasureTarget {
+    /** Returns a name for messages, such as "log partition 3". */
+    String getName();
+
+    /** Returns false only if the files hold no content of a key in {@code range}. */
+    boolean mayHoldKeys(KeyRange range);
+
+    /**
+     * Removes from the files what was deleted or replaced by any write that was acknowledged before this call. If that
+     * is not possible now, the result fails within a bounded time, and the caller tries again.
+     */
+    CompletableFuture<?> eraseRemovedContent();
+
+    /** Returns true for files that the other targets write to, so that they must be erased after those. */
+    default boolean isShared() {
+        return false;
+    }
+}

@@ -1,0 +1,197 @@
+package com.worthwise.routing;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.worthwise.protocol.ClusterSettings;
+import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.message.ErasureRecord;
+import com.worthwise.protocol.message.ErasureRequest;
+import com.worthwise.protocol.message.ErasureStatus;
+import com.worthwise.protocol.message.HeartbeatRequest;
+import com.worthwise.protocol.message.HeartbeatResponse;
+import com.worthwise.protocol.message.KeyRange;
+import com.worthwise.runtime.EventLoop;
+import com.worthwise.runtime.NodeEnvironment;
+import com.worthwise.runtime.disk.DiskException;
+import io.micrometer.core.instrument.Gauge;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Erases removed content from the files of a node: often enough for {@code erasure.max_delay}, which needs no
+ * controller, and whenever a heartbeat response requests it. Add it as the last participant, so that its status covers
+ * every replica of the same heartbeat.
+ */
+public final class NodeEraser implements ControllerLink.Participant {
+    private static final Logger LOGGER = LoggerFactory.getLogger(NodeEraser.class);
+    private static final String RECORD_PATH = "erasure";
+    private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
+    private static final long MIN_RESERVE_MILLIS = Duration.ofHours(1).toMillis();
+    private static final int PERIODIC_CONCURRENCY = 2;
+    private static final int REQUESTED_CONCURRENCY = 4;
+
+    private final NodeEnvironment environment;
+    private final Supplier<List<ErasureTarget>> targetSource;
+    private final EventLoop loop;
+    private final long maxDelayMillis;
+    private volatile ErasureRecord record;
+    private volatile @Nullable RequestedPass requested;
+    private @Nullable ErasurePass periodicPass;
+
+    private record RequestedPass(String operationId, ErasurePass pass) {}
+
+    /** {@code targetSource} returns the current targets in a stable order, on any thread. */
+    public NodeEraser(NodeEnvironment environment, Supplier<List<ErasureTarget>> targetSource) {
+        this.environment = environment;
+        this.targetSource = targetSource;
+        loop = environment.createEventLoop("erasure");
+        maxDelayMillis =
+                environment.getSettings().get(ClusterSettings.ERASURE_MAX_DELAY).toMillis();
+        record = ErasureRecord.newBuilder()
+                .setStartWallClockMillis(environment.getClock().getWallClockMillis())
+                .build();
+    }
+
+    /** Reads the record of the last pass, which blocks on the disk, and starts the timer. */
+    public void start() {
+        loadRecord();
+        Gauge.builder("worthwise.erasure.overdue.seconds", () -> Math.max(0, getAgeMillis() - maxDelayMillis) / 1000.0)
+                .description("Time by which the node's last complete erasure is older than erasure.max_delay")
+                .register(environment.getMeterRegistry());
+        loop.scheduleRepeatedly(CHECK_INTERVAL, () -> {
+            advanceRequestedPass();
+            advancePeriodicPass();
+        });
+    }
+
+    public void stop() {
+        loop.close();
+    }
+
+    @Override
+    public void addToHeartbeat(HeartbeatRequest.Builder heartbeat) {
+        ErasureStatus.Builder status = heartbeat.getErasureBuilder().setOperationId(record.getOperationId());
+        RequestedPass current = requested;
+        if (current != null) {
+            status.setConfirmed(current.operationId().equals(status.getOperationId())
+                            && current.pass().isComplete())
+                    .setWaitReason(current.pass().getWaitReason())
+                    .setProgress(current.pass().getProgress());
+        }
+    }
+
+    @Override
+    public void handleHeartbeatResponse(HeartbeatResponse response) {
+        if (response.hasErasure() || requested != null) {
+            loop.execute(() -> handleRequest(response.getErasure()));
+        }
+    }
+
+    /** Content that is removed just after one pass has started must be gone when the next one ends. */
+    static long computeIntervalMillis(long maxDelayMillis, long lastDurationMillis) {
+        long reserveMillis = Math.max(maxDelayMillis / 4, Math.min(maxDelayMillis / 2, MIN_RESERVE_MILLIS));
+        return Math.max(maxDelayMillis / 4, maxDelayMillis - Math.max(reserveMillis, 2 * lastDurationMillis));
+    }
+
+    private void handleRequest(ErasureRequest request) {
+        RequestedPass current = requested;
+        if (current != null) {
+            if (current.operationId().equals(request.getOperationId())) {
+                return;
+            }
+            current.pass().cancelPass();
+        }
+        requested = request.getOperationId().isEmpty()
+                ? null
+                : new RequestedPass(
+                        request.getOperationId(),
+                        createPass(Keys.getPrefixRange(request.getWorkspaceKey()), REQUESTED_CONCURRENCY));
+        advanceRequestedPass();
+    }
+
+    private void advanceRequestedPass() {
+        RequestedPass current = requested;
+        if (current != null) {
+            current.pass().startErasures();
+            if (!current.operationId().equals(record.getOperationId())
+                    && current.pass().isComplete()) {
+                recordCompletion(current.pass(), current.operationId());
+            }
+        }
+    }
+
+    private void advancePeriodicPass() {
+        ErasurePass pass = periodicPass;
+        if (pass == null) {
+            // After the wall clock was set back, the true age is unknown.
+            long ageMillis = getAgeMillis();
+            if (ageMillis >= computeIntervalMillis(maxDelayMillis, record.getDurationMillis())
+                    || ageMillis < -maxDelayMillis / 8) {
+                periodicPass = createPass(KeyRanges.ALL_KEYS, PERIODIC_CONCURRENCY);
+                periodicPass.startErasures();
+            }
+            return;
+        }
+        pass.startErasures();
+        if (pass.isComplete()) {
+            periodicPass = null;
+            recordCompletion(pass, record.getOperationId());
+        } else if (getElapsedMillis(pass) >= maxDelayMillis / 2
+                && !pass.getWaitReason().isEmpty()) {
+            // The other targets are due again.
+            LOGGER.warn("restarting an incomplete erasure: {}", pass.getWaitReason());
+            pass.cancelPass();
+            periodicPass = null;
+        }
+    }
+
+    private ErasurePass createPass(KeyRange range, int maxRunningCount) {
+        return new ErasurePass(environment.getClock(), loop, targetSource, range, maxRunningCount);
+    }
+
+    private long getAgeMillis() {
+        return environment.getClock().getWallClockMillis() - record.getStartWallClockMillis();
+    }
+
+    private long getElapsedMillis(ErasurePass pass) {
+        return Math.abs(environment.getClock().getWallClockMillis() - pass.getStartWallClockMillis());
+    }
+
+    private void recordCompletion(ErasurePass pass, String operationId) {
+        LOGGER.info(
+                "erased removed content: allKeys={} elapsedMillis={}", pass.coversAllKeys(), getElapsedMillis(pass));
+        ErasureRecord.Builder next = record.toBuilder().setOperationId(operationId);
+        if (pass.coversAllKeys()) {
+            next.setStartWallClockMillis(pass.getStartWallClockMillis()).setDurationMillis(getElapsedMillis(pass));
+        }
+        record = next.build();
+        saveRecord();
+    }
+
+    private void loadRecord() {
+        try {
+            Optional<byte[]> stored = environment.getDisk().readRecord(RECORD_PATH);
+            if (stored.isPresent()) {
+                record = ErasureRecord.parseFrom(stored.get());
+            } else {
+                saveRecord();
+            }
+        } catch (DiskException | InvalidProtocolBufferException e) {
+            LOGGER.warn("erasing now, because the record of the last erasure is unreadable: {}", e.getMessage());
+            record = ErasureRecord.getDefaultInstance();
+        }
+    }
+
+    private void saveRecord() {
+        try {
+            environment.getDisk().writeRecord(RECORD_PATH, record.toByteArray());
+        } catch (DiskException e) {
+            LOGGER.warn("cannot save the record of the last erasure: {}", e.getMessage());
+        }
+    }
+}

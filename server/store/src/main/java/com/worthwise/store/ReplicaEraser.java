@@ -1,0 +1,93 @@
+package com.worthwise.store;
+
+import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.ShardTables;
+import com.worthwise.protocol.message.GetPartitionResponse;
+import com.worthwise.protocol.message.KeyRange;
+import com.worthwise.protocol.message.ShardDescriptor;
+import com.worthwise.protocol.message.StoreReplicaStatus.State;
+import com.worthwise.routing.ErasureTarget;
+import com.worthwise.runtime.Futures;
+import com.worthwise.runtime.PendingResults;
+import com.worthwise.runtime.disk.DiskException;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/** Erases one store replica, once it has applied what its partition had committed: first the store, then the database. */
+final class ReplicaEraser implements ErasureTarget {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+    private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(30);
+    /** What remains of a retired replica's grace period. Its successors need one round trip for the last vectors. */
+    private static final Duration RETIREMENT_GRACE = Duration.ofSeconds(2);
+
+    private final StoreReplica replica;
+    private final PendingResults results = new PendingResults();
+
+    ReplicaEraser(StoreReplica replica) {
+        this.replica = replica;
+    }
+
+    static String formatName(ShardDescriptor shard) {
+        return ShardTables.formatRole(shard.getStore()) + " shard " + shard.getShardId();
+    }
+
+    @Override
+    public String getName() {
+        return formatName(replica.getShard());
+    }
+
+    @Override
+    public boolean mayHoldKeys(KeyRange range) {
+        return KeyRanges.isOverlapping(replica.getRange(), range);
+    }
+
+    @Override
+    public CompletableFuture<?> eraseRemovedContent() {
+        if (replica.getState() == State.RETIRED) {
+            replica.scheduleDeletion(RETIREMENT_GRACE);
+            return CompletableFuture.failedFuture(
+                    new RpcException(RpcStatus.UNAVAILABLE, "the retired replica is not deleted yet"));
+        }
+        if (!replica.hasCaughtUp()) {
+            return CompletableFuture.failedFuture(ReadScheduler.createUnavailableFailure(replica));
+        }
+        return results.trackResult(PartitionTracker.readPartition(replica.getRoute())
+                .thenCompose(this::waitUntilApplied)
+                .thenComposeAsync(this::eraseStore, replica.getLoop())
+                .thenCompose(_ -> replica.getDatabase().eraseObsoleteData())
+                .whenComplete((_, failure) -> {
+                    if (failure != null && Futures.unwrapFailure(failure) instanceof DiskException diskFailure) {
+                        replica.reportFailure(diskFailure);
+                    }
+                }));
+    }
+
+    /** Fails the running erasures, whose event loop has closed. */
+    void close() {
+        results.failAll(new RpcException(RpcStatus.UNAVAILABLE, "the replica is closed"));
+    }
+
+    private CompletableFuture<Boolean> waitUntilApplied(GetPartitionResponse leader) {
+        if (!KeyRanges.containsRange(leader.getPartition().getRange(), replica.getRange())) {
+            // The versions of the parent of a split say nothing about the child.
+            return CompletableFuture.completedFuture(false);
+        }
+        replica.skipLinger();
+        return Futures.pollCondition(
+                replica.getLoop(),
+                POLL_INTERVAL,
+                CATCH_UP_TIMEOUT,
+                () -> replica.getState() == State.RETIRED
+                        || replica.getFreshness().getVersion() >= leader.getAppliedVersion());
+    }
+
+    private CompletableFuture<Boolean> eraseStore(boolean applied) {
+        Store store = replica.getStore();
+        if (!applied || store == null || replica.getState() == State.RETIRED) {
+            throw ReadScheduler.createUnavailableFailure(replica);
+        }
+        return store.eraseRemovedContent().thenApply(_ -> true);
+    }
+}
