@@ -49,7 +49,7 @@ build_if_needed() {
     is_build_current && exit
     echo "Building Worthwise..." >&2
     rm -rf target/lib.new tools/cli/target/lib
-    mkdir target/lib.new
+    mkdir -p target/lib.new/tools
     touch target/lib.new/build-start
     if ! mvn -B -q -T 1C -pl tools/cli -am -Dmaven.test.skip=true package >target/build.log 2>&1 </dev/null; then
       tail -n 40 target/build.log >&2
@@ -57,6 +57,7 @@ build_if_needed() {
     fi
     # Running nodes keep the files that they have open, so the jars are replaced and never overwritten.
     cp tools/cli/target/lib/*.jar tools/cli/target/worthwise-cli-*.jar target/lib.new/
+    mv target/lib.new/worthwise-testkit-*.jar target/lib.new/tools/
     rm -rf target/lib
     mv target/lib.new target/lib
   ) 9>"$root/target/build.lock"

@@ -17,8 +17,14 @@
     </dependency>
     <dependency>
       <groupId>com.worthwise</groupId>
+      <artifactId>worthwise-launcher</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.worthwise</groupId>
       <artifactId>worthwise-testkit</artifactId>
       <version>${project.version}</version>
+      <scope>runtime</scope>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>

@@ -40,7 +40,7 @@ class ArchitectureTest {
             Map.entry("launcher", List.of("client", "runtime")),
             Map.entry("testkit", List.of("launcher", "embedder", "protocol")),
             Map.entry("benchmarks", List.of("testkit")),
-            Map.entry("cli", List.of("node", "testkit")));
+            Map.entry("cli", List.of("node", "launcher")));
 
     private static final String[] SIMULATED_PACKAGES = Stream.of(
                     "routing", "consensus", "log", "control", "store", "vector", "index", "gateway")

@@ -20,10 +20,9 @@ import com.worthwise.cli.transfer.ExportCommand;
 import com.worthwise.cli.transfer.ImportCommand;
 import com.worthwise.client.WorthwiseException;
 import com.worthwise.launcher.LaunchException;
+import com.worthwise.launcher.ToolCommand;
 import com.worthwise.runtime.network.Addresses;
 import com.worthwise.runtime.settings.Setting;
-import com.worthwise.testkit.bench.BenchCommand;
-import com.worthwise.testkit.scenario.ScenarioCommand;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -32,6 +31,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -59,10 +59,8 @@ public final class WorthwiseMain {
             OperationCommand.Drain.class,
             OperationCommand.Compact.class,
             KeyCommand.class,
-            BenchCommand.class,
             CertificatesCommand.class,
-            RecoverCommand.class,
-            ScenarioCommand.class);
+            RecoverCommand.class);
 
     @Option(
             names = {"-h", "--help"},
@@ -108,12 +106,14 @@ public final class WorthwiseMain {
 
     /** Registers only the named command, if there is one, because inspecting all of them slows every start. */
     private static CommandLine createCommandLine(String[] arguments) {
-        List<Class<?>> named = COMMANDS.stream()
+        List<Class<?>> commands = Stream.concat(COMMANDS.stream(), ToolCommand.listTypes().stream())
+                .toList();
+        List<Class<?>> named = commands.stream()
                 .filter(type -> arguments.length > 0
                         && type.getAnnotation(Command.class).name().equals(arguments[0]))
                 .toList();
         CommandLine commandLine = new CommandLine(new WorthwiseMain());
-        (named.isEmpty() ? COMMANDS : named).forEach(commandLine::addSubcommand);
+        (named.isEmpty() ? commands : named).forEach(commandLine::addSubcommand);
         return commandLine;
     }
 

@@ -7,6 +7,7 @@ import java.io.File;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -50,10 +51,16 @@ final class ProcessCommands {
         return directory.resolve(layout.settings().getOrDefault(SECRET_FILE_KEY, "cluster.secret"));
     }
 
-    /** Returns this JVM's class path with absolute entries. */
+    /** Returns this JVM's class path with absolute entries, and without the test tools. */
     static String resolveClassPath() {
+        List<Path> toolPaths = ToolCommand.listTypes().stream()
+                .map(type -> type.getProtectionDomain().getCodeSource().getLocation())
+                .map(location -> Path.of(URI.create(location.toString())))
+                .toList();
         return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
-                .map(entry -> Path.of(entry).toAbsolutePath().toString())
+                .map(entry -> Path.of(entry).toAbsolutePath().normalize())
+                .filter(path -> !toolPaths.contains(path))
+                .map(Path::toString)
                 .collect(Collectors.joining(File.pathSeparator));
     }
 

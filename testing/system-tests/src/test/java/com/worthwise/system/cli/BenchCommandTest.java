@@ -4,12 +4,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.worthwise.client.Json;
+import com.worthwise.launcher.ClusterSpec;
+import com.worthwise.launcher.TemporaryCluster;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(600)
 final class BenchCommandTest {
+    @Test
+    void nodesRunWithoutTheTestTools() throws IOException {
+        try (TemporaryCluster temporary = TemporaryCluster.startCluster(ClusterSpec.parseNodes("all=1"))) {
+            long pid =
+                    temporary.getCluster().readClusterFile().nodes().getFirst().pid();
+            assertThat(System.getProperty("java.class.path")).contains("testkit");
+            assertThat(Files.readString(Path.of("/proc/" + pid + "/cmdline")))
+                    .contains("rocksdbjni")
+                    .doesNotContain("testkit");
+        }
+    }
+
     @Test
     void reportsTheMessagesAndDiskWorkOfAnEdit() throws IOException {
         CommandResult result = CommandResult.runCommand(

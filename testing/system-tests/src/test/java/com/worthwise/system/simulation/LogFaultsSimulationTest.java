@@ -3,11 +3,11 @@ package com.worthwise.system.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.worthwise.client.model.ClusterStatus;
+import com.worthwise.testkit.check.Violations;
 import com.worthwise.testkit.fault.ClusterOperator;
 import com.worthwise.testkit.fault.FaultKind;
 import com.worthwise.testkit.fault.RandomFaults;
 import com.worthwise.testkit.history.CheckedTraffic;
-import com.worthwise.testkit.history.Violations;
 import com.worthwise.testkit.scenario.CheckedLoad;
 import java.time.Duration;
 import java.util.List;

@@ -3,9 +3,9 @@ package com.worthwise.system.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.worthwise.simulator.SimulatedDisk;
+import com.worthwise.testkit.check.Violations;
 import com.worthwise.testkit.fault.ClusterOperator;
 import com.worthwise.testkit.history.CheckedTraffic;
-import com.worthwise.testkit.history.Violations;
 import com.worthwise.testkit.scenario.CheckedLoad;
 import java.time.Duration;
 import java.util.List;

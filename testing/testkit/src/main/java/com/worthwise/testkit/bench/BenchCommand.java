@@ -9,6 +9,7 @@ import com.worthwise.launcher.ClusterFile;
 import com.worthwise.launcher.ClusterSpec;
 import com.worthwise.launcher.LocalCluster;
 import com.worthwise.launcher.TemporaryCluster;
+import com.worthwise.launcher.ToolCommand;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.TimeSlices;
 import com.worthwise.testkit.bench.Benchmark.FaultSchedule;
@@ -22,7 +23,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -43,7 +43,7 @@ import picocli.CommandLine.Spec;
             "Without --data-dir or --url, it starts a temporary cluster. Exit code: 0 if every run passes, 3 if the"
                     + " only failed rule is a duration below 5 minutes, otherwise 1."
         })
-public final class BenchCommand implements Callable<Integer> {
+public final class BenchCommand implements ToolCommand {
     /** The fewest processes with which the log, the stores and the gateway fail separately. */
     private static final String FAULT_NODES = "log=3,text+metadata=2,vector=2,gateway=2";
 
@@ -169,12 +169,12 @@ public final class BenchCommand implements Callable<Integer> {
         List<List<String>> nodeRoles = localCluster.readClusterFile().nodes().stream()
                 .map(ClusterFile.Node::roles)
                 .toList();
-        return new FaultInjector(localCluster, parseFaults(nodeRoles, plans), this::printProgress);
+        return new PeriodicFaults(localCluster, parseFaults(nodeRoles, plans), this::printProgress);
     }
 
     private List<NodeFault> parseFaults(List<List<String>> nodeRoles, List<RunPlan> plans) {
         List<NodeFault> faults = NodeFault.parseFaults(faultNames, nodeRoles);
-        plans.forEach(plan -> FaultInjector.requireDuration(plan, faults.size()));
+        plans.forEach(plan -> PeriodicFaults.requireDuration(plan, faults.size()));
         return faults;
     }
 

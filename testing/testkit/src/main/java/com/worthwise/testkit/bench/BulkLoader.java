@@ -1,5 +1,6 @@
 package com.worthwise.testkit.bench;
 
+import com.worthwise.testkit.load.BulkWrites;
 import com.worthwise.testkit.workload.Corpus;
 import com.worthwise.testkit.workload.Edit;
 import com.worthwise.testkit.workload.Page;
@@ -35,7 +36,6 @@ final class BulkLoader {
     private static final int MAX_BATCH_BYTES = 4 << 20;
     private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(10);
     private static final Duration STALL_TIMEOUT = Duration.ofMinutes(5);
-    private static final long MAX_RETRY_DELAY_MILLIS = 1000;
 
     private final SystemUnderTest system;
     private final Corpus corpus;
@@ -120,7 +120,7 @@ final class BulkLoader {
     }
 
     /** Returns the number of blocks that this thread loaded. */
-    private int loadBlocks() throws InterruptedException {
+    private int loadBlocks() {
         int loadedCount = 0;
         for (int index; (index = nextBlockIndex.getAndIncrement()) < blocks.length; loadedCount++) {
             int first = blocks[index] * blockPageCount;
@@ -131,7 +131,7 @@ final class BulkLoader {
                 batch.add(Workload.createLoad(corpus.createPage(pageIndex)));
                 batchBytes += Objects.requireNonNull(batch.getLast().text()).length;
                 if (batchBytes >= MAX_BATCH_BYTES || pageIndex == end - 1) {
-                    sendUntilAcked(batch);
+                    BulkWrites.sendUntilAcknowledged(batch, this::sendBatch);
                     textBytes.add(batchBytes);
                     batch = new ArrayList<>();
                     batchBytes = 0;
@@ -141,29 +141,22 @@ final class BulkLoader {
         return loadedCount;
     }
 
-    private void sendUntilAcked(List<Edit> batch) throws InterruptedException {
-        List<Edit> remaining = batch;
-        for (long delayMillis = 50; ; delayMillis = Math.min(2 * delayMillis, MAX_RETRY_DELAY_MILLIS)) {
-            List<WriteOutcome> outcomes = system.loadPages(remaining);
-            List<Edit> failed = new ArrayList<>();
-            for (int i = 0; i < remaining.size(); i++) {
-                if (outcomes.get(i) instanceof WriteOutcome.Acked) {
-                    pageCount.increment();
-                    chunkCount.add(remaining.get(i).getChunkCount());
-                    lastAckNanos = System.nanoTime();
-                } else if (System.nanoTime() - lastAckNanos > STALL_TIMEOUT.toNanos()) {
-                    throw new BenchmarkException(
-                            "the bulk load got no ack for " + STALL_TIMEOUT.toSeconds() + " s: " + outcomes.get(i));
-                } else {
-                    failed.add(remaining.get(i));
-                }
+    /** Returns the edits that were not acknowledged. */
+    private List<Edit> sendBatch(List<Edit> edits) {
+        List<WriteOutcome> outcomes = system.loadPages(edits);
+        List<Edit> failed = new ArrayList<>();
+        for (int i = 0; i < edits.size(); i++) {
+            if (outcomes.get(i) instanceof WriteOutcome.Acked) {
+                pageCount.increment();
+                chunkCount.add(edits.get(i).getChunkCount());
+                lastAckNanos = System.nanoTime();
+            } else if (System.nanoTime() - lastAckNanos > STALL_TIMEOUT.toNanos()) {
+                throw new BenchmarkException(
+                        "the bulk load got no ack for " + STALL_TIMEOUT.toSeconds() + " s: " + outcomes.get(i));
+            } else {
+                failed.add(edits.get(i));
             }
-            if (failed.isEmpty()) {
-                return;
-            }
-            resentPageCount.add(failed.size());
-            remaining = failed;
-            Thread.sleep(delayMillis);
         }
+        return failed;
     }
 }

@@ -1,9 +1,10 @@
 package com.worthwise.testkit.bench;
 
+import com.worthwise.testkit.check.Promise;
+import com.worthwise.testkit.check.Violation;
 import com.worthwise.testkit.workload.Edit;
 import com.worthwise.testkit.workload.Search;
 import com.worthwise.testkit.workload.SearchResult;
-import com.worthwise.testkit.workload.Violation;
 import com.worthwise.testkit.workload.Workload;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -70,7 +71,7 @@ final class FreshnessProbe {
                 return searchForChunk(true);
             }
             recorder.recordViolation(new Violation(
-                    Violation.Kind.FRESHNESS,
+                    Promise.FRESHNESS_IS_TRUTHFUL,
                     "an exact search in workspaceId=" + search.getWorkspaceId() + " lacks the new chunk of documentId="
                             + edit.page().getId().getDocumentId() + " version=" + version + " despite "
                             + result.freshness()));

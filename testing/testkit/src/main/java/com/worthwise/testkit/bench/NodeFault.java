@@ -1,6 +1,7 @@
 package com.worthwise.testkit.bench;
 
 import com.worthwise.launcher.ClusterSpec;
+import com.worthwise.testkit.fault.FaultKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -8,13 +9,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** A pause or a kill of one node that has {@code role}. */
-public record NodeFault(Action action, String role) {
+public record NodeFault(FaultKind action, String role) {
     private static final Pattern SYNTAX = Pattern.compile("(pause|kill):([a-z]+)");
-
-    public enum Action {
-        PAUSE,
-        KILL
-    }
 
     /** Parses {@code ACTION:ROLE}, or {@code all} for both actions on each distinct element of {@code nodeRoles}. */
     static List<NodeFault> parseFaults(List<String> names, List<List<String>> nodeRoles) {
@@ -26,11 +22,12 @@ public record NodeFault(Action action, String role) {
                         .filter(role -> nodeRoles.stream()
                                 .anyMatch(roles -> roles.getFirst().equals(role)))
                         .forEach(role -> {
-                            faults.add(new NodeFault(Action.PAUSE, role));
-                            faults.add(new NodeFault(Action.KILL, role));
+                            faults.add(new NodeFault(FaultKind.PAUSE, role));
+                            faults.add(new NodeFault(FaultKind.KILL, role));
                         });
             } else if (matcher.matches() && ClusterSpec.parseRoles("all").contains(matcher.group(2))) {
-                faults.add(new NodeFault(Action.valueOf(matcher.group(1).toUpperCase(Locale.ROOT)), matcher.group(2)));
+                faults.add(
+                        new NodeFault(FaultKind.valueOf(matcher.group(1).toUpperCase(Locale.ROOT)), matcher.group(2)));
             } else {
                 throw new IllegalArgumentException(
                         "--faults=" + name + " must be all, pause:ROLE or kill:ROLE, such as kill:log");

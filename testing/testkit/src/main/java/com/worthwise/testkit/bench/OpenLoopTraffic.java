@@ -1,6 +1,7 @@
 package com.worthwise.testkit.bench;
 
 import com.worthwise.runtime.Futures;
+import com.worthwise.testkit.load.ArrivalSchedule;
 import com.worthwise.testkit.workload.Corpus;
 import com.worthwise.testkit.workload.Edit;
 import com.worthwise.testkit.workload.EditKind;
@@ -96,33 +97,35 @@ final class OpenLoopTraffic implements AutoCloseable {
     }
 
     private void scheduleRequests(double rate, RandomGenerator random, long maxSendDelayNanos) {
-        double editShare = plan.editsPerSecond() / (plan.editsPerSecond() + plan.searchesPerSecond());
-        long scheduledNanos = startNanos;
-        while ((scheduledNanos += (long) Math.min(1e17, random.nextExponential() * 1e9 / rate)) < endNanos && !closed) {
-            long delayNanos;
-            while ((delayNanos = System.nanoTime() - scheduledNanos) < 0) {
-                LockSupport.parkNanos(Math.max(-delayNanos, MIN_SLEEP_NANOS));
+        ArrivalSchedule schedule = new ArrivalSchedule(rate, startNanos, random);
+        while (schedule.getNextNanos() < endNanos && !closed) {
+            long remainingNanos = schedule.getNextNanos() - System.nanoTime();
+            if (remainingNanos > 0) {
+                LockSupport.parkNanos(Math.max(remainingNanos, MIN_SLEEP_NANOS));
             }
-            int window = (int) Math.floorDiv(scheduledNanos - measurementStartNanos, WINDOW_NANOS);
-            if (window >= 0) {
-                recorder.recordLatency(RunRecorder.SEND_DELAY, delayNanos);
-            }
-            // The rate rises over the first half of the warm-up, while the JIT compilers of both sides do most of their
-            // work.
-            if (window < 0
-                    && random.nextDouble() * (measurementStartNanos - startNanos)
-                            > 2.0 * (scheduledNanos - startNanos)) {
-                continue;
-            }
-            boolean isEdit = random.nextDouble() < editShare;
-            if (delayNanos <= maxSendDelayNanos) {
-                pending.trackFuture(
-                        isEdit ? sendEdit(scheduledNanos, window, random) : sendSearch(scheduledNanos, window, random));
-            } else if (isEdit) {
-                recordWrite(window, delayNanos, "generator_overloaded");
-            } else {
-                recordFailedSearch(window, "generator_overloaded");
-            }
+            schedule.sendDueRequests(
+                    Math.min(System.nanoTime(), endNanos - 1),
+                    scheduledNanos -> sendRequest(scheduledNanos, random, maxSendDelayNanos));
+        }
+    }
+
+    private void sendRequest(long scheduledNanos, RandomGenerator random, long maxSendDelayNanos) {
+        long delayNanos = System.nanoTime() - scheduledNanos;
+        int window = (int) Math.floorDiv(scheduledNanos - measurementStartNanos, WINDOW_NANOS);
+        if (window >= 0) {
+            recorder.recordLatency(RunRecorder.SEND_DELAY, delayNanos);
+        } else if (random.nextDouble() * (measurementStartNanos - startNanos) > 2.0 * (scheduledNanos - startNanos)) {
+            // The rate rises over the first half of the warm-up, while the JIT compilers do most of their work.
+            return;
+        }
+        boolean isEdit = random.nextDouble(plan.editsPerSecond() + plan.searchesPerSecond()) < plan.editsPerSecond();
+        if (delayNanos <= maxSendDelayNanos) {
+            pending.trackFuture(
+                    isEdit ? sendEdit(scheduledNanos, window, random) : sendSearch(scheduledNanos, window, random));
+        } else if (isEdit) {
+            recordWrite(window, delayNanos, "generator_overloaded");
+        } else {
+            recordFailedSearch(window, "generator_overloaded");
         }
     }
 

@@ -1,6 +1,6 @@
 package com.worthwise.testkit.bench;
 
-import com.worthwise.testkit.workload.Violation;
+import com.worthwise.testkit.check.Violation;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -83,9 +83,9 @@ final class RunRecorder {
     }
 
     synchronized void recordViolation(Violation violation) {
-        addToCounter(VIOLATION_PREFIX + formatName(violation.kind()), 1);
+        addToCounter(VIOLATION_PREFIX + violation.promise().getShortName(), 1);
         if (violationExamples.size() < MAX_VIOLATION_EXAMPLES) {
-            violationExamples.add(formatName(violation.kind()) + ": " + violation.detail());
+            violationExamples.add(violation.promise().getShortName() + ": " + violation.detail());
         }
     }
 

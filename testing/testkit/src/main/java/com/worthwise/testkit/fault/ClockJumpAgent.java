@@ -2,6 +2,7 @@ package com.worthwise.testkit.fault;
 
 import com.worthwise.runtime.SystemClock;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassTransform;
@@ -14,9 +15,11 @@ import java.nio.file.StandardCopyOption;
 import java.security.ProtectionDomain;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.jar.Attributes;
+import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
 import org.jspecify.annotations.Nullable;
@@ -39,8 +42,14 @@ public final class ClockJumpAgent {
         manifest.getMainAttributes().put(Attributes.Name.MANIFEST_VERSION, "1.0");
         manifest.getMainAttributes().putValue("Premain-Class", ClockJumpAgent.class.getName());
         Path jar = directory.resolve("clock-agent.jar");
-        try {
-            new JarOutputStream(Files.newOutputStream(jar), manifest).close();
+        try (JarOutputStream output = new JarOutputStream(Files.newOutputStream(jar), manifest)) {
+            for (Class<?> type : ClockJumpAgent.class.getNestMembers()) {
+                String name = type.getName().replace('.', '/') + ".class";
+                output.putNextEntry(new JarEntry(name));
+                try (InputStream input = Objects.requireNonNull(type.getResourceAsStream("/" + name))) {
+                    input.transferTo(output);
+                }
+            }
         } catch (IOException e) {
             throw new UncheckedIOException("cannot write " + jar, e);
         }

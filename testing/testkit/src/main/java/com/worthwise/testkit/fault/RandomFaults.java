@@ -99,15 +99,12 @@ public final class RandomFaults {
         String node = chooseNode();
         eventLog.accept(kind + " " + node);
         return switch (kind) {
-            case KILL, EMPTY_DISK, OLD_DISK -> killNode(kind, node);
+            case EMPTY_DISK, OLD_DISK -> replaceDisk(kind, node);
             case KILL_ALL -> {
                 listNodes().forEach(cluster::killNode);
                 yield () -> listNodes().forEach(cluster::startNode);
             }
-            case PAUSE -> {
-                cluster.pauseNode(node);
-                yield () -> cluster.resumeNode(node);
-            }
+            case KILL, PAUSE -> cluster.beginOutage(kind, node);
             case PARTITION, ONE_WAY_PARTITION -> partitionNode(node, kind == FaultKind.ONE_WAY_PARTITION);
             case MESSAGE_FAULTS -> {
                 cluster.setMessageFaults(true);
@@ -142,7 +139,7 @@ public final class RandomFaults {
         };
     }
 
-    private Runnable killNode(FaultKind kind, String node) {
+    private Runnable replaceDisk(FaultKind kind, String node) {
         cluster.killNode(node);
         if (kind == FaultKind.EMPTY_DISK) {
             cluster.emptyDisk(node);

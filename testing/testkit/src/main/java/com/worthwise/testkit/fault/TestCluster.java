@@ -41,6 +41,16 @@ public interface TestCluster {
 
     void resumeNode(String name);
 
+    /** Pauses a node for {@link FaultKind#PAUSE} and otherwise kills it. Returns the action that ends the outage. */
+    default Runnable beginOutage(FaultKind kind, String name) {
+        if (kind == FaultKind.PAUSE) {
+            pauseNode(name);
+            return () -> resumeNode(name);
+        }
+        killNode(name);
+        return () -> startNode(name);
+    }
+
     /** Empties the data directory of a node that is down. */
     void emptyDisk(String name);
 

@@ -3,6 +3,7 @@ package com.worthwise.testkit.history;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.worthwise.client.model.Document;
 import com.worthwise.client.model.SearchResponse;
+import com.worthwise.testkit.check.Promise;
 import com.worthwise.testkit.history.ApiConnection.Reply;
 import com.worthwise.testkit.history.HistoryChecker.ReadStart;
 import java.util.ArrayList;

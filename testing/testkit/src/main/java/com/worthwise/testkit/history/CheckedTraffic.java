@@ -3,6 +3,7 @@ package com.worthwise.testkit.history;
 import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.Futures;
+import com.worthwise.testkit.load.ArrivalSchedule;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -20,9 +21,6 @@ public final class CheckedTraffic {
     private static final Duration TICK_INTERVAL = Duration.ofMillis(5);
     private static final Duration REOPEN_DELAY = Duration.ofMillis(300);
     private static final int MAX_IN_FLIGHT_COUNT = 4000;
-
-    /** Requests started in one task. Responses wait behind that task, and their wait would count as the cluster's latency. */
-    private static final int MAX_BURST_COUNT = 32;
 
     private static final int HOT_PAGE_COUNT = 4;
     private static final int MAX_PARAGRAPH_COUNT = 60;
@@ -79,10 +77,9 @@ public final class CheckedTraffic {
     public void start() {
         running = true;
         generation++;
-        long startNanos = clock.getMonotonicNanos();
-        runAtRate(generation, startNanos, 0, shape.writesPerSecond, this::sendWrite);
-        runAtRate(generation, startNanos, 0, shape.searchesPerSecond, () -> sendSearch(chooseDocument()));
-        runAtRate(generation, startNanos, 0, shape.searchesPerSecond / 2, () -> client.readDocument(chooseDocument()));
+        startArrivals(shape.writesPerSecond, this::sendWrite);
+        startArrivals(shape.searchesPerSecond, () -> sendSearch(chooseDocument()));
+        startArrivals(shape.searchesPerSecond / 2, () -> client.readDocument(chooseDocument()));
     }
 
     public void stop() {
@@ -103,23 +100,26 @@ public final class CheckedTraffic {
                 workspace.addDocument(), IntStream.range(0, paragraphCount).toArray(), chooseAccess(), 0);
     }
 
-    private void runAtRate(
-            int runGeneration,
-            long startNanos,
-            long startedCount,
-            double rate,
-            Supplier<CompletableFuture<?>> operation) {
-        if (runGeneration != generation || rate == 0) {
+    private void startArrivals(double rate, Supplier<CompletableFuture<?>> operation) {
+        if (rate > 0) {
+            sendDueRequests(generation, new ArrivalSchedule(rate, clock.getMonotonicNanos(), random), operation);
+        }
+    }
+
+    private void sendDueRequests(
+            int runGeneration, ArrivalSchedule schedule, Supplier<CompletableFuture<?>> operation) {
+        if (runGeneration != generation) {
             return;
         }
-        long dueCount = (long) ((clock.getMonotonicNanos() - startNanos) * 1e-9 * rate);
-        long endCount = Math.min(dueCount, startedCount + MAX_BURST_COUNT);
-        for (long count = startedCount; count < endCount && inFlightCount < MAX_IN_FLIGHT_COUNT; count++) {
-            trackOperation(operation.get());
-        }
+        long nowNanos = clock.getMonotonicNanos();
+        schedule.sendDueRequests(nowNanos, _ -> {
+            if (inFlightCount < MAX_IN_FLIGHT_COUNT) {
+                trackOperation(operation.get());
+            }
+        });
         loop.schedule(
-                endCount < dueCount ? Duration.ZERO : TICK_INTERVAL,
-                () -> runAtRate(runGeneration, startNanos, endCount, rate, operation));
+                schedule.getNextNanos() <= nowNanos ? Duration.ZERO : TICK_INTERVAL,
+                () -> sendDueRequests(runGeneration, schedule, operation));
     }
 
     private void trackOperation(CompletableFuture<?> operation) {

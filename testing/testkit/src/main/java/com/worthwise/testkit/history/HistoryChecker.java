@@ -2,6 +2,8 @@ package com.worthwise.testkit.history;
 
 import com.worthwise.client.model.Document;
 import com.worthwise.runtime.Clock;
+import com.worthwise.testkit.check.Promise;
+import com.worthwise.testkit.check.Violations;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -5,30 +5,24 @@ import com.worthwise.client.model.SearchResponse;
 import com.worthwise.client.model.SearchResponse.Hit;
 import com.worthwise.embedder.fake.FakeEmbedding;
 import com.worthwise.protocol.ChunkHash;
+import com.worthwise.testkit.check.Promise;
+import com.worthwise.testkit.check.SearchRules;
 import com.worthwise.testkit.history.HistoryChecker.Origin;
 import com.worthwise.testkit.history.HistoryChecker.ReadStart;
 import com.worthwise.testkit.workload.BruteForceSearch;
 import java.nio.charset.StandardCharsets;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /** The checks of one search response. */
 final class SearchCheck {
-    private static final double SCORE_TOLERANCE = 0.01;
 
     private final HistoryChecker checker;
     private final Probe probe;
     private final ReadStart start;
     private final SearchResponse response;
     private final WorkspaceHistory workspace;
-    private final Set<ChunkId> foundChunks = new HashSet<>();
-    private final Map<String, Long> versionsByDocumentId = new HashMap<>();
-
-    private record ChunkId(String documentId, long hash) {}
+    private final SearchRules rules;
 
     SearchCheck(HistoryChecker checker, Probe probe, ReadStart start, SearchResponse response) {
         this.checker = checker;
@@ -36,6 +30,7 @@ final class SearchCheck {
         this.start = start;
         this.response = response;
         workspace = probe.document().workspace;
+        rules = new SearchRules(probe.topK(), this::report);
     }
 
     void runChecks(int dimensions) {
@@ -49,10 +44,7 @@ final class SearchCheck {
 
     private void checkHit(Hit hit) {
         ChunkHash hash = hashText(hit.text());
-        if (!foundChunks.add(new ChunkId(hit.documentId(), hash.high()))
-                || versionsByDocumentId.computeIfAbsent(hit.documentId(), _ -> hit.version()) != hit.version()) {
-            report(Promise.NO_DUPLICATE_HIT, hit.documentId() + " appears twice, at version " + hit.version());
-        }
+        rules.checkHit(hit.documentId(), hit.version(), hash.high(), hit.score());
         if (hit.documentId().startsWith(HistoryChecker.UNTRACKED_ID_PREFIX)) {
             return;
         }
@@ -88,28 +80,22 @@ final class SearchCheck {
 
     private void checkScores(int dimensions) {
         float[] query = FakeEmbedding.embedText(probe.query(), dimensions);
-        double previousScore = Double.POSITIVE_INFINITY;
         for (Hit hit : response.hits()) {
             double cosine = BruteForceSearch.computeDotProduct(query, FakeEmbedding.embedText(hit.text(), dimensions));
-            if (hit.score() > previousScore || Math.abs(hit.score() - cosine) > SCORE_TOLERANCE) {
-                report(
-                        Promise.SCORES_ARE_CORRECT,
-                        "score " + hit.score() + " after " + previousScore + " for cosine " + cosine);
-            }
-            previousScore = hit.score();
+            rules.checkScore(hit.score(), cosine);
         }
     }
 
     private void checkFreshness() {
         Freshness freshness = response.freshness();
-        long highestHitVersion =
-                response.hits().stream().mapToLong(Hit::version).max().orElse(0);
+        rules.checkFreshness(
+                freshness.committedVersion(),
+                freshness.searchableVersion(),
+                freshness.lagMs(),
+                start.observedVersion());
         long minLagMillis = TimeUnit.NANOSECONDS.toMillis(
                 workspace.getAckAgeNanos(freshness.searchableVersion(), freshness.committedVersion(), start.nanos()));
-        if (freshness.committedVersion() < Math.max(start.observedVersion(), highestHitVersion)
-                || freshness.searchableVersion() > freshness.committedVersion()
-                || (!response.partial() && freshness.searchableVersion() < probe.minVersion())
-                || (freshness.lagMs() == 0) != (freshness.searchableVersion() == freshness.committedVersion())
+        if ((!response.partial() && freshness.searchableVersion() < probe.minVersion())
                 || freshness.lagMs() < minLagMillis) {
             report(
                     Promise.FRESHNESS_IS_TRUTHFUL,
@@ -121,10 +107,7 @@ final class SearchCheck {
     /** A full response must hold the probed chunk, and a short one every chunk, of each settled, searchable document. */
     private void checkCompleteness() {
         boolean full = response.hits().size() >= probe.topK();
-        if (response.hits().size() > probe.topK()) {
-            report(Promise.RESPONSE_FOLLOWS_API, response.hits().size() + " hits for top_k " + probe.topK());
-        }
-        if (full && (!probe.exact() || response.hits().getLast().score() > 1 - 2 * SCORE_TOLERANCE)) {
+        if (full && (!probe.exact() || response.hits().getLast().score() > 1 - 2 * SearchRules.SCORE_TOLERANCE)) {
             return;
         }
         long probedHash = hashText(probe.query()).high();
@@ -139,7 +122,8 @@ final class SearchCheck {
             }
             for (int chunkIndex = 0; chunkIndex < put.content.getChunkCount(); chunkIndex++) {
                 long hash = put.content.getChunkHash(chunkIndex);
-                if ((!full || hash == probedHash) && !foundChunks.contains(new ChunkId(document.getId(), hash))) {
+                if ((!full || hash == probedHash)
+                        && !rules.getChunkIds(document.getId()).contains(hash)) {
                     report(
                             Promise.SEARCH_IS_COMPLETE,
                             "chunk " + chunkIndex + " of " + settled + " is missing from "

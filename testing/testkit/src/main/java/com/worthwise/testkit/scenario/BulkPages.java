@@ -3,13 +3,13 @@ package com.worthwise.testkit.scenario;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.Chunker;
+import com.worthwise.testkit.check.Promise;
 import com.worthwise.testkit.history.ApiConnection;
 import com.worthwise.testkit.history.ApiConnection.Reply;
 import com.worthwise.testkit.history.HistoryChecker;
-import com.worthwise.testkit.history.Promise;
+import com.worthwise.testkit.load.BulkWrites;
 import com.worthwise.testkit.workload.TextGenerator;
 import java.nio.charset.StandardCharsets;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -34,7 +34,6 @@ final class BulkPages {
 
     private static final int BATCH_SIZE = 200;
     private static final int GROUP_COUNT = 4;
-    private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
     private final ScenarioRun run;
     private final String workspaceId;
@@ -143,7 +142,7 @@ final class BulkPages {
                             for (int first = nextNumber.getAndAdd(BATCH_SIZE);
                                     first < end;
                                     first = nextNumber.getAndAdd(BATCH_SIZE)) {
-                                sendBatch(
+                                writeBatch(
                                         connection,
                                         IntStream.range(first, Math.min(end, first + BATCH_SIZE))
                                                 .mapToObj(number -> {
@@ -161,28 +160,28 @@ final class BulkPages {
                 .toArray(CompletableFuture<?>[]::new));
     }
 
-    private void sendBatch(ApiConnection connection, List<Map<String, Object>> operations) {
-        List<Map<String, Object>> remaining = operations;
-        while (!remaining.isEmpty()) {
-            Map<String, Object> body = Map.of("operations", remaining);
-            Reply reply = run.cluster.runOnLoop(
-                    connection.getLoop(), () -> connection.sendRequest("POST", "/v1/batch", body));
-            JsonNode results = reply.parseTree().path("results");
-            List<Map<String, Object>> failed = new ArrayList<>();
-            for (int index = 0; index < remaining.size(); index++) {
-                int status = reply.status() == 200
-                        ? results.path(index).path("status").asInt()
-                        : reply.status();
-                if (status >= 400 && status < 429) {
-                    run.violations.addViolation(Promise.RESPONSE_FOLLOWS_API, "a bulk write got status " + status);
-                } else if (status != 200) {
-                    failed.add(remaining.get(index));
-                }
+    private void writeBatch(ApiConnection connection, List<Map<String, Object>> operations) {
+        BulkWrites.sendUntilAcknowledged(operations, remaining -> sendBatch(connection, remaining));
+    }
+
+    /** Returns the operations that must be sent again. */
+    private List<Map<String, Object>> sendBatch(ApiConnection connection, List<Map<String, Object>> remaining) {
+        Map<String, Object> body = Map.of("operations", remaining);
+        Reply reply =
+                run.cluster.runOnLoop(connection.getLoop(), () -> connection.sendRequest("POST", "/v1/batch", body));
+        JsonNode results = reply.parseTree().path("results");
+        List<Map<String, Object>> failed = new ArrayList<>();
+        for (int index = 0; index < remaining.size(); index++) {
+            int status =
+                    reply.status() == 200 ? results.path(index).path("status").asInt() : reply.status();
+            if (status >= 400 && status < 429) {
+                run.violations.addViolation(Promise.RESPONSE_FOLLOWS_API, "a bulk write got status " + status);
+            } else if (status != 200) {
+                failed.add(remaining.get(index));
             }
-            run.bulkOperationCount.add(remaining.size());
-            refusedCount.add(failed.size());
-            remaining = failed;
-            run.cluster.waitFor(failed.isEmpty() ? Duration.ZERO : RETRY_DELAY);
         }
+        run.bulkOperationCount.add(remaining.size());
+        refusedCount.add(failed.size());
+        return failed;
     }
 }

@@ -2,9 +2,9 @@ package com.worthwise.testkit.scenario;
 
 import com.worthwise.client.model.ClusterStatus;
 import com.worthwise.client.model.SearchResponse;
+import com.worthwise.testkit.check.Promise;
 import com.worthwise.testkit.fault.ClusterOperator;
 import com.worthwise.testkit.history.ApiConnection.Reply;
-import com.worthwise.testkit.history.Promise;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;

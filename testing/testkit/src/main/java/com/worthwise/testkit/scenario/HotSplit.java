@@ -2,8 +2,8 @@ package com.worthwise.testkit.scenario;
 
 import com.worthwise.client.model.Operation;
 import com.worthwise.client.model.SearchResponse;
+import com.worthwise.testkit.check.Promise;
 import com.worthwise.testkit.fault.ClusterOperator;
-import com.worthwise.testkit.history.Promise;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

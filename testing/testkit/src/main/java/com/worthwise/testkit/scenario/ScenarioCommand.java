@@ -2,18 +2,18 @@ package com.worthwise.testkit.scenario;
 
 import com.worthwise.client.Json;
 import com.worthwise.launcher.LaunchException;
+import com.worthwise.launcher.ToolCommand;
 import com.worthwise.testkit.bench.ClusterAccess;
 import com.worthwise.testkit.bench.ClusterOptions;
+import com.worthwise.testkit.check.Promise;
+import com.worthwise.testkit.check.Violations;
 import com.worthwise.testkit.fault.ClusterOperator.WaitTimeoutException;
 import com.worthwise.testkit.fault.ProcessCluster;
-import com.worthwise.testkit.history.Promise;
-import com.worthwise.testkit.history.Violations;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -23,7 +23,7 @@ import picocli.CommandLine.Spec;
 
 /** {@code worthwise scenario}. */
 @Command(name = "scenario", description = "Run a failure scenario under checked load. Exits with 1 on any violation.")
-public final class ScenarioCommand implements Callable<Integer> {
+public final class ScenarioCommand implements ToolCommand {
     private static final Map<String, Scenario> SCENARIOS = new TreeMap<>(Map.of(
             "delete-during-backlog", new DeleteDuringBacklog(),
             "pause-and-replay", new PauseAndReplay(),
@@ -62,7 +62,8 @@ public final class ScenarioCommand implements Callable<Integer> {
         if (!(scale > 0 && scale <= 10)) {
             throw new IllegalArgumentException("--scale is " + scale + ": expected a number above 0 and at most 10");
         }
-        Violations violations = new Violations();
+        Violations violations =
+                new Violations(description -> command.commandLine().getErr().println("violation: " + description));
         try (ProcessCluster cluster = new ProcessCluster(violations, clusterOptions.getDimensions())) {
             ClusterAccess access = clusterOptions.findRunningCluster();
             if (access == null) {

@@ -2,13 +2,13 @@ package com.worthwise.testkit.scenario;
 
 import com.worthwise.client.model.ClusterStatus;
 import com.worthwise.client.model.Operation;
+import com.worthwise.testkit.check.Promise;
+import com.worthwise.testkit.check.Violations;
 import com.worthwise.testkit.fault.ClusterOperator;
 import com.worthwise.testkit.fault.ProcessCluster;
 import com.worthwise.testkit.history.ApiConnection;
 import com.worthwise.testkit.history.ApiConnection.Reply;
 import com.worthwise.testkit.history.CheckedTraffic;
-import com.worthwise.testkit.history.Promise;
-import com.worthwise.testkit.history.Violations;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;

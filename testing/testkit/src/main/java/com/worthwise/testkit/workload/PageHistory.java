@@ -1,7 +1,7 @@
 package com.worthwise.testkit.workload;
 
+import com.worthwise.testkit.check.Promise;
 import com.worthwise.testkit.workload.SearchResult.Hit;
-import com.worthwise.testkit.workload.Violation.Kind;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -100,20 +100,21 @@ final class PageHistory {
     }
 
     /** Records the outcome of the write in flight, and drops revisions that were replaced before {@code expiryNanos}. */
-    synchronized @Nullable Kind completeWrite(Edit edit, WriteOutcome outcome, long nowNanos, long expiryNanos) {
+    synchronized @Nullable Promise completeWrite(Edit edit, WriteOutcome outcome, long nowNanos, long expiryNanos) {
         pendingPage = null;
         while (revisions.size() > 1 && revisions.get(1).knownNanos < expiryNanos) {
             revisions.removeFirst();
         }
         long latestVersion = getLatest().version;
         return switch (outcome) {
-            case WriteOutcome.Acked(long version) when wasPendingSeen -> version == latestVersion ? null : Kind.VERSION;
+            case WriteOutcome.Acked(long version)
+            when wasPendingSeen -> version == latestVersion ? null : Promise.VERSIONS_NEVER_GO_BACKWARDS;
             case WriteOutcome.Acked(long version) -> {
                 revisions.add(new Revision(edit.page(), isPendingLive, version, nowNanos));
-                yield version > latestVersion ? null : Kind.VERSION;
+                yield version > latestVersion ? null : Promise.VERSIONS_NEVER_GO_BACKWARDS;
             }
-            case WriteOutcome.Refused _ -> wasPendingSeen ? Kind.VERSION : null;
-            case WriteOutcome.NotFound _ -> Kind.LOST_WRITE;
+            case WriteOutcome.Refused _ -> wasPendingSeen ? Promise.REFUSED_WRITE_HAS_NO_EFFECT : null;
+            case WriteOutcome.NotFound _ -> Promise.ACKED_WRITE_SURVIVES;
             case WriteOutcome.Unknown _ -> {
                 if (!wasPendingSeen) {
                     addUncertainPage(edit.page());
@@ -124,7 +125,7 @@ final class PageHistory {
     }
 
     /** Returns what is wrong with {@code hit} of page {@code id}, or null. */
-    synchronized @Nullable Kind checkHit(Search search, PageId id, Hit hit, long nowNanos) {
+    synchronized @Nullable Promise checkHit(Search search, PageId id, Hit hit, long nowNanos) {
         int floorIndex = revisions.size() - 1;
         while (floorIndex > 0 && revisions.get(floorIndex).knownNanos >= search.startNanos) {
             floorIndex--;
@@ -135,7 +136,7 @@ final class PageHistory {
                 // The client was suspended for so long that the revisions at the search's start have expired.
                 return null;
             }
-            return floor.isLive && floor.page.getId().equals(id) ? Kind.STALE : Kind.DELETED;
+            return floor.isLive && floor.page.getId().equals(id) ? Promise.NO_STALE_HIT : Promise.NO_DELETED_HIT;
         }
         int index = revisions.size() - 1;
         while (revisions.get(index).version > hit.version()) {
@@ -143,7 +144,7 @@ final class PageHistory {
         }
         Revision revision = revisions.get(index);
         if (revision.version == hit.version()) {
-            return revision.isLive ? checkContent(revision.page, search, id, hit) : Kind.DELETED;
+            return revision.isLive ? checkContent(revision.page, search, id, hit) : Promise.NO_DELETED_HIT;
         }
         if (isUncertain()) {
             return checkUncertainHit(search, id, hit);
@@ -154,9 +155,9 @@ final class PageHistory {
         if (index < revisions.size() - 1 || pendingPage == null || !isPendingLive || wasPendingSeen) {
             return revision.isLive && revision.version == LOADED
                     ? checkContent(revision.page, search, id, hit)
-                    : Kind.CONTENT;
+                    : Promise.CONTENT_MATCHES_VERSION;
         }
-        Kind violation = checkContent(pendingPage, search, id, hit);
+        Promise violation = checkContent(pendingPage, search, id, hit);
         if (violation == null) {
             wasPendingSeen = true;
             revisions.add(new Revision(pendingPage, true, hit.version(), nowNanos));
@@ -164,17 +165,17 @@ final class PageHistory {
         return violation;
     }
 
-    static @Nullable Kind checkContent(Page page, Search search, PageId id, Hit hit) {
+    static @Nullable Promise checkContent(Page page, Search search, PageId id, Hit hit) {
         if (!page.getId().equals(id)
                 || !page.getTitle().equals(hit.title())
                 || !page.containsText(hit.startByte(), hit.text())) {
-            return Kind.CONTENT;
+            return Promise.CONTENT_MATCHES_VERSION;
         }
-        return page.isReadableBy(search.users) ? null : Kind.PERMISSION;
+        return page.isReadableBy(search.users) ? null : Promise.HIT_IS_PERMITTED;
     }
 
     /** A late PATCH combines its header with the text of another write, so each part is matched separately. */
-    private @Nullable Kind checkUncertainHit(Search search, PageId id, Hit hit) {
+    private @Nullable Promise checkUncertainHit(Search search, PageId id, Hit hit) {
         List<Page> candidates = new ArrayList<>(uncertainPages);
         revisions.forEach(revision -> candidates.add(revision.page));
         if (pendingPage != null) {
@@ -182,13 +183,13 @@ final class PageHistory {
         }
         candidates.removeIf(page -> !page.getId().equals(id));
         if (candidates.stream().noneMatch(page -> page.containsText(hit.startByte(), hit.text()))) {
-            return Kind.CONTENT;
+            return Promise.CONTENT_MATCHES_VERSION;
         }
         candidates.removeIf(page -> !page.getTitle().equals(hit.title()));
         if (candidates.isEmpty()) {
-            return Kind.CONTENT;
+            return Promise.CONTENT_MATCHES_VERSION;
         }
-        return candidates.getFirst().isReadableBy(search.users) ? null : Kind.PERMISSION;
+        return candidates.getFirst().isReadableBy(search.users) ? null : Promise.HIT_IS_PERMITTED;
     }
 
     private void addUncertainPage(Page page) {

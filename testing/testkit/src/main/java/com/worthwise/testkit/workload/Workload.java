@@ -3,7 +3,8 @@ package com.worthwise.testkit.workload;
 import com.worthwise.protocol.ChunkHash;
 import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.Chunker;
-import com.worthwise.testkit.workload.Violation.Kind;
+import com.worthwise.testkit.check.Promise;
+import com.worthwise.testkit.check.Violation;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -93,7 +94,7 @@ public final class Workload {
     public void completeEdit(Edit edit, WriteOutcome outcome) {
         PageId id = edit.page().getId();
         long nowNanos = pages.getClock().getMonotonicNanos();
-        Kind violation = pages.openHistory(id.workspace(), id.slot())
+        Promise violation = pages.openHistory(id.workspace(), id.slot())
                 .completeWrite(edit, outcome, nowNanos, nowNanos - retentionNanos);
         if (outcome instanceof WriteOutcome.Acked(long version)) {
             int newCount = edit.kind() == EditKind.DELETE ? 0 : edit.getChunkCount();

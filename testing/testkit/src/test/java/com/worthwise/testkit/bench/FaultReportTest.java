@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import static org.assertj.core.api.Assertions.tuple;
 
 import com.worthwise.launcher.ClusterSpec;
-import com.worthwise.testkit.bench.NodeFault.Action;
 import com.worthwise.testkit.bench.RunMeasurements.ServerUsage;
+import com.worthwise.testkit.fault.FaultKind;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -50,7 +50,7 @@ final class FaultReportTest {
                 .isThrownBy(() -> NodeFault.parseFaults(List.of("kill:all"), nodeRoles))
                 .withMessageContaining("--faults=kill:all");
         assertThatIllegalArgumentException()
-                .isThrownBy(() -> FaultInjector.requireDuration(plan, 3))
+                .isThrownBy(() -> PeriodicFaults.requireDuration(plan, 3))
                 .withMessageContaining("at least 36s");
     }
 
@@ -64,7 +64,7 @@ final class FaultReportTest {
     private static InjectedFault createFault(String role, long startOffsetMillis, long readyOffsetMillis) {
         long startMillis = START_MILLIS + startOffsetMillis;
         return new InjectedFault(
-                new NodeFault(Action.KILL, role),
+                new NodeFault(FaultKind.KILL, role),
                 role + "-1",
                 startMillis,
                 startMillis + 8000,

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.worthwise.runtime.SystemClock;
 import com.worthwise.testkit.bench.InMemorySystem.Defect;
+import com.worthwise.testkit.check.Violation;
 import com.worthwise.testkit.workload.BruteForceSearch;
 import com.worthwise.testkit.workload.BruteForceSearch.Recall;
 import com.worthwise.testkit.workload.BruteForceSearch.Sample;
@@ -15,7 +16,6 @@ import com.worthwise.testkit.workload.Search;
 import com.worthwise.testkit.workload.SearchResult;
 import com.worthwise.testkit.workload.SizeClass;
 import com.worthwise.testkit.workload.TrafficShape;
-import com.worthwise.testkit.workload.Violation;
 import com.worthwise.testkit.workload.Worker;
 import com.worthwise.testkit.workload.Workload;
 import com.worthwise.testkit.workload.WriteOutcome;
@@ -71,10 +71,12 @@ class ResponseChecksTest {
         "REUSES_VERSIONS,VERSION",
         "LOSES_CREATIONS,LOST_WRITE"
     })
-    void reportsDefect(Defect defect, Violation.Kind expectedKind) {
+    void reportsDefect(Defect defect, String expectedName) {
         runTraffic(defect, 0);
 
-        assertThat(violations).extracting(Violation::kind).contains(expectedKind);
+        assertThat(violations)
+                .extracting(violation -> violation.promise().getShortName())
+                .anyMatch(expectedName::equalsIgnoreCase);
     }
 
     @Test

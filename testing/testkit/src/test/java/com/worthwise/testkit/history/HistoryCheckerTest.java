@@ -8,6 +8,8 @@ import com.worthwise.client.model.SearchResponse;
 import com.worthwise.client.model.SearchResponse.Hit;
 import com.worthwise.protocol.ChunkHash;
 import com.worthwise.runtime.Clock;
+import com.worthwise.testkit.check.Promise;
+import com.worthwise.testkit.check.Violations;
 import com.worthwise.testkit.history.HistoryChecker.ReadStart;
 import java.util.List;
 import java.util.Map;

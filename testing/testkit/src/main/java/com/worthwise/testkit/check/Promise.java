@@ -1,4 +1,6 @@
-package com.worthwise.testkit.history;
+package com.worthwise.testkit.check;
+
+import java.util.Locale;
 
 /** The named checks. */
 public enum Promise {
@@ -22,7 +24,11 @@ public enum Promise {
     CONTENT_MATCHES_VERSION,
     /** The readers and attributes of a hit's version admit the search. */
     HIT_IS_PERMITTED,
-    /** Hits are in descending order of a score that is within 0.01 of the cosine similarity. */
+    /** Hits are in descending order of score. */
+    HITS_ARE_ORDERED,
+    /** A response has at most top_k hits. */
+    HITS_ARE_LIMITED,
+    /** A score is within 0.01 of the cosine similarity. */
     SCORES_ARE_CORRECT,
     /** Unless it is partial, a response omits no matching chunk at or below its searchable version. */
     SEARCH_IS_COMPLETE,
@@ -33,5 +39,23 @@ public enum Promise {
     /** Every status and body is one that the API allows for the request. */
     RESPONSE_FOLLOWS_API,
     /** A requirement of one scenario, such as that deleted work is never embedded. */
-    SCENARIO_REQUIREMENT
+    SCENARIO_REQUIREMENT;
+
+    /** Returns the name under which the benchmark reports a violation. */
+    public String getShortName() {
+        return switch (this) {
+            case ACKED_WRITE_SURVIVES -> "lost_write";
+            case REFUSED_WRITE_HAS_NO_EFFECT, VERSIONS_NEVER_GO_BACKWARDS -> "version";
+            case NO_DELETED_HIT -> "deleted";
+            case NO_STALE_HIT -> "stale";
+            case NO_DUPLICATE_HIT -> "duplicate";
+            case CONTENT_MATCHES_VERSION -> "content";
+            case HIT_IS_PERMITTED -> "permission";
+            case HITS_ARE_ORDERED -> "order";
+            case SCORES_ARE_CORRECT -> "score";
+            case HITS_ARE_LIMITED, SEARCH_IS_COMPLETE -> "hit_count";
+            case FRESHNESS_IS_TRUTHFUL -> "freshness";
+            default -> name().toLowerCase(Locale.ROOT);
+        };
+    }
 }

@@ -4,6 +4,9 @@ import com.worthwise.client.WorthwiseClient;
 import com.worthwise.client.model.ClusterStatus;
 import com.worthwise.launcher.ClusterFile;
 import com.worthwise.launcher.LocalCluster;
+import com.worthwise.testkit.check.Violations;
+import com.worthwise.testkit.fault.FaultKind;
+import com.worthwise.testkit.fault.ProcessCluster;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -11,8 +14,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Injects faults into a local cluster, one at a time, at equal intervals. */
-final class FaultInjector implements Benchmark.FaultSchedule {
+/** The schedule of {@code --faults}: one outage at a time, at equal intervals. */
+final class PeriodicFaults implements Benchmark.FaultSchedule {
     private static final Duration OUTAGE = Duration.ofSeconds(8);
     private static final Duration MIN_INTERVAL = Duration.ofSeconds(12);
     private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(3);
@@ -21,7 +24,7 @@ final class FaultInjector implements Benchmark.FaultSchedule {
     private final List<NodeFault> faults;
     private final Consumer<String> progress;
 
-    FaultInjector(LocalCluster cluster, List<NodeFault> faults, Consumer<String> progress) {
+    PeriodicFaults(LocalCluster cluster, List<NodeFault> faults, Consumer<String> progress) {
         this.cluster = cluster;
         this.faults = faults;
         this.progress = progress;
@@ -39,15 +42,21 @@ final class FaultInjector implements Benchmark.FaultSchedule {
     @Override
     public List<InjectedFault> injectFaults(Instant start, Duration duration) throws InterruptedException {
         List<InjectedFault> injected = new ArrayList<>();
-        try (WorthwiseClient client = cluster.createClient()) {
+        Violations exits = new Violations();
+        try (WorthwiseClient client = cluster.createClient();
+                ProcessCluster processes = new ProcessCluster(exits, BenchmarkSetup.REFERENCE_DIMENSIONS)) {
+            processes.attachCluster(ClusterAccess.fromClusterFile(cluster.readClusterFile()), cluster);
             for (NodeFault fault : faults) {
                 Instant due = start.plus(duration.multipliedBy(injected.size()).dividedBy(faults.size()));
                 Thread.sleep(Duration.between(Instant.now(), due));
                 waitUntilHealthy();
                 String nodeName = chooseNode(fault.role(), client.getAdmin().getClusterStatus(null));
                 Thread.sleep(FaultReport.LEAD_MILLIS);
-                injected.add(injectFault(fault, nodeName));
+                injected.add(injectFault(processes, fault, nodeName));
             }
+        }
+        if (exits.getTotalCount() > 0) {
+            throw new BenchmarkException(exits.getExamples().getFirst());
         }
         return injected;
     }
@@ -63,24 +72,17 @@ final class FaultInjector implements Benchmark.FaultSchedule {
                 .orElseThrow(() -> new BenchmarkException("no node has the role " + role));
     }
 
-    private InjectedFault injectFault(NodeFault fault, String nodeName) throws InterruptedException {
-        boolean isPause = fault.action() == NodeFault.Action.PAUSE;
+    private InjectedFault injectFault(ProcessCluster processes, NodeFault fault, String nodeName)
+            throws InterruptedException {
+        boolean isPause = fault.action() == FaultKind.PAUSE;
         progress.accept((isPause ? "Pausing " : "Killing ") + nodeName + " at " + Instant.now());
         long startMillis = System.currentTimeMillis();
-        if (isPause) {
-            cluster.pauseNode(nodeName);
-        } else {
-            cluster.killNode(nodeName);
-        }
+        Runnable endOutage = processes.beginOutage(fault.action(), nodeName);
         long endMillis = startMillis + OUTAGE.toMillis();
         try {
             Thread.sleep(Math.max(0, endMillis - System.currentTimeMillis()));
         } finally {
-            if (isPause) {
-                cluster.resumeNode(nodeName);
-            } else {
-                cluster.startNode(nodeName);
-            }
+            endOutage.run();
         }
         if (!cluster.waitUntilReady(nodeName, RECOVERY_TIMEOUT)) {
             throw new BenchmarkException(
