@@ -13,7 +13,8 @@ interface Entry {
   result?: BatchResult;
 }
 
-export function classifyWrite(conditions: { if_version?: number; source_version?: number }): Effect {
+export function classifyWrite(conditions: { op?: string; if_version?: number; source_version?: number }): Effect {
+  if (conditions.op === "restore") return "write";
   return conditions.if_version === undefined && conditions.source_version === undefined ? "write" : "idempotent_write";
 }
 

@@ -5,11 +5,13 @@ import type {
   BatchResult,
   Document,
   DocumentEntry,
+  DocumentRecord,
   PatchFields,
   PutFields,
   SearchRequest,
   SearchResponse,
   Workspace,
+  WorkspaceEntry,
   WriteCondition,
   WriteOperation,
   WriteResult,
@@ -66,18 +68,18 @@ export class WorthwiseClient {
   }
 
   /** Yields every document, fetching `pageSize` (1 to 1,000) at a time. */
-  async *listDocuments(workspaceId: string, pageSize = 1000): AsyncGenerator<DocumentEntry> {
-    let cursor: string | null = null;
-    do {
-      const path = `${formatWorkspacePath(workspaceId)}/documents?limit=${pageSize}`;
-      const page: { documents: DocumentEntry[]; next_cursor: string | null } = await this.#gateways.sendRequest({
-        method: "GET",
-        path: cursor === null ? path : `${path}&cursor=${encodeURIComponent(cursor)}`,
-        effect: "read",
-      });
-      yield* page.documents;
-      cursor = page.next_cursor;
-    } while (cursor !== null);
+  listDocuments(workspaceId: string, pageSize = 1000): AsyncGenerator<DocumentEntry> {
+    return this.#listEntries(`${formatWorkspacePath(workspaceId)}/documents`, "documents", pageSize);
+  }
+
+  /** Yields every whole document and tombstone. A `restore` operation of `writeBatch` takes them. */
+  listRecords(workspaceId: string, limit = 1000): AsyncGenerator<DocumentRecord> {
+    return this.#listEntries(`${formatWorkspacePath(workspaceId)}/records`, "records", limit);
+  }
+
+  /** Yields every workspace of the key, deleted ones too. */
+  listWorkspaces(limit = 1000): AsyncGenerator<WorkspaceEntry> {
+    return this.#listEntries("/v1/workspaces", "workspaces", limit);
   }
 
   /** Returns undefined if the workspace was never written. Rejects with status 410 if it is deleted. */
@@ -135,6 +137,19 @@ export class WorthwiseClient {
         if (deletedVersion === sentVersion) throw error;
       }
     }
+  }
+
+  async *#listEntries<T, F extends string>(path: string, fieldName: F, limit: number): AsyncGenerator<T> {
+    let cursor: string | null = null;
+    do {
+      const listing: Record<F, T[]> & { next_cursor: string | null } = await this.#gateways.sendRequest({
+        method: "GET",
+        path: `${path}?limit=${limit}${cursor === null ? "" : `&cursor=${encodeURIComponent(cursor)}`}`,
+        effect: "read",
+      });
+      yield* listing[fieldName];
+      cursor = listing.next_cursor;
+    } while (cursor !== null);
   }
 
   async #readIfPresent<T>(path: string): Promise<T | undefined> {

@@ -20,7 +20,27 @@ export interface WriteCondition {
 }
 
 export type WriteOperation = { workspace_id: string; document_id: string } & WriteCondition &
-  (({ op: "put" } & PutFields) | ({ op: "patch" } & PatchFields) | { op: "delete"; source_version?: number });
+  (
+    | ({ op: "put" } & PutFields)
+    | ({ op: "patch" } & PatchFields)
+    | { op: "delete"; source_version?: number }
+    | ({ op: "restore"; overwrite?: boolean; if_version?: never } & DocumentRecord)
+  );
+
+/** All that a backup holds of a document, or with `deleted` of a tombstone. */
+export interface DocumentRecord extends Partial<PutFields> {
+  document_id: string;
+  deleted?: boolean;
+  /** Opaque values that order later writes field by field. */
+  field_sources?: Record<string, string>;
+}
+
+export interface WorkspaceEntry {
+  workspace_id: string;
+  state: "live" | "deleted";
+  document_count: number;
+  chunk_count: number;
+}
 
 export interface WriteResult {
   version: number;
@@ -35,7 +55,7 @@ export interface Problem {
 }
 
 /** `"version" in result` distinguishes an acknowledged operation from a failed one. */
-export type BatchResult = { status: 200; version: number } | Problem;
+export type BatchResult = { status: 200; version: number; unchanged?: true } | Problem;
 
 export interface DocumentEntry {
   document_id: string;

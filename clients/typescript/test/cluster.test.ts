@@ -65,6 +65,24 @@ test("writes several batches, lists and verifies them, and reopens the deleted w
   assert.equal((await client.getWorkspace(workspaceId))?.document_count, 0);
 });
 
+test("orders a patch, copies the records of a workspace and lists the copy", async () => {
+  const [workspaceId, copyId] = [randomUUID(), randomUUID()];
+  await client.putDocument(workspaceId, "a", { text: "one", source_version: 1 });
+  await client.patchDocument(workspaceId, "a", { readers: ["hr"], source_version: 3 });
+  await client.deleteDocument(workspaceId, "b", { source_version: 2 });
+  for await (const record of client.listRecords(workspaceId, 1)) {
+    await client.writeBatch([{ op: "restore", workspace_id: copyId, ...record }]);
+  }
+
+  await client.putDocument(copyId, "a", { text: "two", readers: ["*"], source_version: 2 });
+  const document = await client.getDocument(copyId, "a");
+  assert.deepEqual([document?.text, document?.readers], ["two", ["hr"]]);
+  await assert.rejects(client.putDocument(copyId, "b", { text: "", source_version: 1 }), /409 stale_source_version/);
+  const entries = [];
+  for await (const entry of client.listWorkspaces(1)) if (entry.workspace_id === copyId) entries.push(entry);
+  assert.deepEqual(entries, [{ workspace_id: copyId, state: "live", document_count: 1, chunk_count: 1 }]);
+});
+
 test("creates, lists and revokes a key", async () => {
   const { key_id: keyId } = await client.admin.createKey({ name: "test", scopes: ["read"] });
   await client.admin.revokeKey(keyId);

@@ -1,7 +1,9 @@
 package com.worthwise.client;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.worthwise.client.ApiRequest.Effect;
 import com.worthwise.client.model.BatchResult;
+import com.worthwise.client.model.DocumentRecord;
 import com.worthwise.client.model.Problem;
 import com.worthwise.client.model.WriteOperation;
 import java.io.ByteArrayOutputStream;
@@ -11,22 +13,30 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Divides operations into batch requests, sends those in order, and resends the operations for which that is safe. */
 final class BatchWriter {
     private static final int MAX_OPERATION_COUNT = 1000;
     private static final int MAX_BATCH_BYTES = 4 << 20;
+    private static final int MIN_BATCH_BYTES = 64 << 10;
 
     record BatchResponse(List<BatchResult> results) {}
 
+    record RestoreOperation(
+            String op, boolean overwrite, @JsonUnwrapped DocumentRecord record) {}
+
     private static final class Entry {
-        final WriteOperation operation;
+        final String workspaceId;
+        final String documentId;
         final byte[] json;
+        final boolean idempotent;
         boolean mayHaveApplied;
 
         @Nullable
@@ -36,41 +46,74 @@ final class BatchWriter {
         BatchResult result;
 
         Entry(WriteOperation operation) {
-            this.operation = operation;
+            workspaceId = operation.workspaceId();
+            documentId = operation.documentId();
             json = Json.encodeValue(operation);
+            idempotent = operation.isIdempotent();
+        }
+
+        Entry(DocumentRecord record, boolean overwrite) {
+            workspaceId = Objects.requireNonNull(record.workspaceId(), "workspaceId of a record");
+            documentId = record.documentId();
+            json = Json.encodeValue(new RestoreOperation("restore", overwrite, record));
+            idempotent = false;
         }
     }
 
     private final GatewayPool gateways;
+    /** Falls when a proxy refuses a request as too large. */
+    private final AtomicLong maxBatchBytes = new AtomicLong(MAX_BATCH_BYTES);
 
     BatchWriter(GatewayPool gateways) {
         this.gateways = gateways;
     }
 
     List<BatchResult> writeOperations(List<WriteOperation> operations) {
-        List<BatchResult> results = new ArrayList<>(operations.size());
+        return writeEntries(operations.stream().map(Entry::new).iterator());
+    }
+
+    List<BatchResult> restoreRecords(List<DocumentRecord> records, boolean overwrite) {
+        return writeEntries(
+                records.stream().map(record -> new Entry(record, overwrite)).iterator());
+    }
+
+    private List<BatchResult> writeEntries(Iterator<Entry> entries) {
+        List<BatchResult> results = new ArrayList<>();
         List<Entry> batch = new ArrayList<>();
         long batchBytes = 0;
-        for (WriteOperation operation : operations) {
-            Entry entry = new Entry(operation);
-            if (batch.size() == MAX_OPERATION_COUNT || batchBytes + entry.json.length > MAX_BATCH_BYTES) {
-                results.addAll(sendWithRetries(batch));
+        while (entries.hasNext()) {
+            Entry entry = entries.next();
+            if (batch.size() == MAX_OPERATION_COUNT || batchBytes + entry.json.length > maxBatchBytes.get()) {
+                results.addAll(sendBatch(batch));
                 batch.clear();
                 batchBytes = 0;
             }
             batch.add(entry);
             batchBytes += entry.json.length;
         }
-        results.addAll(sendWithRetries(batch));
+        results.addAll(sendBatch(batch));
         return results;
     }
 
-    private List<BatchResult> sendWithRetries(List<Entry> batch) {
-        Backoff backoff = gateways.createBackoff();
+    private List<BatchResult> sendBatch(List<Entry> batch) {
         addDeletionConditions(batch);
+        sendWithRetries(batch);
+        return batch.stream().map(entry -> Objects.requireNonNull(entry.result)).toList();
+    }
+
+    private void sendWithRetries(List<Entry> batch) {
+        Backoff backoff = gateways.createBackoff();
         List<Entry> pending = batch;
         while (!pending.isEmpty()) {
             GatewayPool.Attempt<BatchResponse> attempt = gateways.sendOnce(buildRequest(pending), BatchResponse.class);
+            if (attempt.problem() != null && attempt.problem().status() == 413 && pending.size() > 1) {
+                long refusedBytes =
+                        pending.stream().mapToLong(entry -> entry.json.length).sum();
+                maxBatchBytes.accumulateAndGet(Math.max(MIN_BATCH_BYTES, refusedBytes / 2), Math::min);
+                sendWithRetries(pending.subList(0, pending.size() / 2));
+                sendWithRetries(pending.subList(pending.size() / 2, pending.size()));
+                break;
+            }
             pending = recordResults(pending, extractResults(attempt, pending.size()));
             if (correctDeletionConditions(pending)) {
                 continue;
@@ -81,18 +124,17 @@ final class BatchWriter {
                 break;
             }
         }
-        return batch.stream().map(entry -> Objects.requireNonNull(entry.result)).toList();
     }
 
     /** All operations of a workspace get the same condition, so that its refusal cannot reorder them. */
     private void addDeletionConditions(List<Entry> batch) {
         Map<String, Long> versions = new HashMap<>();
         for (Entry entry : batch) {
-            if (entry.operation.isIdempotent()) {
-                versions.computeIfAbsent(entry.operation.workspaceId(), gateways.getDeletedVersions()::getVersion);
+            if (entry.idempotent) {
+                versions.computeIfAbsent(entry.workspaceId, gateways.getDeletedVersions()::getVersion);
             }
         }
-        batch.forEach(entry -> entry.ifDeletedVersion = versions.get(entry.operation.workspaceId()));
+        batch.forEach(entry -> entry.ifDeletedVersion = versions.get(entry.workspaceId));
     }
 
     /** Returns true if a condition changed. That of an entry with an unknown outcome never does. */
@@ -102,7 +144,7 @@ final class BatchWriter {
             if (entry.ifDeletedVersion != null && entry.result != null) {
                 long sentVersion = entry.ifDeletedVersion;
                 entry.ifDeletedVersion = gateways.getDeletedVersions()
-                        .correctVersion(entry.operation.workspaceId(), sentVersion, entry.result.toProblem());
+                        .correctVersion(entry.workspaceId, sentVersion, entry.result.toProblem());
                 corrected |= entry.ifDeletedVersion != sentVersion;
             }
         }
@@ -127,7 +169,7 @@ final class BatchWriter {
         for (int index = entries.size() - 1; index >= 0; index--) {
             Entry entry = entries.get(index);
             BatchResult result = results.get(index);
-            List<String> document = List.of(entry.operation.workspaceId(), entry.operation.documentId());
+            List<String> document = List.of(entry.workspaceId, entry.documentId);
             if (result.isAcknowledged()) {
                 entry.result = result;
                 finishedDocuments.add(document);
@@ -137,7 +179,7 @@ final class BatchWriter {
             entry.result =
                     entry.mayHaveApplied ? BatchResult.ofProblem(GatewayPool.describeFailedResend(problem)) : result;
             entry.mayHaveApplied |= problem.isOutcomeUnknown();
-            Effect effect = entry.operation.isIdempotent() ? Effect.IDEMPOTENT_WRITE : Effect.WRITE;
+            Effect effect = entry.idempotent ? Effect.IDEMPOTENT_WRITE : Effect.WRITE;
             boolean outdated = !entry.mayHaveApplied && problem.code().equals(DeletedVersions.WORKSPACE_REOPENED);
             if ((outdated || GatewayPool.isRetrySafe(problem, effect)) && !finishedDocuments.contains(document)) {
                 resends.add(entry);

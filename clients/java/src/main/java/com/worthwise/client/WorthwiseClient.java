@@ -5,10 +5,13 @@ import static com.worthwise.client.ApiRequest.encodeComponent;
 import com.worthwise.client.model.BatchResult;
 import com.worthwise.client.model.Document;
 import com.worthwise.client.model.DocumentPage;
+import com.worthwise.client.model.DocumentRecord;
 import com.worthwise.client.model.DocumentWrite;
+import com.worthwise.client.model.RecordListing;
 import com.worthwise.client.model.SearchRequest;
 import com.worthwise.client.model.SearchResponse;
 import com.worthwise.client.model.Workspace;
+import com.worthwise.client.model.WorkspaceListing;
 import com.worthwise.client.model.WriteOperation;
 import com.worthwise.client.model.WriteResult;
 import java.net.http.HttpClient;
@@ -22,9 +25,11 @@ import org.jspecify.annotations.Nullable;
 /** A blocking, thread-safe client. Failed requests throw {@link WorthwiseException}. */
 public final class WorthwiseClient implements AutoCloseable {
     private final GatewayPool gateways;
+    private final BatchWriter batchWriter;
 
     private WorthwiseClient(GatewayPool gateways) {
         this.gateways = gateways;
+        batchWriter = new BatchWriter(gateways);
     }
 
     public static Builder builder() {
@@ -86,7 +91,15 @@ public final class WorthwiseClient implements AutoCloseable {
      * those of a whole request included, are results and not exceptions. Retries never reorder a document's operations.
      */
     public List<BatchResult> writeBatch(List<WriteOperation> operations) {
-        return new BatchWriter(gateways).writeOperations(operations);
+        return batchWriter.writeOperations(operations);
+    }
+
+    /**
+     * Makes each document as its record has it, and returns results as {@link #writeBatch} does. Without {@code overwrite},
+     * a record gets 409 if it would replace content whose source version is as high as its own.
+     */
+    public List<BatchResult> restoreRecords(List<DocumentRecord> records, boolean overwrite) {
+        return batchWriter.restoreRecords(records, overwrite);
     }
 
     /** Returns the document, or nothing if it is absent. Throws with status 410 in a deleted workspace. */
@@ -96,9 +109,17 @@ public final class WorthwiseClient implements AutoCloseable {
 
     /** Returns up to {@code limit} (1 to 1,000) documents after {@code cursor}, which is null for the first page. */
     public DocumentPage listDocuments(String workspaceId, int limit, @Nullable String cursor) {
-        String query = "?limit=" + limit + (cursor == null ? "" : "&cursor=" + encodeComponent(cursor));
-        return gateways.sendRequest(
-                ApiRequest.ofRead(formatWorkspacePath(workspaceId) + "/documents" + query), DocumentPage.class);
+        return readListing(formatWorkspacePath(workspaceId) + "/documents", limit, cursor, DocumentPage.class);
+    }
+
+    /** Returns up to {@code limit} (1 to 1,000) whole documents and tombstones after {@code cursor}, which is null at first. */
+    public RecordListing listRecords(String workspaceId, int limit, @Nullable String cursor) {
+        return readListing(formatWorkspacePath(workspaceId) + "/records", limit, cursor, RecordListing.class);
+    }
+
+    /** Returns up to {@code limit} (1 to 1,000) of the key's workspaces after {@code cursor}, which is null at first. */
+    public WorkspaceListing listWorkspaces(int limit, @Nullable String cursor) {
+        return readListing("/v1/workspaces", limit, cursor, WorkspaceListing.class);
     }
 
     /** Returns the workspace, or nothing if it was never written. Throws with status 410 if it is deleted. */
@@ -141,6 +162,11 @@ public final class WorthwiseClient implements AutoCloseable {
     @Override
     public void close() {
         gateways.close();
+    }
+
+    private <T> T readListing(String path, int limit, @Nullable String cursor, Class<T> type) {
+        String query = "?limit=" + limit + (cursor == null ? "" : "&cursor=" + encodeComponent(cursor));
+        return gateways.sendRequest(ApiRequest.ofRead(path + query), type);
     }
 
     private <T> Optional<T> readIfPresent(String path, Class<T> type) {

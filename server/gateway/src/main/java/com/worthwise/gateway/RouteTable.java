@@ -5,6 +5,7 @@ import com.worthwise.gateway.admin.ClusterApi;
 import com.worthwise.gateway.admin.KeyApi;
 import com.worthwise.gateway.auth.Authenticator;
 import com.worthwise.gateway.document.BatchApi;
+import com.worthwise.gateway.document.ListingApi;
 import com.worthwise.gateway.document.LogWriter;
 import com.worthwise.gateway.document.ReadApi;
 import com.worthwise.gateway.document.WriteApi;
@@ -61,7 +62,7 @@ final class RouteTable {
                 metrics,
                 settings.get(GatewaySettings.QUERY_LINGER),
                 settings.get(GatewaySettings.HEDGE_DELAY));
-        addReadRoutes(search, new ReadApi(context, search.createFreshnessReader()));
+        addReadRoutes(search, new ReadApi(context, search.createFreshnessReader()), new ListingApi(context));
         addAdminRoutes(new ClusterApi(context), new KeyApi(context, authenticator));
     }
 
@@ -123,11 +124,14 @@ final class RouteTable {
         puts.addRouteWithPermissions("batch", "POST", "/v1/batch", new BatchApi(writer, metrics)::writeBatch);
     }
 
-    private void addReadRoutes(SearchApi search, ReadApi api) {
+    private void addReadRoutes(SearchApi search, ReadApi api, ListingApi listings) {
         Group reads = new Group(ApiKey.Scope.READ, readPool);
         reads.addRoute("search", "POST", WORKSPACE + "/search", search::searchWorkspace);
         reads.addRoute("get_document", "GET", DOCUMENT, api::getDocument);
-        reads.addRoute("list_documents", "GET", WORKSPACE + "/documents", api::listDocuments, "limit", "cursor");
+        reads.addRoute("list_documents", "GET", WORKSPACE + "/documents", listings::listDocuments, "limit", "cursor");
+        reads.addRoute("list_records", "GET", WORKSPACE + "/records", listings::listRecords, "limit", "cursor");
+        reads.addRouteWithPermissions(
+                "list_workspaces", "GET", "/v1/workspaces", listings::listWorkspaces, "limit", "cursor");
         reads.addRoute("get_workspace", "GET", WORKSPACE, api::getWorkspace);
     }
 

@@ -125,6 +125,12 @@ public final class LogService implements RoleService {
                 LogMethods.LIST_DOCUMENTS,
                 request -> getReads(request.getPartitionId()).listDocuments(request));
         register(
+                LogMethods.LIST_RECORDS,
+                request -> getReads(request.getPartitionId()).listRecords(request));
+        register(
+                LogMethods.LIST_WORKSPACES,
+                request -> getReads(request.getPartitionId()).listWorkspaces(request));
+        register(
                 LogMethods.GET_PARTITION,
                 request -> getReads(request.getPartitionId()).getPartition(request));
         register(

@@ -6,10 +6,12 @@ import com.worthwise.log.feed.ChangeTail;
 import com.worthwise.log.feed.FeedBatch;
 import com.worthwise.log.feed.StateWaiters;
 import com.worthwise.log.state.AppliedState;
+import com.worthwise.log.state.ListingQueries;
 import com.worthwise.log.state.PartitionQueries;
 import com.worthwise.log.state.PartitionReader;
 import com.worthwise.log.state.PartitionState;
 import com.worthwise.log.write.LogClock;
+import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.message.CheckVersionsRequest;
 import com.worthwise.protocol.message.CheckVersionsResponse;
 import com.worthwise.protocol.message.FetchChangesRequest;
@@ -20,8 +22,12 @@ import com.worthwise.protocol.message.GetDocumentRequest;
 import com.worthwise.protocol.message.GetDocumentResponse;
 import com.worthwise.protocol.message.GetPartitionRequest;
 import com.worthwise.protocol.message.GetPartitionResponse;
+import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.ListDocumentsRequest;
 import com.worthwise.protocol.message.ListDocumentsResponse;
+import com.worthwise.protocol.message.ListRecordsResponse;
+import com.worthwise.protocol.message.ListWorkspacesRequest;
+import com.worthwise.protocol.message.ListWorkspacesResponse;
 import com.worthwise.protocol.message.ScanDocumentsRequest;
 import com.worthwise.protocol.message.ScanDocumentsResponse;
 import com.worthwise.runtime.disk.DiskException;
@@ -96,7 +102,25 @@ final class PartitionReads {
     }
 
     CompletableFuture<ListDocumentsResponse> listDocuments(ListDocumentsRequest request) {
-        return readLinearizably(request.getWorkspaceKey(), reader -> PartitionQueries.listDocuments(reader, request));
+        return readLinearizably(request.getWorkspaceKey(), reader -> ListingQueries.listDocuments(reader, request));
+    }
+
+    CompletableFuture<ListRecordsResponse> listRecords(ListDocumentsRequest request) {
+        return readLinearizably(request.getWorkspaceKey(), reader -> ListingQueries.listRecords(reader, request));
+    }
+
+    CompletableFuture<ListWorkspacesResponse> listWorkspaces(ListWorkspacesRequest request) {
+        return readAfterBarrier(() -> {
+            KeyRange range = KeyRanges.createRange(
+                    request.getStartKey(),
+                    state.getApplied().partition().getRange().getEndKey());
+            return state.readSnapshot(
+                    applied -> {
+                        applied.requireKey(range.getStartKey());
+                        applied.requireRange(range);
+                    },
+                    reader -> ListingQueries.listWorkspaces(reader, range, request.getLimit()));
+        });
     }
 
     /** Also answers for a partition that is not initialized, with epoch 0. */

@@ -4,6 +4,7 @@ import static com.worthwise.log.Operations.WORKSPACES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.log.state.ListingQueries;
 import com.worthwise.log.state.PartitionQueries;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
@@ -247,8 +248,7 @@ final class PartitionPropertyTest {
         ListDocumentsRequest.Builder request =
                 ListDocumentsRequest.newBuilder().setWorkspaceKey(workspaceKey).setLimit(1 + random.nextInt(4));
         while (true) {
-            ListDocumentsResponse page =
-                    replica.read(reader -> PartitionQueries.listDocuments(reader, request.build()));
+            ListDocumentsResponse page = replica.read(reader -> ListingQueries.listDocuments(reader, request.build()));
             assertThat(page.getEntriesCount()).isBetween(keys.isEmpty() ? 0 : 1, request.getLimit());
             page.getEntriesList().forEach(entry -> keys.add(entry.getDocumentKey()));
             if (!page.hasNextAfterKey()) {

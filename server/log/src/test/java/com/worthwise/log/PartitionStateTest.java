@@ -12,7 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import com.worthwise.log.state.PartitionQueries;
+import com.worthwise.log.state.ListingQueries;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.DocumentHeader;
@@ -217,7 +217,7 @@ final class PartitionStateTest {
                 .setLimit(10)
                 .build();
 
-        ListDocumentsResponse page = replica.read(reader -> PartitionQueries.listDocuments(reader, request));
+        ListDocumentsResponse page = replica.read(reader -> ListingQueries.listDocuments(reader, request));
 
         assertThat(page.hasNextAfterKey()).isTrue();
         assertThat(replica.fetch(createFetch(PARTITION_ID, UPPER_RANGE, 0)).getThroughVersion())

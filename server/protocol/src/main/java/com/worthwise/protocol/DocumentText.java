@@ -40,6 +40,13 @@ public final class DocumentText {
                 document.hasDelta() ? document.getDelta() : null);
     }
 
+    /** Returns an upper bound on the length of the text of {@code document}, without decompressing it. */
+    public static long getMaxTextBytes(Change document) {
+        long baseBytes = document.hasPageText() ? new PageText(document.getPageText()).getTextLength() : 0;
+        TextDelta delta = document.getDelta();
+        return baseBytes + (delta.hasLiterals() ? new PageText(delta.getLiterals()).getTextLength() : 0);
+    }
+
     public ChunkList getChunks() {
         return chunks;
     }

@@ -18,6 +18,9 @@ import com.worthwise.protocol.message.GetPartitionRequest;
 import com.worthwise.protocol.message.GetPartitionResponse;
 import com.worthwise.protocol.message.ListDocumentsRequest;
 import com.worthwise.protocol.message.ListDocumentsResponse;
+import com.worthwise.protocol.message.ListRecordsResponse;
+import com.worthwise.protocol.message.ListWorkspacesRequest;
+import com.worthwise.protocol.message.ListWorkspacesResponse;
 import com.worthwise.protocol.message.PartitionDescriptor;
 import com.worthwise.protocol.message.ReportBacklogRequest;
 import com.worthwise.protocol.message.ScanDocumentsRequest;
@@ -43,6 +46,14 @@ public final class LogMethods {
     /** Leader. Linearizable. */
     public static final RpcMethod<ListDocumentsRequest, ListDocumentsResponse> LIST_DOCUMENTS =
             new RpcMethod<>(203, "list_documents", ListDocumentsRequest.parser(), ListDocumentsResponse.parser());
+
+    /** Leader. Linearizable. */
+    public static final RpcMethod<ListWorkspacesRequest, ListWorkspacesResponse> LIST_WORKSPACES =
+            new RpcMethod<>(230, "list_workspaces", ListWorkspacesRequest.parser(), ListWorkspacesResponse.parser());
+
+    /** Leader. Linearizable. */
+    public static final RpcMethod<ListDocumentsRequest, ListRecordsResponse> LIST_RECORDS =
+            new RpcMethod<>(231, "list_records", ListDocumentsRequest.parser(), ListRecordsResponse.parser());
 
     /** Leader or any replica, as the request says. */
     public static final RpcMethod<GetPartitionRequest, GetPartitionResponse> GET_PARTITION =

@@ -96,6 +96,10 @@ public final class PageText {
                 : operation;
     }
 
+    public int getTextLength() {
+        return textLength;
+    }
+
     public byte[] readText() {
         return readRange(0, textLength);
     }

@@ -14,6 +14,7 @@ import com.worthwise.cli.document.GetCommand;
 import com.worthwise.cli.document.PatchCommand;
 import com.worthwise.cli.document.PutCommand;
 import com.worthwise.cli.document.SearchCommand;
+import com.worthwise.cli.document.WorkspacesCommand;
 import com.worthwise.cli.terminal.CommandException;
 import com.worthwise.cli.terminal.TerminalText;
 import com.worthwise.cli.transfer.ExportCommand;
@@ -52,6 +53,7 @@ public final class WorthwiseMain {
             GetCommand.class,
             DeleteCommand.class,
             SearchCommand.class,
+            WorkspacesCommand.class,
             ImportCommand.class,
             ExportCommand.class,
             OperationCommand.Split.class,

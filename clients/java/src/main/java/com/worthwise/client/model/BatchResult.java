@@ -4,7 +4,11 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import org.jspecify.annotations.Nullable;
 
-/** The result of one operation of a batch: a version, or else a code and a detail. */
+/**
+ * The result of one operation of a batch: a version, or else a code and a detail.
+ *
+ * @param unchanged true for a restore that found the document as its record has it
+ */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record BatchResult(
         int status,
@@ -12,10 +16,17 @@ public record BatchResult(
         @Nullable String code,
         @Nullable String detail,
         boolean retryable,
-        @Nullable Long deletedVersion) {
+        @Nullable Long deletedVersion,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unchanged) {
     public static BatchResult ofProblem(Problem problem) {
         return new BatchResult(
-                problem.status(), 0, problem.code(), problem.detail(), problem.retryable(), problem.deletedVersion());
+                problem.status(),
+                0,
+                problem.code(),
+                problem.detail(),
+                problem.retryable(),
+                problem.deletedVersion(),
+                false);
     }
 
     @JsonIgnore

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The fields of a put or a patch. Null fields are omitted. A patch takes neither text nor sourceVersion. */
+/** The fields of a put or a patch. Null fields are omitted. A patch takes no text. */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record DocumentWrite(
         @Nullable String text,

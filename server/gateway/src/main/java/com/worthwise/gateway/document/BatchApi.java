@@ -53,6 +53,9 @@ public final class BatchApi {
                 metrics.countEvent(GatewayMetrics.Event.ACKNOWLEDGED_WRITE);
                 json.writeNumberField("status", 200);
                 json.writeNumberField("version", acknowledged.version());
+                if (acknowledged.unchanged()) {
+                    json.writeBooleanField("unchanged", true);
+                }
             }
             case WriteOutcome.Failed failed -> {
                 metrics.countFailedWrite(failed.error().getCode());
@@ -115,6 +118,8 @@ public final class BatchApi {
     /** The fields of one element of {@code operations}, which can come in any order. */
     private static final class Element {
         private final OperationFields fields = new OperationFields(true);
+        private final RecordJson record = new RecordJson();
+        private @Nullable String restoreFieldName;
         private @Nullable String kind;
         private @Nullable String workspaceId;
         private @Nullable String documentId;
@@ -127,6 +132,10 @@ public final class BatchApi {
                 case "if_version" -> fields.setIfVersion(input.readInteger(name, 1, JsonInput.MAX_VERSION));
                 case WriteApi.IF_DELETED_VERSION ->
                     fields.setIfDeletedVersion(input.readInteger(name, 0, JsonInput.MAX_VERSION));
+                case "deleted", "overwrite", "field_sources" -> {
+                    restoreFieldName = name;
+                    record.readField(input, name);
+                }
                 default -> fields.readField(input, name);
             }
         }
@@ -137,13 +146,17 @@ public final class BatchApi {
             permissions.requireWorkspace(workspace);
             ByteString key = Keys.createDocumentKey(
                     Keys.createWorkspaceKey(workspace), JsonInput.requireField(documentId, "document_id"));
+            if (restoreFieldName != null && !operationKind.equals("restore")) {
+                throw JsonInput.createUnknownFieldError(restoreFieldName);
+            }
             return switch (operationKind) {
                 case "put" -> fields.buildPut(key);
                 case "patch" -> fields.buildPatch(key);
                 case "delete" -> fields.buildDelete(key);
+                case "restore" -> fields.buildRestore(key, record);
                 default ->
-                    throw ApiException.ofInvalidRequest(
-                            "op must be put, patch or delete, but is " + ApiException.quoteInput(operationKind));
+                    throw ApiException.ofInvalidRequest("op must be put, patch, delete or restore, but is "
+                            + ApiException.quoteInput(operationKind));
             };
         }
     }

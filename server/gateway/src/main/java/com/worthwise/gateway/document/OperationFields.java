@@ -5,6 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.gateway.http.ApiException;
 import com.worthwise.gateway.http.AttributeJson;
 import com.worthwise.gateway.http.JsonInput;
+import com.worthwise.protocol.Attributes;
 import com.worthwise.protocol.ChunkHash;
 import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.Chunker;
@@ -12,17 +13,15 @@ import com.worthwise.protocol.PageText;
 import com.worthwise.protocol.TextDeltas;
 import com.worthwise.protocol.message.Attribute;
 import com.worthwise.protocol.message.AttributeList;
-import com.worthwise.protocol.message.AttributeValue;
 import com.worthwise.protocol.message.DeleteDocument;
 import com.worthwise.protocol.message.DocumentHeader;
+import com.worthwise.protocol.message.DocumentHeaderOrBuilder;
 import com.worthwise.protocol.message.PatchDocument;
 import com.worthwise.protocol.message.PutDocument;
+import com.worthwise.protocol.message.Restore;
 import com.worthwise.protocol.message.StringList;
 import com.worthwise.protocol.message.WriteOperation;
 import java.io.IOException;
-import java.math.BigDecimal;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -77,13 +76,7 @@ final class OperationFields {
     WriteOperation buildPut(ByteString documentKey) {
         byte[] utf8 = JsonInput.requireField(text, "text");
         DocumentHeader.Builder header =
-                DocumentHeader.newBuilder().setChunkList(Chunker.splitText(utf8).toBytes());
-        if (title != null) {
-            header.setTitleBytes(title);
-        }
-        if (attributes != null) {
-            header.addAllAttributes(attributes);
-        }
+                createHeader().setChunkList(Chunker.splitText(utf8).toBytes());
         PutDocument.Builder put = PutDocument.newBuilder().setHeader(header);
         // Only the leader can make a delta. A batch is usually an import, which has no base pages.
         if (bulk || ChunkList.countChunks(header.getChunkList()) < TextDeltas.MIN_CHUNK_COUNT) {
@@ -130,6 +123,21 @@ final class OperationFields {
                 .build();
     }
 
+    WriteOperation buildRestore(ByteString documentKey, RecordJson record) {
+        requireAbsent(ifVersion, "if_version", "restore");
+        Restore.Builder restore =
+                record.createRestore(sourceVersion, text, createHeader().build(), readers);
+        sourceVersion = null;
+        if (!record.isDeleted()) {
+            return buildPut(documentKey).toBuilder().setRestore(restore).build();
+        }
+        requireAbsent(text, "text", "deleted record");
+        return createBuilder(documentKey)
+                .setDelete(DeleteDocument.getDefaultInstance())
+                .setRestore(restore)
+                .build();
+    }
+
     private WriteOperation.Builder createBuilder(ByteString documentKey) {
         WriteOperation.Builder operation =
                 WriteOperation.newBuilder().setKey(documentKey).setBulk(bulk);
@@ -155,30 +163,28 @@ final class OperationFields {
      * matter.
      */
     private PutDocument normalizeContent() {
+        return normalizeContent(text, createHeader());
+    }
+
+    static PutDocument normalizeContent(byte @Nullable [] text, DocumentHeaderOrBuilder header) {
         PutDocument.Builder content = PutDocument.newBuilder();
         if (text != null) {
             content.setPlainText(ChunkHash.hashText(text, 0, text.length).toBytes());
         }
-        DocumentHeader.Builder header =
-                DocumentHeader.newBuilder().setTitleBytes(title == null ? ByteString.EMPTY : title);
+        return content.setHeader(DocumentHeader.newBuilder()
+                        .setTitleBytes(header.getTitleBytes())
+                        .addAllAttributes(Attributes.normalizeList(header.getAttributesList())))
+                .build();
+    }
 
-        List<Attribute> sorted = new ArrayList<>(attributes == null ? List.of() : attributes);
-        sorted.sort(Comparator.comparing(Attribute::getName));
-        for (Attribute attribute : sorted) {
-            AttributeValue value = attribute.getValue();
-            if (value.hasNumberValue()) {
-                String normalized = new BigDecimal(value.getNumberValue())
-                        .stripTrailingZeros()
-                        .toString();
-                value = AttributeValue.newBuilder().setNumberValue(normalized).build();
-            }
-            header.addAttributes(attribute.toBuilder().setValue(value));
-        }
-        return content.setHeader(header).build();
+    private DocumentHeader.Builder createHeader() {
+        return DocumentHeader.newBuilder()
+                .setTitleBytes(title == null ? ByteString.EMPTY : title)
+                .addAllAttributes(attributes == null ? List.of() : attributes);
     }
 
     /** The digest is cryptographic, because a write with an equal one is acknowledged as a retry and has no effect. */
-    private static ByteString computeDigest(PutDocument content, @Nullable StringList readers) {
+    static ByteString computeDigest(PutDocument content, @Nullable StringList readers) {
         byte[] bytes = (readers == null
                         ? content
                         : content.toBuilder().setReaders(readers).build())

@@ -2,7 +2,6 @@ package com.worthwise.gateway.document;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.gateway.http.ApiException;
 import com.worthwise.gateway.http.ApiRequest;
 import com.worthwise.gateway.http.AttributeJson;
@@ -12,31 +11,20 @@ import com.worthwise.gateway.partition.PartitionReader;
 import com.worthwise.gateway.search.FreshnessReader;
 import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.DocumentText;
-import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.LogMethods;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.GetDocumentRequest;
 import com.worthwise.protocol.message.GetDocumentResponse;
-import com.worthwise.protocol.message.ListDocumentsRequest;
-import com.worthwise.protocol.message.ListDocumentsResponse;
 import com.worthwise.protocol.message.WorkspaceState;
 import com.worthwise.routing.NodeContext;
 import com.worthwise.runtime.http.HttpResponse;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /** The linearizable reads of documents and workspaces. */
 public final class ReadApi {
-    private static final int DEFAULT_LIMIT = 100;
-    private static final int MAX_LIMIT = 1000;
-
-    /** Bounds the work for one page of a workspace that consists mostly of tombstones. */
-    private static final int MAX_READS_PER_PAGE = 64;
-
     private static final int MAX_INLINE_RESPONSE_BYTES = 128 << 10;
 
     private final PartitionReader reader;
@@ -78,19 +66,6 @@ public final class ReadApi {
                 });
     }
 
-    public CompletableFuture<HttpResponse> listDocuments(ApiRequest request) {
-        request.requireEmptyBody();
-        ByteString workspaceKey = request.createWorkspaceKey();
-        Long limit = request.findIntegerParameter("limit", 1, MAX_LIMIT);
-        String cursor = request.findParameter("cursor");
-        ListDocumentsRequest first = ListDocumentsRequest.newBuilder()
-                .setWorkspaceKey(workspaceKey)
-                .setAfterKey(cursor == null ? ByteString.EMPTY : decodeCursor(cursor, workspaceKey))
-                .setLimit(limit == null ? DEFAULT_LIMIT : limit.intValue())
-                .build();
-        return fillPage(first, new ArrayList<>(), MAX_READS_PER_PAGE);
-    }
-
     public CompletableFuture<HttpResponse> getWorkspace(ApiRequest request) {
         request.requireEmptyBody();
         ByteString workspaceKey = request.createWorkspaceKey();
@@ -108,47 +83,9 @@ public final class ReadApi {
                 });
     }
 
-    private CompletableFuture<HttpResponse> fillPage(
-            ListDocumentsRequest request, List<ListDocumentsResponse.Entry> entries, int remainingReadCount) {
-        return reader.readFromLeader(
-                        request.getWorkspaceKey(),
-                        LogMethods.LIST_DOCUMENTS,
-                        PartitionReader.DEFAULT_TIMEOUT_MILLIS,
-                        route -> request.toBuilder()
-                                .setPartitionId(route.getPartitionId())
-                                .build())
-                .thenCompose(response -> {
-                    requireLive(response.getWorkspace());
-                    entries.addAll(response.getEntriesList());
-                    int missingCount = request.getLimit() - response.getEntriesCount();
-                    if (response.hasNextAfterKey() && missingCount > 0 && remainingReadCount > 1) {
-                        ListDocumentsRequest next = request.toBuilder()
-                                .setAfterKey(response.getNextAfterKey())
-                                .setLimit(missingCount)
-                                .build();
-                        return fillPage(next, entries, remainingReadCount - 1);
-                    }
-                    return CompletableFuture.completedFuture(JsonOutput.createResponse(200, json -> {
-                        JsonOutput.writeObjectsField(json, "documents", entries, ReadApi::writeEntry);
-                        json.writeStringField(
-                                "next_cursor",
-                                response.hasNextAfterKey() ? encodeCursor(response.getNextAfterKey()) : null);
-                    }));
-                });
-    }
-
     /** The response holds the text twice: whole and in chunks. */
     private static long estimateResponseBytes(Change document) {
-        ChunkList chunks = new ChunkList(document.getHeader().getChunkList());
-        int lastIndex = chunks.getChunkCount() - 1;
-        long textBytes = lastIndex < 0 ? 0 : (long) chunks.getStartByte(lastIndex) + chunks.getLengthBytes(lastIndex);
-        return document.getSerializedSize() + 2 * textBytes;
-    }
-
-    private static void writeEntry(JsonGenerator json, ListDocumentsResponse.Entry entry) throws IOException {
-        json.writeStringField("document_id", Keys.getDocumentId(entry.getDocumentKey()));
-        json.writeNumberField("version", entry.getVersion());
-        JsonOutput.writeOptionalField(json, "source_version", entry.hasSourceVersion(), entry.getSourceVersion());
+        return document.getSerializedSize() + 2 * DocumentText.getMaxTextBytes(document);
     }
 
     private static void writeDocument(JsonGenerator json, String documentId, GetDocumentResponse response)
@@ -177,24 +114,7 @@ public final class ReadApi {
         json.writeEndArray();
     }
 
-    private static String encodeCursor(ByteString afterKey) {
-        return Base64.getUrlEncoder().withoutPadding().encodeToString(afterKey.toByteArray());
-    }
-
-    private static ByteString decodeCursor(String cursor, ByteString workspaceKey) {
-        ByteString key;
-        try {
-            key = UnsafeByteOperations.unsafeWrap(Base64.getUrlDecoder().decode(cursor));
-        } catch (IllegalArgumentException _) {
-            key = ByteString.EMPTY;
-        }
-        if (!key.startsWith(workspaceKey)) {
-            throw ApiException.ofInvalidRequest("cursor is not a next_cursor of this workspace");
-        }
-        return key;
-    }
-
-    private static void requireLive(WorkspaceState workspace) {
+    static void requireLive(WorkspaceState workspace) {
         requireNotDeleted(workspace);
         if (workspace.getLatestVersion() == 0) {
             throw new ApiException(ErrorCode.NOT_FOUND, "the workspace does not exist");

@@ -8,7 +8,7 @@ import com.worthwise.protocol.message.WriteResult;
 /** The answer to one write operation. */
 sealed interface WriteOutcome {
     /** The operation is on a majority of its partition's replicas. */
-    record Acknowledged(long version) implements WriteOutcome {}
+    record Acknowledged(long version, boolean unchanged) implements WriteOutcome {}
 
     /** The operation was refused, or its outcome is unknown. */
     record Failed(ApiException error) implements WriteOutcome {}
@@ -16,16 +16,16 @@ sealed interface WriteOutcome {
     /** Converts any result except MOVED and BASE_REPLACED. */
     static WriteOutcome fromResult(WriteOperation operation, WriteResult result) {
         return switch (result.getOutcome()) {
-            case APPLIED -> new Acknowledged(result.getVersion());
+            case APPLIED -> new Acknowledged(result.getVersion(), result.getUnchanged());
             case NOT_FOUND -> createFailure(ErrorCode.NOT_FOUND, "the document does not exist");
             case STALE_SOURCE_VERSION ->
                 createFailure(
                         ErrorCode.STALE_SOURCE_VERSION,
-                        "source_version " + operation.getSourceVersion() + " is lower than the document's highest");
+                        describeSourceVersion(operation) + " is lower than the document's highest");
             case SOURCE_VERSION_CONFLICT ->
                 createFailure(
                         ErrorCode.SOURCE_VERSION_CONFLICT,
-                        "source_version " + operation.getSourceVersion() + " was used by a different operation");
+                        describeSourceVersion(operation) + " was used by a different operation");
             case WORKSPACE_DELETED -> new Failed(ApiException.ofDeletedWorkspace(result.getVersion()));
             case WORKSPACE_REOPENED ->
                 new Failed(ApiException.ofReopenedWorkspace(operation.getIfDeletedVersion(), result.getVersion()));
@@ -55,5 +55,11 @@ sealed interface WriteOutcome {
 
     private static WriteOutcome createFailure(ErrorCode code, String detail) {
         return new Failed(new ApiException(code, detail));
+    }
+
+    private static String describeSourceVersion(WriteOperation operation) {
+        return operation.hasRestore()
+                ? "the record's source version"
+                : "source_version " + operation.getSourceVersion();
     }
 }

@@ -12,8 +12,6 @@ import com.worthwise.protocol.message.FetchDocumentsRequest;
 import com.worthwise.protocol.message.FetchDocumentsResponse;
 import com.worthwise.protocol.message.GetDocumentResponse;
 import com.worthwise.protocol.message.KeyRange;
-import com.worthwise.protocol.message.ListDocumentsRequest;
-import com.worthwise.protocol.message.ListDocumentsResponse;
 import com.worthwise.protocol.message.ScanDocumentsRequest;
 import com.worthwise.protocol.message.ScanDocumentsResponse;
 import com.worthwise.runtime.disk.DatabaseReader;
@@ -22,7 +20,7 @@ import java.util.List;
 
 /** Answers reads by key from one state. The caller has checked the range. Each answer takes bounded work. */
 public final class PartitionQueries {
-    private static final int MAX_SCANNED_ROW_COUNT = 16_384;
+    static final int MAX_SCANNED_ROW_COUNT = 16_384;
     private static final int MAX_RESPONSE_BYTES = 16 << 20;
     private static final int DEFAULT_RESPONSE_BYTES = 1 << 20;
 
@@ -58,39 +56,6 @@ public final class PartitionQueries {
         if (row.hasHeader()) {
             response.setDocument(reader.readChange(key, row, true));
             SourceOrder.findHighestSourceVersion(row).ifPresent(response::setSourceVersion);
-            SourceOrder.describeSources(row).ifPresent(response::setFieldSourceVersions);
-        }
-        return response.build();
-    }
-
-    public static ListDocumentsResponse listDocuments(PartitionReader reader, ListDocumentsRequest request) {
-        ByteString workspaceKey = request.getWorkspaceKey();
-        WorkspaceRow workspace = reader.readWorkspace(workspaceKey);
-        ListDocumentsResponse.Builder response =
-                ListDocumentsResponse.newBuilder().setWorkspace(Changes.createWorkspaceState(workspace));
-        if (workspace.getDocumentCount() == 0) {
-            return response.build();
-        }
-        ByteString lastKey =
-                Keys.compareKeys(request.getAfterKey(), workspaceKey) > 0 ? request.getAfterKey() : workspaceKey;
-        if (!lastKey.startsWith(workspaceKey)) {
-            return response.build();
-        }
-        ByteString startKey = lastKey.concat(ByteString.copyFrom(new byte[1]));
-        ByteString endKey = Keys.getPrefixRange(workspaceKey).getEndKey();
-        int limit = Math.max(1, request.getLimit());
-        try (DatabaseReader.Cursor cursor = openRowCursor(reader, startKey, endKey)) {
-            for (int scannedCount = 0; cursor.advance(); scannedCount++) {
-                byte[] value = cursor.getValue();
-                boolean live = LogTables.decodeLong(value) > workspace.getDeletedVersion();
-                if (scannedCount == MAX_SCANNED_ROW_COUNT || (live && response.getEntriesCount() == limit)) {
-                    return response.setNextAfterKey(lastKey).build();
-                }
-                lastKey = UnsafeByteOperations.unsafeWrap(cursor.getKey());
-                if (live) {
-                    response.addEntries(createListEntry(lastKey, LogTables.decodeDocument(value)));
-                }
-            }
         }
         return response.build();
     }
@@ -149,14 +114,7 @@ public final class PartitionQueries {
         return response.build();
     }
 
-    private static DatabaseReader.Cursor openRowCursor(PartitionReader reader, ByteString startKey, ByteString endKey) {
+    static DatabaseReader.Cursor openRowCursor(PartitionReader reader, ByteString startKey, ByteString endKey) {
         return reader.getDatabase().openCursor(LogTables.ROWS, startKey.toByteArray(), endKey.toByteArray());
-    }
-
-    private static ListDocumentsResponse.Entry createListEntry(ByteString key, DocumentRow row) {
-        ListDocumentsResponse.Entry.Builder entry =
-                ListDocumentsResponse.Entry.newBuilder().setDocumentKey(key).setVersion(row.getVersion());
-        SourceOrder.findHighestSourceVersion(row).ifPresent(entry::setSourceVersion);
-        return entry.build();
     }
 }

@@ -2,12 +2,10 @@ package com.worthwise.log.state;
 
 import com.worthwise.log.message.DocumentRow;
 import com.worthwise.log.message.SourceVersion;
-import com.worthwise.protocol.message.FieldSourceVersions;
 import com.worthwise.protocol.message.PatchDocument;
 import com.worthwise.protocol.message.WriteOperation;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
@@ -80,20 +78,6 @@ final class SourceOrder {
     static OptionalLong findHighestSourceVersion(DocumentRow row) {
         long sourceVersion = getSourceVersion(row, findNewestField(row));
         return sourceVersion == NONE ? OptionalLong.empty() : OptionalLong.of(sourceVersion);
-    }
-
-    /** Returns the source version of each field, or nothing if all are equal. */
-    static Optional<FieldSourceVersions> describeSources(DocumentRow row) {
-        long text = getSourceVersion(row, Field.TEXT);
-        if (FIELDS.stream().allMatch(field -> getSourceVersion(row, field) == text)) {
-            return Optional.empty();
-        }
-        return Optional.of(FieldSourceVersions.newBuilder()
-                .setText(text)
-                .setTitle(getSourceVersion(row, Field.TITLE))
-                .setReaders(getSourceVersion(row, Field.READERS))
-                .setAttributes(getSourceVersion(row, Field.ATTRIBUTES))
-                .build());
     }
 
     /** Replaces the source of every field of {@code row}. */

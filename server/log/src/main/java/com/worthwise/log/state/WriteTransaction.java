@@ -185,13 +185,18 @@ final class WriteTransaction {
         }
         DocumentRow previous = Changes.hideIfDeleted(document.row, workspace);
         Set<Field> fields = SourceOrder.selectFields(operation, previous);
-        WriteResult earlyResult = checkConditions(operation, fields, previous);
+        WriteResult earlyResult = operation.hasRestore()
+                ? DocumentRestore.checkRestore(operation, previous, () -> readCurrentText(document))
+                : checkConditions(operation, fields, previous);
         if (earlyResult != null) {
             return earlyResult;
         }
         DocumentRow.Builder row = previous.toBuilder().setVersion(++lastVersion).setLogTimeMillis(logTimeMillis);
         SourceOrder.recordWrite(operation, ordersFields ? fields : EnumSet.allOf(Field.class), previous, row);
         applyFields(operation, fields, row);
+        if (operation.hasRestore()) {
+            DocumentRestore.completeRow(operation, previous, row);
+        }
         boolean putsText = operation.hasPut() && fields.contains(Field.TEXT);
         if (putsText) {
             applyText(operation.getPut(), document, previous, row);
@@ -297,6 +302,16 @@ final class WriteTransaction {
         if (!header.getTitle().isEmpty() || header.getAttributesCount() > 0) {
             row.setRetainedFields(header);
         }
+    }
+
+    private StoredText readCurrentText(Document document) {
+        StoredText written = document.newText;
+        if (written.page() != null) {
+            return written;
+        }
+        StoredText stored =
+                new PartitionReader(database).readTextAfter(ByteString.copyFrom(document.key), document.stored, 0);
+        return written.literals() == null ? stored : new StoredText(stored.page(), written.literals());
     }
 
     private @Nullable ByteString findPage(Document document) {

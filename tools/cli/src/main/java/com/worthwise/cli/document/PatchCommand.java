@@ -22,13 +22,21 @@ public final class PatchCommand extends WorkspaceCommand {
     @Option(names = "--if-version", paramLabel = "N", description = "Fail unless the document is at this version.")
     private @Nullable Long ifVersion;
 
+    @Option(names = "--source-version", paramLabel = "N", description = "Your own counter for the document.")
+    private @Nullable Long sourceVersion;
+
     @Override
     protected int runWithClient(WorthwiseClient client) {
         DocumentWrite fields = header.createFields(null);
         if (fields.equals(DocumentWrite.EMPTY)) {
             throw createUsageError("give at least one of --title, --reader and --attributes");
         }
-        long version = client.writeDocument(new WriteOperation("patch", workspaceId, documentId, ifVersion, fields))
+        long version = client.writeDocument(new WriteOperation(
+                        "patch",
+                        workspaceId,
+                        documentId,
+                        ifVersion,
+                        sourceVersion == null ? fields : fields.withSourceVersion(sourceVersion)))
                 .version();
         printResult(Map.of("version", version), () -> "Saved " + documentId + " at version " + version + ".");
         return 0;

@@ -2,6 +2,7 @@ package com.worthwise.cli.transfer;
 
 import com.worthwise.cli.terminal.TerminalText;
 import com.worthwise.cli.terminal.TextInput;
+import com.worthwise.client.model.DocumentRecord;
 import com.worthwise.client.model.DocumentWrite;
 import java.io.IOException;
 import java.io.InputStream;
@@ -20,13 +21,20 @@ import java.util.regex.Pattern;
 /** The {@code .md} and {@code .txt} files under a directory, or one such file. Links to directories are not followed. */
 final class DirectorySource implements ImportSource {
     private static final Pattern PAGE_EXTENSION = Pattern.compile("\\.(md|txt)$", Pattern.CASE_INSENSITIVE);
+    /** Dot files, and what macOS, Windows and Synology put beside a user's files. */
+    private static final Pattern HIDDEN_PATH = Pattern.compile(
+            "(^|/)(\\.|(__MACOSX|\\$RECYCLE\\.BIN|System Volume Information|@eaDir|#recycle)(/|$))",
+            Pattern.CASE_INSENSITIVE);
+
     private static final Pattern LEADING_HEADING = Pattern.compile(
             "\\A(?:---\\R(?s:.{0,4000}?)\\R---\\R)?\\s*+#[ \\t]++(.{1,500}?)(?:[ \\t]+#+)?[ \\t]*(?:\\R|\\z)");
 
     private final Path root;
     private final Charset encoding;
+    private final String workspaceId;
 
-    DirectorySource(Path root, Charset encoding) throws IOException {
+    DirectorySource(Path root, Charset encoding, String workspaceId) throws IOException {
+        this.workspaceId = workspaceId;
         this.root = Files.isDirectory(root) && Files.isSymbolicLink(root) ? root.toRealPath() : root;
         this.encoding = encoding;
     }
@@ -39,7 +47,10 @@ final class DirectorySource implements ImportSource {
     public long measureInput() throws IOException {
         AtomicLong sizeBytes = new AtomicLong();
         // readRecords reports the paths that cannot be read.
-        walkFiles(file -> sizeBytes.addAndGet(isPageName(file) ? file.toFile().length() : 0), (_, _) -> {});
+        walkFiles(
+                file -> sizeBytes.addAndGet(
+                        isPageName(file) && !isHidden(file) ? file.toFile().length() : 0),
+                (_, _) -> {});
         return sizeBytes.get();
     }
 
@@ -47,8 +58,8 @@ final class DirectorySource implements ImportSource {
     public void readRecords(Consumer<ImportRecord> uploader, ImportReport report) throws IOException {
         walkFiles(
                 file -> {
-                    if (!isPageName(file) || Files.isDirectory(file)) {
-                        report.recordSkip(file.toString());
+                    if (isHidden(file) || !isPageName(file) || Files.isDirectory(file)) {
+                        report.recordSkip(file.toString(), isHidden(file));
                         return;
                     }
                     try {
@@ -60,6 +71,10 @@ final class DirectorySource implements ImportSource {
                     }
                 },
                 (path, error) -> report.recordFailure(path.toString(), TerminalText.describeFileError(error)));
+    }
+
+    private boolean isHidden(Path path) {
+        return HIDDEN_PATH.matcher(root.relativize(path).toString()).find();
     }
 
     private ImportRecord readFile(Path file) throws IOException {
@@ -78,11 +93,12 @@ final class DirectorySource implements ImportSource {
             String title = heading.lookingAt()
                     ? heading.group(1)
                     : PAGE_EXTENSION.matcher(file.getFileName().toString()).replaceFirst("");
-            return new ImportRecord(
+            return new ImportRecord.OfDocument(
                     file.toString(),
                     attributes.size(),
-                    relativePath.toString(),
-                    DocumentWrite.ofText(text).withTitle(title));
+                    workspaceId,
+                    DocumentRecord.ofFields(
+                            relativePath.toString(), DocumentWrite.ofText(text).withTitle(title)));
         }
     }
 
@@ -96,7 +112,11 @@ final class DirectorySource implements ImportSource {
 
             @Override
             public FileVisitResult visitFileFailed(Path path, IOException error) {
-                errorHandler.accept(path, error);
+                if (isHidden(path)) {
+                    fileHandler.accept(path);
+                } else {
+                    errorHandler.accept(path, error);
+                }
                 return FileVisitResult.CONTINUE;
             }
         });

@@ -1,51 +1,80 @@
 package com.worthwise.cli.transfer;
 
-import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import com.worthwise.cli.document.WorkspacesCommand;
+import com.worthwise.cli.terminal.ClientCommand;
 import com.worthwise.cli.terminal.CommandException;
 import com.worthwise.cli.terminal.TerminalText;
-import com.worthwise.cli.terminal.WorkspaceCommand;
 import com.worthwise.client.WorthwiseClient;
-import com.worthwise.client.model.Document;
-import com.worthwise.client.model.DocumentPage;
-import com.worthwise.client.model.DocumentWrite;
+import com.worthwise.client.WorthwiseException;
+import com.worthwise.client.model.RecordListing;
+import java.util.Optional;
 import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
-@Command(name = "export", description = "Print a workspace as JSON Lines, which import reads.")
-public final class ExportCommand extends WorkspaceCommand {
-    private static final int PAGE_SIZE = 1000;
-    private static final int CONCURRENCY = 16;
+@Command(name = "export", description = "Print one workspace or all as JSON Lines, which import reads.")
+public final class ExportCommand extends ClientCommand {
+    private static final int LISTING_LIMIT = 1000;
+    /** Workspaces that are read at a time. */
+    private static final int CONCURRENCY = 8;
 
-    record Line(String documentId, @JsonUnwrapped DocumentWrite fields) {}
+    @Option(
+            names = {"-w", "--workspace"},
+            paramLabel = "ID",
+            description = "Workspace ID.")
+    private @Nullable String workspaceId;
+
+    @Option(names = "--all-workspaces", description = "Every workspace that the key may read, deleted ones too.")
+    private boolean allWorkspaces;
+
+    /** A workspace that is deleted or has no record. */
+    record WorkspaceLine(String workspaceId, boolean deleted) {}
 
     @Override
     protected int runWithClient(WorthwiseClient client) {
-        if (client.getWorkspace(workspaceId).isEmpty()) {
+        if (allWorkspaces == (workspaceId != null)) {
+            throw createUsageError("give either --workspace ID or --all-workspaces");
+        }
+        if (workspaceId == null) {
+            WorkspacesCommand.streamWorkspaces(client)
+                    .takeWhile(_ -> !getOutput().checkError())
+                    .gather(Gatherers.mapConcurrent(CONCURRENCY, entry -> exportWorkspace(client, entry.workspaceId())))
+                    .forEachOrdered(line -> line.ifPresent(this::printLine));
+        } else if (client.getWorkspace(workspaceId).isPresent()) {
+            printRecords(client, workspaceId);
+        } else {
             throw new CommandException("workspace \"" + workspaceId + "\" does not exist");
         }
-        String cursor = null;
-        do {
-            DocumentPage page = client.listDocuments(workspaceId, PAGE_SIZE, cursor);
-            // A document that was deleted since the listing is absent.
-            page.documents().stream()
-                    .gather(Gatherers.mapConcurrent(
-                            CONCURRENCY,
-                            entry -> client.getDocument(workspaceId, entry.documentId())
-                                    .map(ExportCommand::formatLine)))
-                    .forEachOrdered(line -> line.ifPresent(getOutput()::println));
-            cursor = page.nextCursor();
-        } while (cursor != null && !getOutput().checkError());
         return 0;
     }
 
-    private static String formatLine(Document document) {
-        return TerminalText.formatJson(new Line(
-                document.documentId(),
-                new DocumentWrite(
-                        document.text(),
-                        document.title(),
-                        document.readers(),
-                        document.attributes(),
-                        document.sourceVersion())));
+    /** Prints the records, and returns the line of the workspace itself if it needs one. */
+    private Optional<WorkspaceLine> exportWorkspace(WorthwiseClient client, String id) {
+        try {
+            return printRecords(client, id) > 0 ? Optional.empty() : Optional.of(new WorkspaceLine(id, false));
+        } catch (WorthwiseException e) {
+            if (e.getStatus() != 410) {
+                throw e;
+            }
+            return Optional.of(new WorkspaceLine(id, true));
+        }
+    }
+
+    /** Returns the number of records. */
+    private long printRecords(WorthwiseClient client, String id) {
+        long recordCount = 0;
+        String cursor = null;
+        do {
+            RecordListing listing = client.listRecords(id, LISTING_LIMIT, cursor);
+            listing.records().forEach(record -> printLine(allWorkspaces ? record.withWorkspaceId(id) : record));
+            recordCount += listing.records().size();
+            cursor = listing.nextCursor();
+        } while (cursor != null && !getOutput().checkError());
+        return recordCount;
+    }
+
+    private void printLine(Object value) {
+        getOutput().println(TerminalText.formatJson(value));
     }
 }

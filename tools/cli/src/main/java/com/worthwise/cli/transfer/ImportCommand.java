@@ -1,9 +1,9 @@
 package com.worthwise.cli.transfer;
 
+import com.worthwise.cli.terminal.ClientCommand;
 import com.worthwise.cli.terminal.CommandException;
 import com.worthwise.cli.terminal.ProgressBar;
 import com.worthwise.cli.terminal.TextInput;
-import com.worthwise.cli.terminal.WorkspaceCommand;
 import com.worthwise.client.WorthwiseClient;
 import java.io.IOException;
 import java.io.InputStream;
@@ -12,6 +12,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -19,7 +21,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "import",
         description = "Import a directory of .md and .txt files, or a JSON Lines file. Exits with 1 if any failed.")
-public final class ImportCommand extends WorkspaceCommand {
+public final class ImportCommand extends ClientCommand {
     private static final int MAX_CONCURRENCY = 64;
 
     @Parameters(
@@ -27,6 +29,17 @@ public final class ImportCommand extends WorkspaceCommand {
             description =
                     "A directory, one .md or .txt file, a JSON Lines file, or - for JSON Lines on standard input.")
     private Path path = Path.of("");
+
+    @Option(
+            names = {"-w", "--workspace"},
+            paramLabel = "ID",
+            description = "Workspace ID. Default: the workspace_id of each line.")
+    private @Nullable String workspaceId;
+
+    @Option(
+            names = "--overwrite",
+            description = "Make each document and workspace as the input has it, whatever its stored source version.")
+    private boolean overwrite;
 
     @Option(
             names = "--encoding",
@@ -49,14 +62,19 @@ public final class ImportCommand extends WorkspaceCommand {
         ImportReport report;
         try (ProgressBar progress = new ProgressBar(getErrors())) {
             report = new ImportReport(progress, source.measureInput());
-            try (Uploader uploader = new Uploader(client, workspaceId, concurrency, report)) {
+            try (Uploader uploader = new Uploader(
+                    new RecordWriter(client, report, overwrite, workspaceId != null), concurrency, report)) {
                 source.readRecords(uploader::submitRecord, report);
                 uploader.waitUntilWritten();
             }
-            while (waitUntilSearchable
-                    && readSearchableVersion(client) < report.getSummary().version()) {
-                report.showProgress(", waiting for the embedder");
-                Thread.sleep(Duration.ofMillis(200));
+            if (waitUntilSearchable) {
+                for (Map.Entry<String, Long> imported :
+                        report.getVersionsByWorkspaceId().entrySet()) {
+                    while (readSearchableVersion(client, imported.getKey()) < imported.getValue()) {
+                        report.showProgress(", waiting for the embedder");
+                        Thread.sleep(Duration.ofMillis(200));
+                    }
+                }
             }
         }
         ImportReport.Summary summary = report.getSummary();
@@ -67,7 +85,7 @@ public final class ImportCommand extends WorkspaceCommand {
         return summary.failedCount() == 0 ? 0 : 1;
     }
 
-    private long readSearchableVersion(WorthwiseClient client) {
+    private static long readSearchableVersion(WorthwiseClient client, String workspaceId) {
         return client.getWorkspace(workspaceId)
                 .map(workspace -> workspace.freshness().searchableVersion())
                 .orElse(0L);
@@ -78,7 +96,13 @@ public final class ImportCommand extends WorkspaceCommand {
             throw createUsageError("PATH is empty");
         }
         boolean pages = Files.isDirectory(path) || (DirectorySource.isPageName(path) && !startsWithJsonObject());
-        return pages ? new DirectorySource(path, encoding) : new JsonLinesSource(path, encoding);
+        if (!pages) {
+            return new JsonLinesSource(path, encoding, workspaceId);
+        }
+        if (workspaceId == null) {
+            throw createUsageError("give --workspace ID to import " + path);
+        }
+        return new DirectorySource(path, encoding, workspaceId);
     }
 
     /** Editors on Windows append {@code .txt} to the name of a JSON Lines file. */

@@ -2,31 +2,75 @@ package com.worthwise.cli.transfer;
 
 import com.worthwise.cli.terminal.ProgressBar;
 import com.worthwise.cli.terminal.TerminalText;
+import java.util.HashMap;
+import java.util.Map;
 
 /** Counts the outcomes of an import, and shows its progress and each failure. Thread-safe. */
 final class ImportReport {
-    /** {@code version} is the highest one acknowledged, or 0. */
-    record Summary(long importedCount, long failedCount, long skippedCount, long version) {}
+    /**
+     * @param importedCount the applied and the unchanged records
+     * @param failedCount the records that the cluster refused, and those that could not be read
+     * @param skippedCount the hidden files, and those of other types
+     * @param version the highest one acknowledged, or 0
+     */
+    record Summary(
+            long importedCount,
+            long appliedCount,
+            long unchangedCount,
+            long refusedCount,
+            long failedCount,
+            long skippedCount,
+            long hiddenCount,
+            long version) {}
 
     private final ProgressBar progress;
     private final long totalInputSize;
+    private final Map<String, Long> versionsByWorkspaceId = new HashMap<>();
+    private final SkippedFiles otherFiles = new SkippedFiles();
+    private final SkippedFiles hiddenFiles = new SkippedFiles();
     private long importedInputSize;
     private long importedCount;
+    private long unchangedCount;
+    private long refusedCount;
     private long failedCount;
-    private long skippedCount;
     private long highestVersion;
-    private String firstSkippedPath = "";
+
+    private static final class SkippedFiles {
+        long count;
+        String firstPath = "";
+
+        void addFile(String path) {
+            if (count++ == 0) {
+                firstPath = path;
+            }
+        }
+
+        String formatLine(String noun, String qualifier) {
+            return count == 0
+                    ? ""
+                    : "\nSkipped " + TerminalText.formatCount(count, noun) + qualifier + ", such as " + firstPath + ".";
+        }
+    }
 
     ImportReport(ProgressBar progress, long totalInputSize) {
         this.progress = progress;
         this.totalInputSize = totalInputSize;
     }
 
-    synchronized void recordSuccess(ImportRecord record, long version) {
+    synchronized void recordSuccess(ImportRecord record, long version, boolean unchanged) {
         importedCount++;
+        unchangedCount += unchanged ? 1 : 0;
         importedInputSize += record.inputSize();
         highestVersion = Math.max(highestVersion, version);
+        if (record instanceof ImportRecord.OfDocument) {
+            versionsByWorkspaceId.merge(record.workspaceId(), version, Math::max);
+        }
         showProgress("");
+    }
+
+    synchronized void recordRefusal(ImportRecord record, String reason) {
+        refusedCount++;
+        recordFailure(record.location(), reason);
     }
 
     synchronized void recordFailure(String location, String reason) {
@@ -34,10 +78,8 @@ final class ImportReport {
         progress.printLine(reason.startsWith(location + ": ") ? reason : location + ": " + reason);
     }
 
-    synchronized void recordSkip(String path) {
-        if (skippedCount++ == 0) {
-            firstSkippedPath = path;
-        }
+    synchronized void recordSkip(String path, boolean hidden) {
+        (hidden ? hiddenFiles : otherFiles).addFile(path);
     }
 
     synchronized void showProgress(String suffix) {
@@ -46,17 +88,34 @@ final class ImportReport {
                 importedCount + " documents" + suffix);
     }
 
+    synchronized boolean hasImportedDocument(String workspaceId) {
+        return versionsByWorkspaceId.containsKey(workspaceId);
+    }
+
+    /** Returns the highest version of the imported documents in each workspace. */
+    synchronized Map<String, Long> getVersionsByWorkspaceId() {
+        return Map.copyOf(versionsByWorkspaceId);
+    }
+
     synchronized Summary getSummary() {
-        return new Summary(importedCount, failedCount, skippedCount, highestVersion);
+        return new Summary(
+                importedCount,
+                importedCount - unchangedCount,
+                unchangedCount,
+                refusedCount,
+                failedCount,
+                otherFiles.count + hiddenFiles.count,
+                hiddenFiles.count,
+                highestVersion);
     }
 
     synchronized String formatSummary() {
         return "Imported " + TerminalText.formatCount(importedCount, "document")
-                + (importedCount == 0 ? "" : ", up to version " + highestVersion) + "."
-                + (failedCount == 0 ? "" : " " + failedCount + " failed.")
-                + (skippedCount == 0
-                        ? ""
-                        : "\nSkipped " + TerminalText.formatCount(skippedCount, "file")
-                                + " other than .md and .txt, such as " + firstSkippedPath + ".");
+                + (versionsByWorkspaceId.size() == 1 ? ", up to version " + highestVersion : "")
+                + ": " + (importedCount - unchangedCount) + " applied, " + unchangedCount + " unchanged, "
+                + refusedCount + " refused."
+                + (failedCount == 0 ? "" : " " + failedCount + " failed in all.")
+                + otherFiles.formatLine("file", " other than .md and .txt")
+                + hiddenFiles.formatLine("hidden file", "");
     }
 }

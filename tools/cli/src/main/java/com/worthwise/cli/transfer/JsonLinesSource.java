@@ -1,8 +1,9 @@
 package com.worthwise.cli.transfer;
 
+import com.worthwise.cli.terminal.CommandException;
 import com.worthwise.cli.terminal.JsonObjects;
 import com.worthwise.cli.terminal.TextInput;
-import com.worthwise.client.model.DocumentWrite;
+import com.worthwise.client.model.DocumentRecord;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.Charset;
@@ -10,19 +11,33 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** A JSON Lines file of {@code document_id} and the fields of a put. The path {@code -} is standard input. */
+/** A JSON Lines file of documents, tombstones and workspace states. The path {@code -} is standard input. */
 final class JsonLinesSource implements ImportSource {
     private static final int MAX_LINE_LENGTH = 32 << 20;
-    private static final List<String> FIELD_NAMES =
-            List.of("document_id", "text", "title", "readers", "attributes", "source_version");
+    private static final List<String> FIELD_NAMES = List.of(
+            "document_id",
+            "text",
+            "title",
+            "readers",
+            "attributes",
+            "source_version",
+            "workspace_id",
+            "deleted",
+            "field_sources");
 
     private final Path file;
     private final Charset encoding;
+    private final @Nullable String workspaceId;
+    private boolean hasSeenWorkspaceId;
 
-    JsonLinesSource(Path file, Charset encoding) {
+    /** With a null {@code workspaceId}, each line names its workspace. */
+    JsonLinesSource(Path file, Charset encoding, @Nullable String workspaceId) {
+        this.workspaceId = workspaceId;
         this.file = file;
         this.encoding = encoding;
     }
@@ -81,20 +96,57 @@ final class JsonLinesSource implements ImportSource {
                         "unknown field \"" + name + "\": expected " + String.join(", ", FIELD_NAMES));
             }
         }
-        Object id = object.get("document_id");
-        String documentId =
-                id instanceof Integer || id instanceof Long ? id.toString() : requireString(object, "document_id");
-        String title = object.get("title") == null ? null : requireString(object, "title");
-        return new ImportRecord(
-                location,
-                line.length() + 1L,
-                documentId,
-                new DocumentWrite(
-                        requireString(object, "text"),
-                        title,
-                        parseReaders(object),
-                        parseAttributes(object),
-                        parseSourceVersion(object)));
+        String targetId = selectWorkspace(location, object);
+        if (!(object.getOrDefault("deleted", false) instanceof Boolean deleted)) {
+            throw new IllegalArgumentException("field \"deleted\" must be true or false");
+        }
+        if (object.keySet().equals(Set.of("workspace_id", "deleted"))) {
+            return new ImportRecord.OfWorkspace(location, line.length() + 1L, targetId, deleted);
+        }
+        DocumentRecord document = new DocumentRecord(
+                null,
+                requireId(object, "document_id"),
+                deleted,
+                deleted ? findString(object, "text") : requireString(object, "text"),
+                findString(object, "title"),
+                parseReaders(object),
+                findObject(object, "attributes"),
+                parseSourceVersion(object),
+                parseFieldSources(object));
+        return new ImportRecord.OfDocument(location, line.length() + 1L, targetId, document);
+    }
+
+    /** A line never moves to another workspace, because that would show one tenant's documents to another. */
+    private String selectWorkspace(String location, Map<String, Object> object) {
+        if (!object.containsKey("workspace_id")) {
+            if (workspaceId == null && !hasSeenWorkspaceId) {
+                throw new CommandException(location + ": field \"workspace_id\" is missing; give --workspace ID");
+            }
+            return workspaceId != null ? workspaceId : requireString(object, "workspace_id");
+        }
+        hasSeenWorkspaceId = true;
+        String lineId = requireId(object, "workspace_id");
+        if (workspaceId != null && !workspaceId.equals(lineId)) {
+            throw new IllegalArgumentException(
+                    "workspace_id \"" + lineId + "\" differs from --workspace \"" + workspaceId + "\"");
+        }
+        return lineId;
+    }
+
+    private static String requireId(Map<String, Object> object, String name) {
+        Object id = object.get(name);
+        return id instanceof Integer || id instanceof Long ? id.toString() : requireString(object, name);
+    }
+
+    private static @Nullable String findString(Map<String, Object> object, String name) {
+        return object.get(name) == null ? null : requireString(object, name);
+    }
+
+    private static @Nullable Map<String, String> parseFieldSources(Map<String, Object> object) {
+        Map<String, Object> fields = findObject(object, "field_sources");
+        return fields == null
+                ? null
+                : fields.keySet().stream().collect(Collectors.toMap(name -> name, name -> requireString(fields, name)));
     }
 
     private static String requireString(Map<String, Object> object, String name) {
@@ -117,11 +169,11 @@ final class JsonLinesSource implements ImportSource {
     }
 
     @SuppressWarnings("unchecked") // The keys of a JSON object are strings.
-    private static @Nullable Map<String, Object> parseAttributes(Map<String, Object> object) {
-        return switch (object.get("attributes")) {
+    private static @Nullable Map<String, Object> findObject(Map<String, Object> object, String name) {
+        return switch (object.get(name)) {
             case null -> null;
-            case Map<?, ?> attributes -> (Map<String, Object>) attributes;
-            default -> throw new IllegalArgumentException("field \"attributes\" must be an object");
+            case Map<?, ?> fields -> (Map<String, Object>) fields;
+            default -> throw new IllegalArgumentException("field \"" + name + "\" must be an object");
         };
     }
 

@@ -3,6 +3,7 @@ package com.worthwise.cli.transfer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.worthwise.cli.terminal.ProgressBar;
+import com.worthwise.client.model.DocumentRecord;
 import com.worthwise.client.model.DocumentWrite;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -34,7 +35,7 @@ final class ImportSourceTest {
         for (String encoding : List.of("UTF-8", "UTF-16LE", "UTF-16BE", "UTF-32LE")) {
             Files.writeString(directory.resolve(encoding + ".txt"), "\uFEFF" + TEXT, Charset.forName(encoding));
         }
-        readSource(new DirectorySource(directory, StandardCharsets.UTF_8));
+        readSource(new DirectorySource(directory, StandardCharsets.UTF_8, "w"));
         assertThat(documents).hasSize(5).containsKey("sub dir/plain.MD");
         assertThat(documents.values()).containsOnly(DocumentWrite.ofText(TEXT).withTitle("Café 𐀀"));
     }
@@ -48,10 +49,10 @@ final class ImportSourceTest {
         Files.createSymbolicLink(directory.resolve("loop"), directory);
         Files.writeString(directory.resolve("image.png"), "");
         Files.writeString(directory.resolve("empty.md"), "");
-        readSource(new DirectorySource(directory, StandardCharsets.UTF_8));
+        readSource(new DirectorySource(directory, StandardCharsets.UTF_8, "w"));
         assertThat(documents)
                 .isEqualTo(Map.of("empty.md", DocumentWrite.ofText("").withTitle("empty")));
-        assertThat(report.getSummary()).isEqualTo(new ImportReport.Summary(0, 4, 2, 0));
+        assertThat(report.getSummary()).isEqualTo(new ImportReport.Summary(0, 0, 0, 0, 4, 2, 0, 0));
         assertThat(errors.toString())
                 .contains(
                         "latin.txt: line 2 is not valid UTF-8",
@@ -63,7 +64,7 @@ final class ImportSourceTest {
     @Test
     void readsGivenEncoding() throws IOException {
         Path file = Files.writeString(directory.resolve("price.txt"), "5 €", Charset.forName("windows-1252"));
-        readSource(new DirectorySource(file, Charset.forName("windows-1252")));
+        readSource(new DirectorySource(file, Charset.forName("windows-1252"), "w"));
         assertThat(documents.get("price.txt").text()).isEqualTo("5 €");
     }
 
@@ -82,7 +83,7 @@ final class ImportSourceTest {
                 {"document_id": "last", "text": "", "readers": []}""";
         Path file = Files.writeString(
                 directory.resolve("in.jsonl"), lines.replace("\n", "\r\n"), StandardCharsets.ISO_8859_1);
-        readSource(new JsonLinesSource(file, StandardCharsets.UTF_8));
+        readSource(new JsonLinesSource(file, StandardCharsets.UTF_8, "w"));
         assertThat(documents)
                 .isEqualTo(Map.of(
                         "1",
@@ -104,11 +105,23 @@ final class ImportSourceTest {
     @Test
     void explainsJsonArray() throws IOException {
         readSource(new JsonLinesSource(
-                Files.writeString(directory.resolve("in.json"), "[\n  {\n  }\n]"), StandardCharsets.UTF_8));
+                Files.writeString(directory.resolve("in.json"), "[\n  {\n  }\n]"), StandardCharsets.UTF_8, "w"));
         assertThat(errors.toString()).hasLineCount(1).contains("jq -c '.[]'");
     }
 
     private void readSource(ImportSource source) throws IOException {
-        source.readRecords(record -> documents.put(record.documentId(), record.fields()), report);
+        source.readRecords(
+                record -> {
+                    DocumentRecord document = ((ImportRecord.OfDocument) record).document();
+                    documents.put(
+                            document.documentId(),
+                            new DocumentWrite(
+                                    document.text(),
+                                    document.title(),
+                                    document.readers(),
+                                    document.attributes(),
+                                    document.sourceVersion()));
+                },
+                report);
     }
 }

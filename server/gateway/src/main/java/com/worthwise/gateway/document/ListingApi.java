@@ -1,0 +1,227 @@
+package com.worthwise.gateway.document;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.UnsafeByteOperations;
+import com.worthwise.gateway.auth.Permissions;
+import com.worthwise.gateway.http.ApiException;
+import com.worthwise.gateway.http.ApiRequest;
+import com.worthwise.gateway.http.JsonOutput;
+import com.worthwise.gateway.partition.PartitionReader;
+import com.worthwise.protocol.DocumentText;
+import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.LogMethods;
+import com.worthwise.protocol.message.ListDocumentsRequest;
+import com.worthwise.protocol.message.ListDocumentsResponse;
+import com.worthwise.protocol.message.ListWorkspacesRequest;
+import com.worthwise.protocol.message.ListWorkspacesResponse;
+import com.worthwise.routing.NodeContext;
+import com.worthwise.runtime.Futures;
+import com.worthwise.runtime.http.HttpResponse;
+import com.worthwise.runtime.rpc.RpcMethod;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** The paginated listings. A cursor is a key in Base64, so it stays valid across writes and splits. */
+public final class ListingApi {
+    private static final int DEFAULT_LIMIT = 100;
+    private static final int MAX_LIMIT = 1000;
+    /** Bounds the work for one response, if most rows are tombstones or most partitions are empty. */
+    private static final int MAX_READS_PER_RESPONSE = 64;
+
+    private static final ByteString WORKSPACE_CURSOR_PREFIX = ByteString.copyFromUtf8("ws:");
+
+    private final PartitionReader reader;
+    private final Executor workerExecutor;
+
+    public ListingApi(NodeContext context) {
+        reader = new PartitionReader(context);
+        workerExecutor = context.environment().getWorkerExecutor();
+    }
+
+    public CompletableFuture<HttpResponse> listWorkspaces(ApiRequest request, Permissions permissions) {
+        request.requireEmptyBody();
+        ByteString startKey = parseCursor(request, WORKSPACE_CURSOR_PREFIX).substring(WORKSPACE_CURSOR_PREFIX.size());
+        if (!Keys.isWorkspaceBoundary(startKey)) {
+            throw createCursorError();
+        }
+        return permissions.workspaceIds().isEmpty()
+                ? scanWorkspaces(startKey, parseLimit(request), new ArrayList<>(), MAX_READS_PER_RESPONSE)
+                : readWorkspaces(permissions.workspaceIds(), startKey, parseLimit(request));
+    }
+
+    public CompletableFuture<HttpResponse> listDocuments(ApiRequest request) {
+        return scanDocuments(parseDocumentListing(request), new ArrayList<>(), MAX_READS_PER_RESPONSE);
+    }
+
+    public CompletableFuture<HttpResponse> listRecords(ApiRequest request) {
+        return readListing(LogMethods.LIST_RECORDS, parseDocumentListing(request))
+                .thenCompose(response -> {
+                    ReadApi.requireLive(response.getWorkspace());
+                    request.reserveResponseBytes(response.getSerializedSize()
+                            + response.getRecordsList().stream()
+                                    .mapToLong(record -> DocumentText.getMaxTextBytes(record.getDocument()))
+                                    .sum());
+                    return CompletableFuture.supplyAsync(
+                            () -> createResponse(
+                                    "records",
+                                    response.getRecordsList(),
+                                    RecordJson::writeRecord,
+                                    response.hasNextAfterKey() ? response.getNextAfterKey() : null),
+                            workerExecutor);
+                });
+    }
+
+    /** Reads one partition after another, up to the first workspace beyond {@code limit}, whose key is the cursor. */
+    private CompletableFuture<HttpResponse> scanWorkspaces(
+            ByteString startKey, int limit, List<ListWorkspacesResponse.Entry> entries, int remainingReadCount) {
+        ListWorkspacesRequest.Builder request =
+                ListWorkspacesRequest.newBuilder().setStartKey(startKey).setLimit(limit + 1 - entries.size());
+        return reader.readFromLeader(
+                        startKey,
+                        LogMethods.LIST_WORKSPACES,
+                        PartitionReader.DEFAULT_TIMEOUT_MILLIS,
+                        route -> request.setPartitionId(route.getPartitionId()).build())
+                .thenCompose(response -> {
+                    entries.addAll(response.getEntriesList());
+                    boolean full = entries.size() > limit;
+                    ByteString nextKey = full ? entries.removeLast().getWorkspaceKey() : response.getEndKey();
+                    return full || nextKey.isEmpty() || remainingReadCount == 1
+                            ? CompletableFuture.completedFuture(createWorkspacesResponse(entries, nextKey))
+                            : scanWorkspaces(nextKey, limit, entries, remainingReadCount - 1);
+                });
+    }
+
+    /** Reads only {@code workspaceIds}, so that not even the cursor names another workspace. */
+    private CompletableFuture<HttpResponse> readWorkspaces(Set<String> workspaceIds, ByteString startKey, int limit) {
+        List<ByteString> keys = workspaceIds.stream()
+                .map(Keys::createWorkspaceKey)
+                .filter(key -> Keys.compareKeys(key, startKey) >= 0)
+                .sorted(Keys::compareKeys)
+                .toList();
+        return Futures.collectResults(
+                        keys.stream().limit(limit).map(this::readWorkspace).toList())
+                .thenApply(entries -> createWorkspacesResponse(
+                        entries.stream()
+                                .filter(entry -> entry.getWorkspace().getLatestVersion() != 0)
+                                .toList(),
+                        keys.size() > limit ? keys.get(limit) : ByteString.EMPTY));
+    }
+
+    private CompletableFuture<ListWorkspacesResponse.Entry> readWorkspace(ByteString key) {
+        return reader.checkVersions(key, List.of(), PartitionReader.DEFAULT_TIMEOUT_MILLIS)
+                .thenApply(check -> ListWorkspacesResponse.Entry.newBuilder()
+                        .setWorkspaceKey(key)
+                        .setWorkspace(check.getWorkspace())
+                        .build());
+    }
+
+    private CompletableFuture<HttpResponse> scanDocuments(
+            ListDocumentsRequest request, List<ListDocumentsResponse.Entry> entries, int remainingReadCount) {
+        return readListing(LogMethods.LIST_DOCUMENTS, request).thenCompose(response -> {
+            ReadApi.requireLive(response.getWorkspace());
+            entries.addAll(response.getEntriesList());
+            int missingCount = request.getLimit() - response.getEntriesCount();
+            if (response.hasNextAfterKey() && missingCount > 0 && remainingReadCount > 1) {
+                ListDocumentsRequest next = request.toBuilder()
+                        .setAfterKey(response.getNextAfterKey())
+                        .setLimit(missingCount)
+                        .build();
+                return scanDocuments(next, entries, remainingReadCount - 1);
+            }
+            return CompletableFuture.completedFuture(createResponse(
+                    "documents",
+                    entries,
+                    ListingApi::writeDocument,
+                    response.hasNextAfterKey() ? response.getNextAfterKey() : null));
+        });
+    }
+
+    private <R extends MessageLite> CompletableFuture<R> readListing(
+            RpcMethod<ListDocumentsRequest, R> method, ListDocumentsRequest request) {
+        return reader.readFromLeader(
+                request.getWorkspaceKey(),
+                method,
+                PartitionReader.DEFAULT_TIMEOUT_MILLIS,
+                route -> request.toBuilder()
+                        .setPartitionId(route.getPartitionId())
+                        .build());
+    }
+
+    private static ListDocumentsRequest parseDocumentListing(ApiRequest request) {
+        request.requireEmptyBody();
+        ByteString workspaceKey = request.createWorkspaceKey();
+        return ListDocumentsRequest.newBuilder()
+                .setWorkspaceKey(workspaceKey)
+                .setLimit(parseLimit(request))
+                .setAfterKey(parseCursor(request, workspaceKey))
+                .build();
+    }
+
+    private static int parseLimit(ApiRequest request) {
+        Long limit = request.findIntegerParameter("limit", 1, MAX_LIMIT);
+        return limit == null ? DEFAULT_LIMIT : limit.intValue();
+    }
+
+    /** Returns the decoded cursor, which must start with {@code prefix}, or {@code prefix} without a cursor. */
+    private static ByteString parseCursor(ApiRequest request, ByteString prefix) {
+        String cursor = request.findParameter("cursor");
+        ByteString key;
+        try {
+            key = cursor == null
+                    ? prefix
+                    : UnsafeByteOperations.unsafeWrap(Base64.getUrlDecoder().decode(cursor));
+        } catch (IllegalArgumentException _) {
+            throw createCursorError();
+        }
+        if (!key.startsWith(prefix)) {
+            throw createCursorError();
+        }
+        return key;
+    }
+
+    private static ApiException createCursorError() {
+        return ApiException.ofInvalidRequest("cursor is not a next_cursor of this listing");
+    }
+
+    private static HttpResponse createWorkspacesResponse(
+            List<ListWorkspacesResponse.Entry> entries, ByteString nextKey) {
+        return createResponse(
+                "workspaces",
+                entries,
+                ListingApi::writeWorkspace,
+                nextKey.isEmpty() ? null : WORKSPACE_CURSOR_PREFIX.concat(nextKey));
+    }
+
+    private static <T> HttpResponse createResponse(
+            String fieldName, List<T> entries, JsonOutput.ElementWriter<T> writer, @Nullable ByteString cursor) {
+        return JsonOutput.createResponse(200, json -> {
+            JsonOutput.writeObjectsField(json, fieldName, entries, writer);
+            json.writeStringField(
+                    "next_cursor",
+                    cursor == null
+                            ? null
+                            : Base64.getUrlEncoder().withoutPadding().encodeToString(cursor.toByteArray()));
+        });
+    }
+
+    private static void writeWorkspace(JsonGenerator json, ListWorkspacesResponse.Entry entry) throws IOException {
+        json.writeStringField("workspace_id", Keys.getWorkspaceId(entry.getWorkspaceKey()));
+        json.writeStringField("state", entry.getWorkspace().getDeleted() ? "deleted" : "live");
+        json.writeNumberField("document_count", entry.getWorkspace().getDocumentCount());
+        json.writeNumberField("chunk_count", entry.getWorkspace().getChunkCount());
+    }
+
+    private static void writeDocument(JsonGenerator json, ListDocumentsResponse.Entry entry) throws IOException {
+        json.writeStringField("document_id", Keys.getDocumentId(entry.getDocumentKey()));
+        json.writeNumberField("version", entry.getVersion());
+        JsonOutput.writeOptionalField(json, "source_version", entry.hasSourceVersion(), entry.getSourceVersion());
+    }
+}

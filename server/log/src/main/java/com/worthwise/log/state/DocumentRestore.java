@@ -1,0 +1,145 @@
+package com.worthwise.log.state;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.log.message.DocumentRow;
+import com.worthwise.log.message.SourceVersion;
+import com.worthwise.log.state.SourceOrder.Field;
+import com.worthwise.protocol.Attributes;
+import com.worthwise.protocol.DocumentText;
+import com.worthwise.protocol.PageText;
+import com.worthwise.protocol.message.DocumentHeader;
+import com.worthwise.protocol.message.FieldSource;
+import com.worthwise.protocol.message.PutDocument;
+import com.worthwise.protocol.message.Restore;
+import com.worthwise.protocol.message.WriteOperation;
+import com.worthwise.protocol.message.WriteResult;
+import com.worthwise.protocol.message.WriteResult.Outcome;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Decides a {@link Restore}: the document ends exactly as the operation has it, or does not change at all. */
+final class DocumentRestore {
+    private DocumentRestore() {}
+
+    /** Returns the title and the attributes of a live document, or those that a tombstone retains. */
+    static DocumentHeader getFields(DocumentRow row) {
+        return row.hasHeader() ? row.getHeader() : row.getRetainedFields();
+    }
+
+    /** Returns the sources of {@code row} as a restore carries them. */
+    static List<FieldSource> listSources(DocumentRow row) {
+        if (SourceOrder.findHighestSourceVersion(row).isEmpty()) {
+            return List.of();
+        }
+        return Stream.of(Field.values())
+                .map(field -> SourceOrder.getSource(row, field))
+                .map(source -> source.getUnset()
+                        ? FieldSource.getDefaultInstance()
+                        : FieldSource.newBuilder()
+                                .setSourceVersion(source.getSourceVersion())
+                                .setOperationDigest(source.getOperationDigest())
+                                .build())
+                .toList();
+    }
+
+    /**
+     * Returns the result of a restore that must not change {@code stored}, or null.
+     *
+     * @param storedText is called only for a live document with the chunks of the operation
+     */
+    static @Nullable WriteResult checkRestore(
+            WriteOperation operation, DocumentRow stored, Supplier<StoredText> storedText) {
+        Restore restore = operation.getRestore();
+        boolean unchanged = stored.getVersion() != 0;
+        for (Field field : Field.values()) {
+            long restoredVersion = getSourceVersion(restore, field);
+            long storedVersion = SourceOrder.getSourceVersion(stored, field);
+            if (restoredVersion > storedVersion) {
+                unchanged = false;
+            } else if (!hasEqualValue(operation, field, stored, storedText)) {
+                if (restore.getSourcesCount() > 0 && storedVersion != SourceOrder.NONE && !restore.getOverwrite()) {
+                    return WriteResult.newBuilder()
+                            .setOutcome(
+                                    restoredVersion < storedVersion
+                                            ? Outcome.STALE_SOURCE_VERSION
+                                            : Outcome.SOURCE_VERSION_CONFLICT)
+                            .build();
+                }
+                unchanged = false;
+            }
+        }
+        return unchanged
+                ? WriteResult.newBuilder()
+                        .setVersion(stored.getVersion())
+                        .setUnchanged(true)
+                        .build()
+                : null;
+    }
+
+    /** Completes {@code row}, to which the operation has been applied as a put or delete without a source version. */
+    static void completeRow(WriteOperation operation, DocumentRow stored, DocumentRow.Builder row) {
+        Restore restore = operation.getRestore();
+        PutDocument tombstone = restore.getTombstone();
+        if (tombstone.hasReaders()) {
+            row.setReaders(tombstone.getReaders());
+        }
+        if (tombstone.getHeader().getSerializedSize() > 0) {
+            row.setRetainedFields(tombstone.getHeader());
+        }
+        if (restore.getSourcesCount() > 0) {
+            SourceOrder.setSources(
+                    row,
+                    field -> getSourceVersion(restore, field) > SourceOrder.getSourceVersion(stored, field)
+                            ? SourceVersion.newBuilder()
+                                    .setSourceVersion(getSourceVersion(restore, field))
+                                    .setOperationDigest(
+                                            restore.getSources(field.ordinal()).getOperationDigest())
+                                    .setFirstVersion(row.getVersion())
+                                    .build()
+                            : SourceOrder.getSource(stored, field));
+        }
+    }
+
+    private static long getSourceVersion(Restore restore, Field field) {
+        return restore.getSourcesCount() > 0
+                        && restore.getSources(field.ordinal()).hasSourceVersion()
+                ? restore.getSources(field.ordinal()).getSourceVersion()
+                : SourceOrder.NONE;
+    }
+
+    private static boolean hasEqualValue(
+            WriteOperation operation, Field field, DocumentRow stored, Supplier<StoredText> storedText) {
+        PutDocument restored =
+                operation.hasPut() ? operation.getPut() : operation.getRestore().getTombstone();
+        return switch (field) {
+            case TEXT -> operation.hasPut() ? hasEqualText(restored, stored, storedText) : !stored.hasHeader();
+            case TITLE ->
+                restored.getHeader().getTitle().equals(getFields(stored).getTitle());
+            case READERS ->
+                !restored.hasReaders()
+                        || restored.getReaders()
+                                .getValuesList()
+                                .equals(
+                                        stored.hasReaders()
+                                                ? stored.getReaders().getValuesList()
+                                                : List.of("*"));
+            case ATTRIBUTES ->
+                Attributes.normalizeList(restored.getHeader().getAttributesList())
+                        .equals(Attributes.normalizeList(getFields(stored).getAttributesList()));
+        };
+    }
+
+    /** Equal chunk lists can still differ in the whitespace between chunks. */
+    private static boolean hasEqualText(PutDocument put, DocumentRow stored, Supplier<StoredText> storedText) {
+        return stored.hasHeader()
+                && stored.getHeader().getChunkList().equals(put.getHeader().getChunkList())
+                && Arrays.equals(
+                        new PageText(put.getPageText()).readText(),
+                        DocumentText.fromChange(
+                                        Changes.createDocumentChange(ByteString.EMPTY, stored, storedText.get()))
+                                .readText());
+    }
+}

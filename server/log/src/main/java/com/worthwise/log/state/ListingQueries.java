@@ -1,0 +1,136 @@
+package com.worthwise.log.state;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import com.worthwise.log.message.DocumentRow;
+import com.worthwise.log.message.WorkspaceRow;
+import com.worthwise.protocol.DocumentText;
+import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.message.KeyRange;
+import com.worthwise.protocol.message.ListDocumentsRequest;
+import com.worthwise.protocol.message.ListDocumentsResponse;
+import com.worthwise.protocol.message.ListRecordsResponse;
+import com.worthwise.protocol.message.ListWorkspacesResponse;
+import com.worthwise.runtime.disk.DatabaseReader;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/** Lists workspaces, documents and records from one state, with bounded work. The caller has checked the range. */
+public final class ListingQueries {
+    /** A listing of records ends with the record that reaches this size, with its text uncompressed. */
+    private static final int MAX_RECORD_BYTES = 1 << 20;
+
+    /** Receives the rows of a listing. */
+    private interface RowCollector {
+        /** Returns the bytes that {@code row} adds to the response. */
+        long addRow(ByteString key, DocumentRow row);
+    }
+
+    private ListingQueries() {}
+
+    public static ListWorkspacesResponse listWorkspaces(PartitionReader reader, KeyRange range, int limit) {
+        ListWorkspacesResponse.Builder response =
+                ListWorkspacesResponse.newBuilder().setEndKey(range.getEndKey());
+        try (DatabaseReader.Cursor cursor =
+                PartitionQueries.openRowCursor(reader, range.getStartKey(), range.getEndKey())) {
+            while (response.getEntriesCount() < limit && cursor.advance()) {
+                // The row of a workspace precedes those of its documents.
+                ByteString key = UnsafeByteOperations.unsafeWrap(cursor.getKey());
+                WorkspaceRow row = LogTables.parseValue(WorkspaceRow.parser(), cursor.getValue());
+                response.addEntries(ListWorkspacesResponse.Entry.newBuilder()
+                        .setWorkspaceKey(key)
+                        .setWorkspace(Changes.createWorkspaceState(row)));
+                ByteString nextKey = Keys.getPrefixRange(key).getEndKey();
+                if (!KeyRanges.containsKey(range, nextKey)) {
+                    break;
+                }
+                cursor.seek(nextKey.toByteArray());
+            }
+        }
+        return response.build();
+    }
+
+    public static ListDocumentsResponse listDocuments(PartitionReader reader, ListDocumentsRequest request) {
+        WorkspaceRow workspace = reader.readWorkspace(request.getWorkspaceKey());
+        ListDocumentsResponse.Builder response =
+                ListDocumentsResponse.newBuilder().setWorkspace(Changes.createWorkspaceState(workspace));
+        if (workspace.getDocumentCount() > 0) {
+            collectRows(reader, request, DocumentRow::hasHeader, (key, row) -> {
+                        ListDocumentsResponse.Entry.Builder entry = ListDocumentsResponse.Entry.newBuilder()
+                                .setDocumentKey(key)
+                                .setVersion(row.getVersion());
+                        SourceOrder.findHighestSourceVersion(row).ifPresent(entry::setSourceVersion);
+                        response.addEntries(entry);
+                        return key.size();
+                    })
+                    .ifPresent(response::setNextAfterKey);
+        }
+        return response.build();
+    }
+
+    /** Lists the live documents, and the tombstones that affect a later write. */
+    public static ListRecordsResponse listRecords(PartitionReader reader, ListDocumentsRequest request) {
+        WorkspaceRow workspace = reader.readWorkspace(request.getWorkspaceKey());
+        ListRecordsResponse.Builder response =
+                ListRecordsResponse.newBuilder().setWorkspace(Changes.createWorkspaceState(workspace));
+        if (!Changes.isDeleted(workspace)) {
+            collectRows(reader, request, ListingQueries::isRecord, (key, row) -> {
+                        ListRecordsResponse.Record.Builder record = ListRecordsResponse.Record.newBuilder()
+                                .setDocument(reader.readChange(key, row, true).toBuilder()
+                                        .clearReaders()
+                                        .setHeader(DocumentRestore.getFields(row)))
+                                .addAllSources(DocumentRestore.listSources(row));
+                        if (row.hasReaders()) {
+                            record.setReaders(row.getReaders());
+                        }
+                        response.addRecords(record);
+                        return row.getSerializedSize() + DocumentText.getMaxTextBytes(record.getDocument());
+                    })
+                    .ifPresent(response::setNextAfterKey);
+        }
+        return response.build();
+    }
+
+    private static boolean isRecord(DocumentRow row) {
+        return row.hasHeader()
+                || SourceOrder.findHighestSourceVersion(row).isPresent()
+                || (row.hasReaders() && !row.getReaders().getValuesList().equals(List.of("*")));
+    }
+
+    /** Collects the rows that pass {@code filter}, and returns the key after which an incomplete listing continues. */
+    private static Optional<ByteString> collectRows(
+            PartitionReader reader,
+            ListDocumentsRequest request,
+            Predicate<DocumentRow> filter,
+            RowCollector collector) {
+        ByteString workspaceKey = request.getWorkspaceKey();
+        long deletedVersion = reader.readWorkspace(workspaceKey).getDeletedVersion();
+        ByteString lastKey =
+                Keys.compareKeys(request.getAfterKey(), workspaceKey) > 0 ? request.getAfterKey() : workspaceKey;
+        if (!lastKey.startsWith(workspaceKey)) {
+            return Optional.empty();
+        }
+        ByteString startKey = lastKey.concat(ByteString.copyFrom(new byte[1]));
+        ByteString endKey = Keys.getPrefixRange(workspaceKey).getEndKey();
+        int remainingCount = Math.max(1, request.getLimit());
+        long remainingBytes = MAX_RECORD_BYTES;
+        try (DatabaseReader.Cursor cursor = PartitionQueries.openRowCursor(reader, startKey, endKey)) {
+            for (int scannedCount = 0; cursor.advance(); scannedCount++) {
+                DocumentRow row = LogTables.decodeDocument(cursor.getValue());
+                boolean listed = row.getVersion() > deletedVersion && filter.test(row);
+                if (scannedCount == PartitionQueries.MAX_SCANNED_ROW_COUNT
+                        || (listed && (remainingCount == 0 || remainingBytes <= 0))) {
+                    return Optional.of(lastKey);
+                }
+                lastKey = UnsafeByteOperations.unsafeWrap(cursor.getKey());
+                if (listed) {
+                    remainingCount--;
+                    remainingBytes -= collector.addRow(lastKey, row);
+                }
+            }
+        }
+        return Optional.empty();
+    }
+}
