@@ -6,6 +6,7 @@ import com.worthwise.control.message.ControllerCommand;
 import com.worthwise.control.message.PartitionRecord;
 import com.worthwise.control.planner.ClusterView;
 import com.worthwise.control.planner.ClusterView.PartitionView;
+import com.worthwise.control.planner.OptimizationBudget;
 import com.worthwise.control.planner.Planner;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.ApiKey;
@@ -44,6 +45,8 @@ final class ControllerLeader {
     private final OperationManager operations;
     private final StepRunner steps;
     private final long spreadDelayMillis;
+    private final OptimizationBudget budget;
+    private long overloadEndMillis;
 
     ControllerLeader(LeaderContext context) {
         this.context = context;
@@ -53,6 +56,7 @@ final class ControllerLeader {
         bootstrap = new ClusterBootstrap(context, registry, partitions);
         operations = new OperationManager(cluster);
         steps = new StepRunner(context, partitions, cluster.controllerGroup(), operations);
+        budget = new OptimizationBudget(context.limits.loadWindowMillis());
         spreadDelayMillis = context.settings.get(ControlSettings.SPREAD_DELAY).toMillis();
     }
 
@@ -80,6 +84,9 @@ final class ControllerLeader {
         registry.recordHeartbeat(heartbeat);
         bootstrap.recordHeartbeat(heartbeat);
         context.metrics.heartbeats.increment();
+        if (heartbeat.getOverloaded()) {
+            overloadEndMillis = context.getNowMillis() + context.limits.loadWindowMillis();
+        }
         heartbeat.getPartitionReplicasList().forEach(status -> partitions.recordStatus(node.getAddress(), status));
         Membership controllers = context.group.getMembership();
         HeartbeatResponse.Builder response = HeartbeatResponse.newBuilder()
@@ -207,10 +214,11 @@ final class ControllerLeader {
                 steps.listRunningSteps(),
                 operations.listPendingSplits(),
                 operations.listUnsplittableSubjects(),
-                context.getNowMillis() - registry.getLastResizeMillis() >= spreadDelayMillis);
+                context.getNowMillis() - registry.getLastResizeMillis() >= spreadDelayMillis,
+                context.getNowMillis() < overloadEndMillis);
         Planner.Plan plan = Planner.planSteps(view, context.limits);
         context.metrics.planningRounds.increment();
         context.metrics.plannerVisits.increment((double) plan.visitCount());
-        plan.steps().forEach(steps::startStep);
+        budget.selectSteps(plan, context.getNowMillis()).forEach(steps::startStep);
     }
 }

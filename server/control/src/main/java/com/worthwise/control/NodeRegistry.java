@@ -82,6 +82,7 @@ final class NodeRegistry {
         }
         boolean isNewProcess = node.descriptor.getIncarnation() != descriptor.getIncarnation();
         if (isNewProcess || !getHealth(node).isUp()) {
+            node.returnedFromLoss = node.reported && getHealth(node) == Health.LOST;
             node.returnMillis = nowMillis;
             node.stableAtMillis = nowMillis + (isNewProcess ? RESTART_DELAY_FACTOR : 1) * balanceDelayMillis;
         }
@@ -215,7 +216,10 @@ final class NodeRegistry {
         if (downMillis > 0 || !node.reported) {
             return downMillis > repairDelayMillis ? Health.LOST : Health.DOWN;
         }
-        return nowMillis >= node.stableAtMillis ? Health.STABLE : Health.UP;
+        if (nowMillis >= node.stableAtMillis) {
+            return Health.STABLE;
+        }
+        return node.returnedFromLoss ? Health.RETURNED : Health.UP;
     }
 
     private void addNode(TrackedNode node) {

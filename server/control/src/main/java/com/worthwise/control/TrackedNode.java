@@ -16,6 +16,7 @@ final class TrackedNode {
     boolean reported;
 
     boolean saving;
+    boolean returnedFromLoss;
     long heartbeatMillis;
     long returnMillis;
     long stableAtMillis;

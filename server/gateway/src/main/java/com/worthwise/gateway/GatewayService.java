@@ -8,6 +8,7 @@ import com.worthwise.gateway.http.ApiException;
 import com.worthwise.gateway.http.ApiRequest;
 import com.worthwise.gateway.http.ErrorCode;
 import com.worthwise.gateway.metrics.GatewayMetrics;
+import com.worthwise.gateway.metrics.OverloadReporter;
 import com.worthwise.protocol.message.ApiKey;
 import com.worthwise.routing.DirectoryCache;
 import com.worthwise.routing.NodeContext;
@@ -62,7 +63,9 @@ public final class GatewayService implements RoleService, HttpHandler {
     }
 
     @Override
-    public void start() {}
+    public void start() {
+        context.controllerLink().addParticipant(new OverloadReporter(metrics));
+    }
 
     @Override
     public boolean isReady() {

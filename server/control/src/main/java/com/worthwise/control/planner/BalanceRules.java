@@ -19,6 +19,8 @@ final class BalanceRules {
     /** The replica sets of one node that a round considers, which bounds its work. */
     static final int MAX_CANDIDATES_PER_NODE = 16;
 
+    private static final double ADDED_NODE_FILL = 0.7;
+
     private final Round round;
     private final NodePool pool;
     private final double meanReplicaCount;
@@ -37,14 +39,11 @@ final class BalanceRules {
         for (NodeLoad source : heaviestFirst) {
             if (pool.isDiskLow(source)) {
                 relieveDisk(source);
-            } else if (!spreadSiblings(source)) {
+            } else if (!pool.isRepairing() && (round.view.overloaded() || !spreadSiblings(source))) {
                 balanceCount(source);
             }
         }
-        if (!pool.isCopying()
-                || heaviestFirst.stream().allMatch(node -> Math.abs(node.replicaCount - meanReplicaCount) < 1)) {
-            new ExchangeRules(round, pool).planExchanges();
-        }
+        new ExchangeRules(round, pool).balanceData();
         if (pool.role == Role.LOG || pool.role == Role.VECTOR) {
             Set<String> changedAddresses = new HashSet<>();
             pool.movableSets.forEach(set -> balanceLeadership(set, changedAddresses));
@@ -95,6 +94,10 @@ final class BalanceRules {
         NodeLoad lightest = pool.chooseDestination(List.of(), List.of(), 0, NodePool.Priority.OPTIONAL);
         int maxReplicaCount = source.replicaCount - 2;
         if (lightest == null || lightest.replicaCount > maxReplicaCount) {
+            return;
+        }
+        // Only a node that was added can relieve an overload.
+        if (round.view.overloaded() && lightest.replicaCount >= ADDED_NODE_FILL * meanReplicaCount) {
             return;
         }
         long idealChunkCount =

@@ -19,6 +19,7 @@ import java.util.function.ToLongFunction;
  * @param pendingSplits the boundaries that split operations wait for
  * @param unsplittableSubjects shards and partitions for which no split key was found recently
  * @param nodeCountSettled false while nodes are being added or removed, when a split to spread shards would be premature
+ * @param overloaded true if a gateway has recently refused requests for overload, which optional copies would worsen
  */
 public record ClusterView(
         List<NodeView> nodes,
@@ -27,19 +28,22 @@ public record ClusterView(
         List<Step> runningSteps,
         List<PendingSplit> pendingSplits,
         Set<Subject> unsplittableSubjects,
-        boolean nodeCountSettled) {
+        boolean nodeCountSettled,
+        boolean overloaded) {
 
     /** The liveness of a node, from best to worst. */
     public enum Health {
         /** Up for long enough to receive optional moves and leadership. */
         STABLE,
         UP,
+        /** Up after it was lost, and not yet stable. Its unfinished repairs are cancelled. */
+        RETURNED,
         DOWN,
         /** Down for the repair delay. */
         LOST;
 
         public boolean isUp() {
-            return this == STABLE || this == UP;
+            return this == STABLE || this == UP || this == RETURNED;
         }
     }
 

@@ -83,18 +83,36 @@ final class ExchangeRules {
         return pool.listAvailableNodes().stream().anyMatch(createDataOutlierFilter(pool));
     }
 
-    void planExchanges() {
-        if (pool.isImporting() || round.isSplitting(pool.role)) {
-            return;
+    void balanceData() {
+        if (isPoolSteady()) {
+            balanceOutliers(
+                    Measure.DATA,
+                    createDataOutlierFilter(pool),
+                    Math.max(MIN_GAIN_CHUNKS, MIN_DATA_GAIN_SHARE * pool.computeMean(Measure.DATA::measureNode)));
         }
-        relieveOutliers(
-                Measure.TIME,
-                node -> (double) node.busyMicrosPerSecond > meanMicrosPerSecond + toleranceMicrosPerSecond,
-                toleranceMicrosPerSecond);
-        relieveOutliers(
-                Measure.DATA,
-                createDataOutlierFilter(pool),
-                Math.max(MIN_GAIN_CHUNKS, MIN_DATA_GAIN_SHARE * pool.computeMean(Measure.DATA::measureNode)));
+    }
+
+    void planOptimizations() {
+        if (isPoolSteady()) {
+            balanceOutliers(
+                    Measure.TIME,
+                    node -> (double) node.busyMicrosPerSecond > meanMicrosPerSecond + toleranceMicrosPerSecond,
+                    toleranceMicrosPerSecond);
+        }
+    }
+
+    private boolean isPoolSteady() {
+        if (round.view.overloaded() || pool.isRepairing() || pool.isImporting() || round.isSplitting(pool.role)) {
+            return false;
+        }
+        if (pool.role == Role.LOG) {
+            // Concurrent moves of partitions would change the replica counts from which each derives its leaving voter.
+            return pool.movableSets.size() == round.view.partitions().size() && !pool.isCopying();
+        }
+        double meanReplicaCount = pool.computeMean(node -> node.replicaCount);
+        return !pool.isCopying()
+                || pool.listAvailableNodes().stream()
+                        .allMatch(node -> Math.abs(node.replicaCount - meanReplicaCount) < 1);
     }
 
     private static Predicate<NodeLoad> createDataOutlierFilter(NodePool pool) {
@@ -109,16 +127,11 @@ final class ExchangeRules {
         };
     }
 
-    private void relieveOutliers(Measure measure, Predicate<NodeLoad> outlierFilter, double minGain) {
+    private void balanceOutliers(Measure measure, Predicate<NodeLoad> outlierFilter, double minGain) {
         double mean = pool.computeMean(measure::measureNode);
         List<NodeLoad> lightestFirst = pool.listAvailableNodes().stream()
                 .sorted(Comparator.comparingLong(measure::measureNode))
                 .toList();
-        // Concurrent moves of partitions would change the replica counts from which each derives its leaving voter.
-        if (pool.role == Role.LOG
-                && (pool.movableSets.size() < round.view.partitions().size() || pool.isCopying())) {
-            return;
-        }
         for (NodeLoad node : lightestFirst.reversed()) {
             if (!outlierFilter.test(node) || !isSettled(node, measure)) {
                 continue;
@@ -132,8 +145,11 @@ final class ExchangeRules {
                                     findExchange(heavy ? node : partner, heavy ? partner : node, measure, minGain)
                                             .stream())
                             .findFirst();
-            best.ifPresent(
-                    exchange -> startExchange(exchange, measure == Measure.TIME ? "balancing load" : "balancing data"));
+            if (measure == Measure.TIME) {
+                best.ifPresent(exchange -> startOptimization(exchange, "balancing load"));
+            } else {
+                best.ifPresent(exchange -> startExchange(exchange, "balancing data"));
+            }
             if (best.isPresent() && pool.role == Role.LOG) {
                 return;
             }
@@ -193,6 +209,17 @@ final class ExchangeRules {
         return set.shard() != null
                 || set.listAddressesExcept(source.getAddress()).stream()
                         .allMatch(address -> pool.getReplicaCount(address) < replicaCountDuringMove);
+    }
+
+    private void startOptimization(Exchange exchange, String reason) {
+        int firstIndex = round.steps.size();
+        startExchange(exchange, reason);
+        ReplicaSet incoming = exchange.incoming();
+        round.optimizations.add(new Planner.Optimization(
+                exchange.heavy().getAddress(),
+                List.copyOf(round.steps.subList(firstIndex, round.steps.size())),
+                exchange.outgoing().load().sizeBytes()
+                        + (incoming == null ? 0 : incoming.load().sizeBytes())));
     }
 
     private void startExchange(Exchange exchange, String reason) {

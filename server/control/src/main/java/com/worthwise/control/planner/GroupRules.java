@@ -123,7 +123,10 @@ final class GroupRules {
         long stallTimeoutMillis = anyVoterDown
                 ? BLOCKED_LEARNER_FAILURE_TIMEOUTS * round.limits.failureTimeoutMillis()
                 : round.limits.stallTimeoutMillis();
-        if (!pool.isRetained(learner.getAddress()) || learner.stalledMillis() > stallTimeoutMillis) {
+        boolean repairObsolete = voters.size() >= pool.replicationFactor
+                && voters.stream().anyMatch(voter -> pool.hasReturned(voter.getAddress()))
+                && voters.stream().allMatch(voter -> voter.caughtUp() && pool.isRetained(voter.getAddress()));
+        if (repairObsolete || !pool.isRetained(learner.getAddress()) || learner.stalledMillis() > stallTimeoutMillis) {
             changeMembership(round, group, Action.REMOVE_MEMBER, learner);
         } else if (learner.caughtUp() && pool.getHealth(learner.getAddress()).isUp()) {
             changeMembership(round, group, Action.PROMOTE_LEARNER, learner);

@@ -50,6 +50,7 @@ final class NodePool {
     private final int maxReplicasPerDomain;
     private boolean indexed;
     private boolean copying;
+    private boolean repairing;
     private double replicaUnit;
     private double chunkUnit;
     private double busyUnit;
@@ -87,6 +88,11 @@ final class NodePool {
         return retainedNodeCount;
     }
 
+    /** Returns true while a lost replica is replaced. Its node may yet return, so the final load is unknown. */
+    boolean isRepairing() {
+        return repairing;
+    }
+
     boolean isCopying() {
         return copying;
     }
@@ -122,6 +128,10 @@ final class NodePool {
     boolean isRetained(String address) {
         NodeLoad load = loads.get(address);
         return load != null && load.isRetained();
+    }
+
+    boolean hasReturned(String address) {
+        return isRetained(address) && getHealth(address) == Health.RETURNED;
     }
 
     /** Returns the number of replicas for a new shard or partition. */
@@ -172,6 +182,7 @@ final class NodePool {
     void countCopies(List<String> sources, List<String> destinations, long sizeBytes) {
         copying = true;
         for (String source : sources) {
+            repairing |= getHealth(source) == Health.LOST || hasReturned(source);
             updateLoad(source, load -> load.outgoingCopyCount++);
         }
         for (String destination : destinations) {

@@ -7,7 +7,10 @@ import java.util.List;
 /** Decides the next steps. Rules that run earlier in a round get the nodes' copy capacity first. */
 public final class Planner {
     /** {@code visitCount} is the number of shards and nodes that the round examined, a measure of its work. */
-    public record Plan(List<Step> steps, long visitCount) {}
+    public record Plan(List<Step> steps, List<Optimization> optimizations, long storedBytes, long visitCount) {}
+
+    /** Steps of a plan that only save CPU time, for the node at {@code address}. The caller may omit them together. */
+    public record Optimization(String address, List<Step> steps, long copiedBytes) {}
 
     private Planner() {}
 
@@ -26,6 +29,12 @@ public final class Planner {
             new BalanceRules(round, pool).planMoves();
             SpreadRules.planSplits(round, pool);
         }
-        return new Plan(round.steps, round.getVisitCount());
+        // Last, so that omitting them does not invalidate another step.
+        round.getPools().forEach(pool -> new ExchangeRules(round, pool).planOptimizations());
+        long storedBytes = round.getPools().stream()
+                .flatMap(pool -> pool.getLoads().stream())
+                .mapToLong(load -> load.sizeBytes)
+                .sum();
+        return new Plan(round.steps, round.optimizations, storedBytes, round.getVisitCount());
     }
 }

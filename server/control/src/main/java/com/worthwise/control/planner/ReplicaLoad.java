@@ -31,21 +31,20 @@ record ReplicaLoad(long sizeBytes, long chunkCount, long busyMicrosPerSecond, By
                 ByteString.EMPTY);
     }
 
-    /** The time is the mean of the serving replicas, since reads and ownership shift between them. */
+    /** The time is that of the least busy replica. Any excess can be due to a slow machine, and would not move with it. */
     static ReplicaLoad ofShard(PartitionView partition, ShardDescriptor shard) {
-        long busyMicrosPerSecond = 0;
-        int servingCount = 0;
+        long busyMicrosPerSecond = Long.MAX_VALUE;
         for (Replica replica : shard.getReplicasList()) {
             ReplicaView view = partition.replicas().get(replica.getReplicaId());
             if (view != null && view.state() == StoreReplicaStatus.State.SERVING) {
-                busyMicrosPerSecond += view.getLoopMicrosPerSecond() + view.getReadMicrosPerSecond();
-                servingCount++;
+                busyMicrosPerSecond =
+                        Math.min(busyMicrosPerSecond, view.getLoopMicrosPerSecond() + view.getReadMicrosPerSecond());
             }
         }
         return new ReplicaLoad(
                 partition.measureShard(shard, ReplicaView::sizeBytes),
                 partition.measureShard(shard, ReplicaView::chunkCount),
-                busyMicrosPerSecond / Math.max(1, servingCount),
+                busyMicrosPerSecond == Long.MAX_VALUE ? 0 : busyMicrosPerSecond,
                 findDividedWorkspace(shard.getRange()));
     }
 

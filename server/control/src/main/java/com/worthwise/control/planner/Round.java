@@ -26,6 +26,7 @@ final class Round {
     final ClusterView view;
     final PlannerLimits limits;
     final List<Step> steps = new ArrayList<>();
+    final List<Planner.Optimization> optimizations = new ArrayList<>();
 
     private final Map<Role, NodePool> pools = new EnumMap<>(Role.class);
     private final Map<Subject, Step> stepsBySubject = new HashMap<>();
@@ -191,7 +192,8 @@ final class Round {
         if (set.partition().group().leaderAddress().isEmpty()
                 || !set.addresses().stream()
                         .allMatch(address -> pool.isRetained(address)
-                                && pool.getHealth(address).isUp())) {
+                                && pool.getHealth(address).isUp()
+                                && !pool.hasReturned(address))) {
             return;
         }
         pool.movableSets.add(set);

@@ -76,9 +76,18 @@ final class ShardRules {
         }
         Map<Boolean, List<Replica>> oldReplicasByKept = shard.getReplicasList().stream()
                 .collect(Collectors.partitioningBy(transition.getTargets(0).getReplicasList()::contains));
+        List<Replica> retired = oldReplicasByKept.getOrDefault(false, List.of());
+        if (transition.getTargetsCount() == 1
+                && retired.size() == newReplicas.size()
+                && retired.stream()
+                        .allMatch(replica -> pool.hasReturned(replica.getAddress())
+                                && (partition.hasState(replica, State.SERVING)
+                                        || partition.hasState(replica, State.CATCHING_UP)))) {
+            round.addStep(new Step.AbortTransition(subject, transition, "the lost replica has returned"));
+            return;
+        }
         // A cut-over that retires a serving replica must not leave a failed one in its stead.
-        boolean retiresServing = oldReplicasByKept.getOrDefault(false, List.of()).stream()
-                .anyMatch(replica -> partition.hasState(replica, State.SERVING));
+        boolean retiresServing = retired.stream().anyMatch(replica -> partition.hasState(replica, State.SERVING));
         List<Replica> mustServe = retiresServing ? oldReplicasByKept.getOrDefault(true, List.of()) : List.of();
         if (mustServe.stream().anyMatch(replica -> pool.getHealth(replica.getAddress()) == Health.LOST)) {
             round.addStep(new Step.AbortTransition(subject, transition, "a replica that was to stay is lost"));

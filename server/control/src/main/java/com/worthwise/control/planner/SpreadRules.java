@@ -25,7 +25,10 @@ final class SpreadRules {
             replicaCount += load.replicaCount;
             nodeCount++;
         }
-        if (nodeCount == 0 || !round.view.nodeCountSettled() || round.isSplitting(pool.role)) {
+        if (nodeCount == 0
+                || round.view.overloaded()
+                || !round.view.nodeCountSettled()
+                || round.isSplitting(pool.role)) {
             return;
         }
         // A partition cannot be divided inside a workspace, which is the usual cause of its excess size.

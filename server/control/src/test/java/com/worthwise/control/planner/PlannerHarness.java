@@ -29,6 +29,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.ToLongBiFunction;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 
@@ -50,6 +51,7 @@ final class PlannerHarness {
     Function<Step.StartSplit, List<ByteString>> splitKeyFinder =
             split -> List.of(ClusterModel.findMiddleKey(split.range()));
     PlannerLimits limits = LIMITS;
+    boolean overloaded;
 
     private final List<PendingSplit> splits = new ArrayList<>();
 
@@ -104,6 +106,30 @@ final class PlannerHarness {
     void setChunkCounts(ToLongFunction<ShardDescriptor> chunkCount) {
         model.listShards()
                 .forEach(shard -> model.chunkCountsByShardId.put(shard.getShardId(), chunkCount.applyAsLong(shard)));
+    }
+
+    /** Reports the time that {@code readMicrosPerSecond} returns for each store replica. */
+    void setReadTimes(ToLongBiFunction<ShardDescriptor, Replica> readMicrosPerSecond) {
+        viewFilter = view -> {
+            for (ShardDescriptor shard : view.descriptor().getShardsList()) {
+                for (Replica replica : shard.getReplicasList()) {
+                    ReplicaRates rates = new ReplicaRates(0, readMicrosPerSecond.applyAsLong(shard, replica), 0);
+                    view.replicas()
+                            .computeIfPresent(
+                                    replica.getReplicaId(),
+                                    (_, old) -> new ReplicaView(
+                                            old.state(),
+                                            old.chunkCount(),
+                                            0,
+                                            old.sizeBytes(),
+                                            rates,
+                                            rates,
+                                            100_000,
+                                            0));
+                }
+            }
+            return view;
+        };
     }
 
     void setHealth(String address, Health health) {
@@ -166,7 +192,8 @@ final class PlannerHarness {
                 runningSteps,
                 splits.stream().map(this::locateSplit).toList(),
                 Set.of(),
-                true);
+                true,
+                overloaded);
     }
 
     List<Step> planSteps() {

@@ -94,6 +94,11 @@ public final class GatewayMetrics {
         Objects.requireNonNull(failedWriteCounters.get(code)).increment();
     }
 
+    long getFailureCount(ErrorCode code) {
+        return (long) (Objects.requireNonNull(errorCounters.get(code)).count()
+                + Objects.requireNonNull(failedWriteCounters.get(code)).count());
+    }
+
     public void recordSearchLag(long lagMillis) {
         searchLag.record(lagMillis, TimeUnit.MILLISECONDS);
     }
