@@ -271,6 +271,8 @@
             <version>3.10.3</version>
             <configuration>
               <protocVersion>${protobuf.version}</protocVersion>
+              <!-- An incremental run leaves stale classes after a .proto file is rewritten. -->
+              <incrementalCompilation>false</incrementalCompilation>
             </configuration>
             <executions>
               <execution>

@@ -89,6 +89,7 @@ final class NodeRegistry {
         replaceDescriptor(node, descriptor);
         node.reported = true;
         node.heartbeatMillis = nowMillis;
+        node.traffic = heartbeat.getTraffic();
         node.freeDiskBytes = heartbeat.getFreeDiskBytes();
         node.totalDiskBytes = heartbeat.getTotalDiskBytes();
         node.recordReplicas(heartbeat, nowMillis, loadWindowMillis);

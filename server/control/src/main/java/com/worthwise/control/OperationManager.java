@@ -122,6 +122,17 @@ final class OperationManager {
                 .toList();
     }
 
+    /** Returns the {@code count} operations that finished last, the latest first. */
+    List<OperationStatus> listFinishedStatuses(int count) {
+        return context.state.getOperations().stream()
+                .filter(record -> !ControllerState.isRunning(record))
+                .sorted(Comparator.comparingLong(OperationRecord::getUpdateIndex)
+                        .reversed())
+                .limit(count)
+                .map(OperationRecord::getStatus)
+                .toList();
+    }
+
     void advanceOperations() {
         adoptOperations();
         removeFinishedOperations();

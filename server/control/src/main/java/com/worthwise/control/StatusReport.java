@@ -9,6 +9,7 @@ import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.ShardTables;
 import com.worthwise.protocol.message.ClusterStatus;
 import com.worthwise.protocol.message.KeyRange;
+import com.worthwise.protocol.message.NodeTraffic;
 import com.worthwise.protocol.message.PartitionDescriptor;
 import com.worthwise.protocol.message.Replica;
 import com.worthwise.protocol.message.Role;
@@ -24,6 +25,8 @@ import java.util.stream.Collectors;
 
 /** Builds one {@link ClusterStatus}. */
 final class StatusReport {
+    private static final int FINISHED_OPERATION_COUNT = 5;
+
     private final ClusterObserver cluster;
     private final NodeRegistry registry;
     private final OperationManager operations;
@@ -45,7 +48,8 @@ final class StatusReport {
                     .setKind("placement")
                     .setDetail(placementWaitReason);
         }
-        status.addAllOperations(operations.listRunningStatuses());
+        status.addAllOperations(operations.listRunningStatuses())
+                .addAllFinishedOperations(operations.listFinishedStatuses(FINISHED_OPERATION_COUNT));
         addMembershipChange(cluster.controllerGroup().createView(registry));
         partitions.forEach(this::addPartition);
         for (Role store : ShardTables.STORE_ROLES) {
@@ -70,6 +74,10 @@ final class StatusReport {
                                     !registry.getHealth(address).isUp()
                                             ? describeAbsence(address)
                                             : drainingAddresses.contains(address) ? "draining" : "up")
+                            .setTraffic(
+                                    registry.getHealth(address).isUp()
+                                            ? node.traffic
+                                            : NodeTraffic.getDefaultInstance())
                             .setFreeDiskBytes(node.freeDiskBytes)
                             .setTotalDiskBytes(node.totalDiskBytes);
                 });

@@ -3,6 +3,7 @@ package com.worthwise.control;
 import com.worthwise.protocol.message.ErasureStatus;
 import com.worthwise.protocol.message.HeartbeatRequest;
 import com.worthwise.protocol.message.NodeDescriptor;
+import com.worthwise.protocol.message.NodeTraffic;
 import com.worthwise.protocol.message.PartitionReplicaStatus;
 import com.worthwise.protocol.message.StoreReplicaStatus;
 import java.util.HashMap;
@@ -22,6 +23,7 @@ final class TrackedNode {
     long stableAtMillis;
     long freeDiskBytes;
     long totalDiskBytes;
+    NodeTraffic traffic = NodeTraffic.getDefaultInstance();
     ErasureStatus erasure = ErasureStatus.getDefaultInstance();
 
     private Map<Long, StoreReplica> storeReplicas = Map.of();

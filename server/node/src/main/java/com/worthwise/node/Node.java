@@ -7,6 +7,7 @@ import com.worthwise.gateway.GatewayService;
 import com.worthwise.log.LogService;
 import com.worthwise.protocol.message.NodeDescriptor;
 import com.worthwise.protocol.message.Role;
+import com.worthwise.routing.ControllerLink;
 import com.worthwise.routing.DirectoryCache;
 import com.worthwise.routing.ErasureTarget;
 import com.worthwise.routing.NodeContext;
@@ -97,6 +98,10 @@ public final class Node {
         context.controllerLink().addParticipant(eraser);
         context.controllerLink().start();
         started = true;
+    }
+
+    void addHeartbeatParticipant(ControllerLink.Participant participant) {
+        context.controllerLink().addParticipant(participant);
     }
 
     public boolean isStarted() {

@@ -7,6 +7,7 @@ import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.ShardTables;
 import com.worthwise.protocol.message.ClusterStatus;
 import com.worthwise.protocol.message.NodeDescriptor;
+import com.worthwise.protocol.message.NodeTraffic;
 import com.worthwise.protocol.message.OperationStatus;
 import com.worthwise.protocol.message.RejectedDocument;
 import com.worthwise.protocol.message.VerificationCounts;
@@ -22,6 +23,8 @@ final class StatusJson {
         JsonOutput.writeObjectsField(json, "nodes", status.getNodesList(), StatusJson::writeNode);
         JsonOutput.writeObjectsField(json, "shards", status.getShardsList(), StatusJson::writeShard);
         JsonOutput.writeObjectsField(json, "operations", status.getOperationsList(), StatusJson::writeOperation);
+        JsonOutput.writeObjectsField(
+                json, "finished_operations", status.getFinishedOperationsList(), StatusJson::writeOperation);
     }
 
     static void writeOperation(JsonGenerator json, OperationStatus status) throws IOException {
@@ -67,6 +70,21 @@ final class StatusJson {
         json.writeStringField("failure_domain", node.getFailureDomain());
         json.writeNumberField("free_disk_bytes", status.getFreeDiskBytes());
         json.writeNumberField("total_disk_bytes", status.getTotalDiskBytes());
+        writeTraffic(json, status.getTraffic());
+    }
+
+    private static void writeTraffic(JsonGenerator json, NodeTraffic traffic) throws IOException {
+        json.writeObjectFieldStart("traffic");
+        json.writeNumberField("writes_per_second", traffic.getWritesPerSecond());
+        json.writeNumberField("searches_per_second", traffic.getSearchesPerSecond());
+        json.writeNumberField("failures_per_second", traffic.getFailuresPerSecond());
+        JsonOutput.writeObjectsField(
+                json, "search_latency_buckets", traffic.getSearchLatencyBucketsList(), (_, bucket) -> {
+                    json.writeNumberField("max_ms", bucket.getMaxMillis());
+                    json.writeNumberField("searches_per_second", bucket.getSearchesPerSecond());
+                });
+        json.writeBooleanField("embedder_failing", traffic.getEmbedderFailing());
+        json.writeEndObject();
     }
 
     private static void writeShard(JsonGenerator json, ClusterStatus.Shard shard) throws IOException {

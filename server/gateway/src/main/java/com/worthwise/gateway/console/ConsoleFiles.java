@@ -18,7 +18,16 @@ public final class ConsoleFiles {
     private static final String UPLOT_DIRECTORY = "/META-INF/resources/webjars/uplot/1.6.30/dist/";
 
     private static final List<String> FILE_NAMES = List.of(
-            "console.css", "console.js", "icon.svg", "nodes.js", "plots.js", "ranges.js", "search.js", "view.js");
+            "console.css",
+            "console.js",
+            "health.js",
+            "icon.svg",
+            "nodes.js",
+            "plots.js",
+            "ranges.js",
+            "search.js",
+            "traffic.js",
+            "view.js");
 
     /** Trusted Types make the browser refuse every assignment of a string as HTML. */
     private static final String CONTENT_SECURITY_POLICY =

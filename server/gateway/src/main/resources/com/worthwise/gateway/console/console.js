@@ -1,15 +1,17 @@
 // Sign-in and polling. The API key is kept in a variable only, so a reload signs out.
-import { renderHealth, renderNodes, renderTotals } from "./nodes.js";
+import { renderHealth, trackNewPartitions } from "./health.js";
+import { renderNodes, renderTotals } from "./nodes.js";
 import { appendSample } from "./plots.js";
 import { renderRanges } from "./ranges.js";
 import { runSearch } from "./search.js";
-import { createBadge, getElement } from "./view.js";
+import { createBadge, createElement, getElement } from "./view.js";
 
 const POLL_INTERVAL_MILLIS = 1000;
 const REQUEST_TIMEOUT_MILLIS = 15_000;
 
 let apiKey = "";
 let pollTimer;
+let gatewayNodes = [];
 
 /** Sends a GET, or a POST of `body`. The error of a refused request has its HTTP `status`. */
 async function sendRequest(path, body) {
@@ -38,20 +40,37 @@ function setSignedIn(signedIn) {
   getElement("dashboard").hidden = !signedIn;
 }
 
-function renderCluster(status) {
+function renderCluster(status, visibleShards) {
+  gatewayNodes = status.nodes.filter((node) => node.state === "up" && node.roles.includes("gateway"));
+  trackNewPartitions(status);
   showError("");
   setSignedIn(true);
   getElement("cluster").hidden = false;
   getElement("cluster").classList.remove("outdated");
   renderHealth(status);
   renderTotals(status);
-  renderRanges(status);
+  renderRanges(status, visibleShards);
   renderNodes(status);
   appendSample(status);
 }
 
+function createConsoleLink(node) {
+  return Object.assign(createElement("a", "", node.name), { href: `${location.protocol}//${node.address}/console` });
+}
+
 function renderFailure(error) {
-  showError(`The cluster's status is unavailable. ${error.message}`);
+  if (error.status) {
+    showError(`The cluster's status is unavailable. ${error.message}`);
+  } else {
+    showError(`The gateway at ${location.host} does not answer.`);
+    const links = gatewayNodes
+      .filter((node) => node.address !== location.host)
+      .flatMap((node) => [" ", createConsoleLink(node)]);
+    getElement("error").append(links.length > 0 ? " Other gateways:" : "", ...links);
+  }
+  for (const total of document.querySelectorAll("#totals dd")) {
+    total.textContent = "unknown";
+  }
   getElement("health").replaceChildren(createBadge("bad", "No status"));
   if (!getElement("cluster").hidden) {
     getElement("cluster").classList.add("outdated");
@@ -61,7 +80,12 @@ function renderFailure(error) {
 
 async function pollStatus() {
   try {
-    renderCluster(await sendRequest("/v1/admin/cluster"));
+    const workspaceId = encodeURIComponent(getElement("range-workspace").value);
+    const [status, workspaceStatus] = await Promise.all([
+      sendRequest("/v1/admin/cluster"),
+      workspaceId === "" ? null : sendRequest(`/v1/admin/cluster?workspace_id=${workspaceId}`),
+    ]);
+    renderCluster(status, workspaceStatus?.shards);
   } catch (error) {
     if (error.status === 401 || error.status === 403) {
       showError(error.status === 401 ? error.message : "");

@@ -1,39 +1,31 @@
-// The health badge, the totals and the table of nodes.
+// The totals and the table of nodes.
 import {
-  classifyShard,
-  createBadge,
   createElement,
   createStateBadge,
   createTable,
-  findMaximum,
+  findReportedValue,
   formatBytes,
   formatCount,
   getElement,
+  hasReport,
   listShards,
   sumField,
 } from "./view.js";
 
-export function renderHealth(status) {
-  const severities = status.shards.map(classifyShard);
-  let badge = createBadge("good", "Healthy");
-  if (severities.length === 0 || severities.includes("bad")) {
-    badge = createBadge("bad", "Ranges unavailable");
-  } else if (severities.includes("warning") || status.nodes.some((node) => node.state !== "up")) {
-    badge = createBadge("warning", "Degraded");
-  }
-  getElement("health").replaceChildren(badge);
+/** The sum is a lower bound if a shard is unreachable. */
+function formatShardSum(status, store, field) {
+  const values = listShards(status, store).map((shard) => findReportedValue(shard, field));
+  return `${values.includes(null) ? "≥ " : ""}${formatCount(values.reduce((sum, value) => sum + value, 0))}`;
 }
 
 export function renderTotals(status) {
-  const sumOverShards = (store, field) =>
-    listShards(status, store).reduce((sum, shard) => sum + findMaximum(shard.replicas, field), 0);
   const partitionCount = listShards(status, "log").length;
   const totals = {
     "Nodes up": `${status.nodes.filter((node) => node.state === "up").length} / ${status.nodes.length}`,
     "Log partitions": partitionCount,
     "Store shards": status.shards.length - partitionCount,
-    Chunks: formatCount(sumOverShards("metadata", "chunk_count")),
-    "Embedding backlog": formatCount(sumOverShards("vector", "pending_count")),
+    Chunks: formatShardSum(status, "metadata", "chunk_count"),
+    "Embedding backlog": formatShardSum(status, "vector", "pending_count"),
   };
   getElement("totals").replaceChildren(
     ...Object.entries(totals).map(([label, value]) =>
@@ -55,8 +47,8 @@ export function renderNodes(status) {
       createElement("span", "", ...node.roles.map((role) => createElement("span", `role ${role}`, role))),
       node.address,
       replicas.length,
-      formatBytes(sumField(replicas, "size_bytes")),
-      formatBytes(node.free_disk_bytes),
+      hasReport(node) ? formatBytes(sumField(replicas, "size_bytes")) : "unknown",
+      hasReport(node) ? formatBytes(node.free_disk_bytes) : "unknown",
     ];
   });
   getElement("nodes").replaceChildren(

@@ -1,6 +1,7 @@
-// Lag and throughput since the sign-in. The history is in this page's memory only.
+// Lag, throughput and latency since the sign-in. The history is in this page's memory only.
+import { estimateSearchLatency, sumTraffic } from "./traffic.js";
 import UPlot from "./uplot.js";
-import { findMaximum, formatCount, getElement, isServing, listShards, STORES, sumField } from "./view.js";
+import { findMaximum, formatCount, getElement, isServing, listShards, STORES } from "./view.js";
 
 const MAX_SAMPLE_COUNT = 300;
 const HEIGHT_PIXELS = 150;
@@ -10,15 +11,29 @@ const PLOTS = [
     containerId: "lag-plot",
     series: STORES.slice(1).map((store) => ({
       label: store,
-      store,
-      measure: (shards) => findMaximum(shards.flatMap((shard) => shard.replicas).filter(isServing), "lag_ms"),
+      color: store,
+      measure: (status) =>
+        findMaximum(
+          listShards(status, store)
+            .flatMap((shard) => shard.replicas)
+            .filter(isServing),
+          "lag_ms",
+        ),
     })),
   },
   {
     containerId: "throughput-plot",
     series: [
-      { label: "writes", store: "log", measure: (shards) => sumField(shards, "writes_per_second") },
-      { label: "vector shard reads", store: "vector", measure: (shards) => sumField(shards, "reads_per_second") },
+      { label: "writes", color: "log", measure: (status) => sumTraffic(status, "writes_per_second") },
+      { label: "searches", color: "vector", measure: (status) => sumTraffic(status, "searches_per_second") },
+      { label: "failures", color: "bad", measure: (status) => sumTraffic(status, "failures_per_second") },
+    ],
+  },
+  {
+    containerId: "latency-plot",
+    series: [
+      { label: "p50", color: "text", measure: (status) => estimateSearchLatency(status, 0.5) },
+      { label: "p99", color: "vector", measure: (status) => estimateSearchLatency(status, 0.99) },
     ],
   },
 ];
@@ -32,10 +47,7 @@ export function appendSample(status) {
       chartsById.set(containerId, createChart(getElement(containerId), series));
     }
     const chart = chartsById.get(containerId);
-    const sample = [
-      Date.now() / 1000,
-      ...series.map(({ store, measure }) => status && measure(listShards(status, store))),
-    ];
+    const sample = [Date.now() / 1000, ...series.map(({ measure }) => status && measure(status))];
     chart.setData(sample.map((value, index) => [...chart.data[index], value].slice(-MAX_SAMPLE_COUNT)));
   }
 }
@@ -65,8 +77,8 @@ function createChart(container, series) {
     ],
     series: [
       { label: "at", value: createLegendFormat(formatTime) },
-      ...series.map(({ label, store }) => {
-        const getColor = () => style.getPropertyValue(`--${store}`);
+      ...series.map(({ label, color }) => {
+        const getColor = () => style.getPropertyValue(`--${color}`);
         return {
           label,
           stroke: getColor,

@@ -1,13 +1,15 @@
-// The map of key ranges, the replicas of the selected range, and the running operations.
+// The map of key ranges, the replicas of the selected range, and the operations.
+import { classifyShard } from "./health.js";
 import {
-  classifyShard,
+  createBadge,
   createElement,
   createStateBadge,
   createTable,
-  findMaximum,
+  findReportedValue,
   formatBytes,
   formatCount,
   getElement,
+  hasReport,
   STORES,
 } from "./view.js";
 
@@ -16,7 +18,9 @@ const buttonsByKey = new Map();
 let selectedKey = null;
 let latestStatus = null;
 
-export function renderRanges(status) {
+/** Shows the shards of `clusterStatus`, or only its `visibleShards`. */
+export function renderRanges(clusterStatus, visibleShards = clusterStatus.shards) {
+  const status = { ...clusterStatus, shards: visibleShards };
   latestStatus = status;
   const map = getElement("ranges");
   if (map.childElementCount === 0) {
@@ -43,7 +47,9 @@ export function renderRanges(status) {
   }
   const selected = status.shards.find((shard) => formatShardKey(shard) === selectedKey);
   getElement("range-details").replaceChildren(...(selected ? createDetails(selected) : []));
-  getElement("operations").replaceChildren(...status.operations.map(createOperation));
+  getElement("operations").replaceChildren(
+    ...[...status.operations, ...status.finished_operations].map(createOperation),
+  );
 }
 
 function formatShardKey(shard) {
@@ -62,10 +68,13 @@ function addButton(map, key) {
 }
 
 function updateButton(button, shard, operation) {
+  const chunkCount = findReportedValue(shard, "chunk_count");
   const size =
     shard.store === "log"
       ? (shard.leader ?? "no leader")
-      : `${formatCount(findMaximum(shard.replicas, "chunk_count"))} chunks`;
+      : chunkCount === null
+        ? "size unknown"
+        : `${formatCount(chunkCount)} chunks`;
   button.className = `range ${shard.store} ${classifyShard(shard)} ${operation ? "changing" : ""}`;
   button.ariaPressed = String(formatShardKey(shard) === selectedKey);
   button.replaceChildren(
@@ -78,10 +87,12 @@ function createDetails(shard) {
   const rows = shard.replicas.map((replica) => [
     replica.node === shard.leader ? `${replica.node} (leader)` : replica.node,
     createStateBadge(replica.state),
-    replica.applied_version,
-    `${replica.lag_ms} ms`,
-    formatCount(replica.pending_count),
-    formatBytes(replica.size_bytes),
+    ...[
+      replica.applied_version,
+      `${replica.lag_ms} ms`,
+      formatCount(replica.pending_count),
+      formatBytes(replica.size_bytes),
+    ].map((cell) => (hasReport(replica) ? cell : "unknown")),
   ]);
   return [
     createElement(
@@ -98,12 +109,16 @@ function createOperation(operation) {
   progress.value = operation.progress;
   return createElement(
     "p",
-    "operation",
+    `operation ${operation.state}`,
     createElement("b", "", operation.kind),
-    progress,
-    formatProgress(operation),
+    ...(operation.state === "running" ? [progress, formatProgress(operation)] : [createOutcome(operation)]),
     createElement("span", "muted", operation.detail),
   );
+}
+
+function createOutcome({ state, result }) {
+  const differenceCount = result ? result.missing_count + result.orphaned_count + result.mismatched_count : 0;
+  return differenceCount > 0 ? createBadge("bad", `${differenceCount} differences`) : createStateBadge(state);
 }
 
 function formatProgress(operation) {

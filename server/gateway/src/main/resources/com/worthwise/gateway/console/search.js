@@ -11,18 +11,32 @@ export async function runSearch(sendRequest) {
   const startMillis = performance.now();
   let elements;
   try {
-    const response = await sendRequest(`/v1/workspaces/${encodeURIComponent(getElement("workspace").value)}/search`, {
+    const workspacePath = `/v1/workspaces/${encodeURIComponent(getElement("workspace").value)}`;
+    const response = await sendRequest(`${workspacePath}/search`, {
       query: getElement("query").value,
       principals: getElement("principals")
         .value.split(",")
         .map((principal) => principal.trim()),
+      filter: parseFilter(getElement("filter").value.trim()),
     });
     elements = [createSummary(response, performance.now() - startMillis), ...response.hits.map(createHit)];
+    if (response.hits.length === 0) {
+      // A search treats a workspace that was never written as empty, and this request fails for it.
+      await sendRequest(workspacePath);
+    }
   } catch (error) {
     elements = [createElement("p", "failure", error.message)];
   }
   if (searchId === latestSearchId) {
     results.replaceChildren(...elements);
+  }
+}
+
+function parseFilter(text) {
+  try {
+    return text === "" ? undefined : JSON.parse(text);
+  } catch (error) {
+    throw new Error(`The filter is not JSON: ${error.message}`);
   }
 }
 

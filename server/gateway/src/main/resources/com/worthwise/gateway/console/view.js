@@ -29,7 +29,7 @@ export function createBadge(severity, text) {
 
 /** Returns the badge of a node's or a replica's `state`. */
 export function createStateBadge(state) {
-  const severity = { up: "good", serving: "good", down: "bad" }[state] ?? "warning";
+  const severity = { up: "good", serving: "good", succeeded: "good", down: "bad", failed: "bad" }[state] ?? "warning";
   return createBadge(severity, state.replaceAll("_", " "));
 }
 
@@ -58,10 +58,12 @@ export function isServing(replica) {
   return replica.state === "serving";
 }
 
-/** Returns "bad" if `shard` is unavailable, "warning" if one of its replicas does not serve, and otherwise "good". */
-export function classifyShard(shard) {
-  if (!shard.replicas.some(isServing) || (shard.store === "log" && shard.leader === null)) {
-    return "bad";
-  }
-  return shard.replicas.every(isServing) ? "good" : "warning";
+/** Returns the largest `field` among the replicas of `shard` that have reported it, or null if none has. */
+export function findReportedValue(shard, field) {
+  const reported = shard.replicas.filter(hasReport);
+  return reported.length === 0 ? null : findMaximum(reported, field);
+}
+
+export function hasReport(nodeOrReplica) {
+  return !["down", "unknown", "starting"].includes(nodeOrReplica.state);
 }

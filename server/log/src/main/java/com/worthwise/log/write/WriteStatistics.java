@@ -54,8 +54,8 @@ public final class WriteStatistics {
                 busiestCount = entry.getValue()[0];
             }
         }
-        rates = new Rates(
-                (int) (writeCount * 1000 / elapsedMillis), busiestKey, (int) (busiestCount * 1000 / elapsedMillis));
+        rates = new Rates((int) Math.round(writeCount * 1e3 / elapsedMillis), busiestKey, (int)
+                (busiestCount * 1000 / elapsedMillis));
         countsByWorkspace.clear();
         writeCount = 0;
         windowStartMillis = nowMillis;

@@ -5,6 +5,7 @@ import com.worthwise.runtime.ClusterSecret;
 import com.worthwise.runtime.network.Addresses;
 import com.worthwise.runtime.network.NetworkThreads;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
@@ -48,7 +49,7 @@ public final class NettyTransport implements Transport {
     private final Map<String, String> loggedFailuresByAddress = new ConcurrentHashMap<>();
     private final List<Consumer<String>> disconnectListeners = new CopyOnWriteArrayList<>();
     private final ChannelGroup inboundChannels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
-    private final TrafficMeters meters = new TrafficMeters();
+    private volatile TrafficMeters meters = new TrafficMeters(new CompositeMeterRegistry());
     private volatile boolean draining;
 
     private record ConnectionKey(String address, int methodBlock) {}
@@ -90,8 +91,9 @@ public final class NettyTransport implements Transport {
         disconnectListeners.add(listener);
     }
 
+    /** Counts the traffic of the connections that open after this call. */
     public void registerMeters(MeterRegistry registry) {
-        meters.bindTo(registry);
+        meters = new TrafficMeters(registry);
     }
 
     /** Makes {@code pipeline} serve an inbound connection from another node. */

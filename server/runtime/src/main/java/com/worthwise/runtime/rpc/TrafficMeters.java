@@ -2,7 +2,6 @@ package com.worthwise.runtime.rpc;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -12,15 +11,16 @@ import io.netty.util.collection.IntObjectHashMap;
 
 /** Counts the frames, bytes and socket writes that a node sends to other nodes. */
 final class TrafficMeters {
-    private final CompositeMeterRegistry registry = new CompositeMeterRegistry();
-    private final Counter socketWrites = Counter.builder("worthwise.rpc.socket.writes")
-            .description("Flushes of one or more frames to another node")
-            .register(registry);
+    private final MeterRegistry registry;
+    private final Counter socketWrites;
 
     private record MethodCounters(Counter frames, Counter bytes) {}
 
-    void bindTo(MeterRegistry target) {
-        registry.add(target);
+    TrafficMeters(MeterRegistry registry) {
+        this.registry = registry;
+        socketWrites = Counter.builder("worthwise.rpc.socket.writes")
+                .description("Flushes of one or more frames to another node")
+                .register(registry);
     }
 
     /** Returns the handler for one channel. It must be nearer to the socket than the consolidation of flushes. */

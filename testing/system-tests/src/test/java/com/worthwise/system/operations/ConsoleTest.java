@@ -159,7 +159,7 @@ final class ConsoleTest {
         }
         signInAsAdministrator();
         assertThat(readText("#nodes")).contains("node-1", "node-2", "node-3", "(controller)");
-        assertThat(browser.findElements(By.cssSelector(".uplot canvas"))).hasSize(2);
+        assertThat(browser.findElements(By.cssSelector(".uplot canvas"))).hasSize(3);
 
         try (FakeEmbedderControl embedder =
                 new FakeEmbedderControl(cluster.readClusterFile().embedder())) {
@@ -205,11 +205,123 @@ final class ConsoleTest {
                 const [key, done] = arguments;
                 const status = await (await fetch("/v1/admin/cluster", { headers: { authorization: `Bearer ${key}` } })).json();
                 const { shard_id } = status.shards.at(-1);
-                status.operations = [{ kind: "split", shard_id, progress: 0.5, detail: "copying" }];
+                status.finished_operations = [];
+                status.operations = [{ kind: "split", state: "running", shard_id, progress: 0.5, detail: "copying" }];
                 (await import("/console/ranges.js")).renderRanges(status);
                 done([...document.querySelectorAll(".changing small, .operation")].map((element) => element.textContent));
                 """, cluster.readClusterFile().readApiKey());
         assertThat(texts).isEqualTo(List.of("split 50%", "split50%copying"));
+    }
+
+    @Test
+    void reportsAStoppedEmbedder() {
+        putSearchable("embedding", "page", DocumentWrite.ofText("quarterly figures"));
+        signInAsAdministrator();
+        cluster.stopNode(LocalCluster.EMBEDDER_NAME);
+        try {
+            submitSearch("embedding", "figures");
+            waitForText("#health", text -> text.equals("Embedder failingRequests failing"));
+        } finally {
+            cluster.startCluster();
+        }
+        waitForText("#health", text -> text.equals("Healthy"));
+    }
+
+    @Test
+    void staysHealthyWhileTheReplicasOfASplitHaveNotReported() {
+        signInAsAdministrator();
+        Object texts = browser.executeAsyncScript("""
+                const [key, done] = arguments;
+                const status = await (await fetch("/v1/admin/cluster", { headers: { authorization: `Bearer ${key}` } })).json();
+                const { renderHealth, trackNewPartitions } = await import("/console/health.js");
+                const readHealth = (shard, state) => {
+                  shard.replicas.forEach((replica) => { replica.state = state; });
+                  trackNewPartitions(status);
+                  renderHealth(status);
+                  return document.getElementById("health").textContent;
+                };
+                done([
+                  readHealth(status.shards.at(-1), "ready_for_cut_over"),
+                  readHealth(status.shards.at(-1), "retired"),
+                  readHealth(Object.assign(status.shards[0], { shard_id: 9999, leader: null }), "starting"),
+                  readHealth(status.shards[0], "down"),
+                ]);
+                """, cluster.readClusterFile().readApiKey());
+        assertThat(texts).isEqualTo(List.of("Healthy", "Healthy", "Healthy", "Ranges unavailable"));
+    }
+
+    @Test
+    void plotsRatesBelowOneRequestPerPartitionAndSearchLatency() {
+        signInAsAdministrator();
+        waitForText("#throughput-plot .u-legend", text -> text.endsWith("writes0searches0failures0"));
+        putSearchable("rates", "page", DocumentWrite.ofText("quarterly figures"));
+        waitForText("#throughput-plot .u-legend", text -> text.matches(".*writes0\\.\\d+searches0\\.\\d+failures0"));
+        waitForText("#latency-plot .u-legend", text -> text.matches(".*p50\\d.*p99\\d.*"));
+    }
+
+    @Test
+    void showsNoSizeForAnUnreachableShard() {
+        signInAsAdministrator();
+        Object texts = browser.executeAsyncScript("""
+                const [key, done] = arguments;
+                const status = await (await fetch("/v1/admin/cluster", { headers: { authorization: `Bearer ${key}` } })).json();
+                const [{ renderRanges }, { renderTotals }] = [await import("/console/ranges.js"), await import("/console/nodes.js")];
+                const shard = status.shards.find(({ store }) => store === "metadata");
+                shard.replicas.forEach((replica) => Object.assign(replica, { state: "down", chunk_count: 0 }));
+                renderRanges(status, [shard]);
+                renderTotals(status);
+                done(document.querySelector(".range small").textContent + document.getElementById("totals").textContent);
+                """, cluster.readClusterFile().readApiKey());
+        assertThat(texts).asString().startsWith("size unknown").contains("Chunks≥ ");
+    }
+
+    @Test
+    void filtersHitsAndNamesAnUnknownWorkspace() {
+        putSearchable("filtering", "a", DocumentWrite.ofText("sales figures").withAttributes(Map.of("team", "sales")));
+        putSearchable("filtering", "b", DocumentWrite.ofText("legal figures").withAttributes(Map.of("team", "legal")));
+        signInAsAdministrator();
+        findElement("#filter").sendKeys(findElement("#filter").getDomAttribute("placeholder"));
+        submitSearch("filtering", "legal figures");
+        waitForText("#results", text -> text.contains("1 hit") && text.endsWith("sales figures"));
+        submitSearch("mistyped", "figures");
+        waitForText("#results", text -> text.startsWith("404"));
+        findElement("#filter").sendKeys("}", Keys.ENTER);
+        waitForText("#results", text -> text.startsWith("The filter is not JSON"));
+    }
+
+    @Test
+    void findsTheRangesOfAWorkspaceAndKeepsTheResultsOfOperations() {
+        putSearchable("single", "page", DocumentWrite.ofText("one page cannot be split"));
+        signInAsAdministrator();
+        assertThat(browser.findElements(By.cssSelector(".range"))).hasSizeGreaterThan(4);
+        findElement("#range-workspace").sendKeys("single");
+        waitForText(
+                "#ranges",
+                text -> text.chars().filter(character -> character == '#').count() == 4);
+
+        client.getAdmin().startVerification("single");
+        waitForText(".operation", text -> text.startsWith("verificationsucceeded"));
+        client.getAdmin().startSplit("text", "never-written");
+        waitForText(".operation", text -> text.startsWith("splitfailed"));
+    }
+
+    @Test
+    void linksToOtherGatewaysWhenItsOwnStops() {
+        signInAsAdministrator();
+        cluster.stopNode("node-1");
+        try {
+            waitForText("#error", text -> text.endsWith("does not answer. Other gateways: node-2 node-3"));
+            assertThat(readText("#totals")).startsWith("Nodes upunknown");
+            browser.executeScript("document.querySelector('#error a').click()");
+            assertThat(Polling.waitUntil(
+                            TIMEOUT,
+                            () -> browser.getCurrentUrl()
+                                    .equals(cluster.readClusterFile().gateways().get(1) + "/console")))
+                    .isTrue();
+            waitForText("#sign-in h2", text -> text.equals("Sign in"));
+        } finally {
+            cluster.startCluster();
+        }
     }
 
     @Test

@@ -1,0 +1,119 @@
+package com.worthwise.node;
+
+import com.worthwise.gateway.http.ErrorCode;
+import com.worthwise.protocol.message.HeartbeatRequest;
+import com.worthwise.protocol.message.NodeTraffic;
+import com.worthwise.routing.ControllerLink;
+import com.worthwise.runtime.Clock;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import io.micrometer.core.instrument.distribution.CountAtBucket;
+import io.micrometer.core.instrument.distribution.HistogramSnapshot;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Adds the node's request rates of the last 10 s, from its meters, to each heartbeat. */
+final class TrafficReporter implements ControllerLink.Participant {
+    private static final long SAMPLE_INTERVAL_MILLIS = 1000;
+    private static final int MAX_SAMPLE_COUNT = 11;
+
+    /** One failed call can be a connection that the embedder closed while it was idle. */
+    private static final int MIN_EMBEDDER_FAILURE_COUNT = 2;
+
+    private final Clock clock;
+    private final @Nullable Timer searchTimer;
+    private final CounterWindow writes;
+    private final CounterWindow failures;
+    private final List<EmbedderPool> embedderPools;
+    private final Deque<Long> sampleMillis = new ArrayDeque<>();
+    private final Deque<HistogramSnapshot> searchSamples = new ArrayDeque<>();
+    private NodeTraffic traffic = NodeTraffic.getDefaultInstance();
+
+    /** The recent sums of some counters. */
+    private record CounterWindow(Collection<Counter> counters, Deque<Double> samples) {
+        CounterWindow(Collection<Counter> counters) {
+            this(counters, new ArrayDeque<>());
+        }
+
+        double sampleIncrease() {
+            double sum = counters.stream().mapToDouble(Counter::count).sum();
+            return sum - addSample(samples, sum);
+        }
+    }
+
+    private record EmbedderPool(CounterWindow inputs, CounterWindow failures) {}
+
+    /** The roles must have registered their meters. */
+    TrafficReporter(MeterRegistry registry, Clock clock) {
+        this.clock = clock;
+        searchTimer = registry.find("worthwise.gateway.requests")
+                .tag("endpoint", "search")
+                .timer();
+        writes = new CounterWindow(
+                registry.find("worthwise.gateway.writes.acknowledged").counters());
+        failures = new CounterWindow(Arrays.stream(ErrorCode.values())
+                .filter(code -> code.getStatus() == 429 || code.getStatus() >= 500)
+                .flatMap(code ->
+                        registry.find("worthwise.gateway.errors").tag("code", code.getCode()).counters().stream())
+                .toList());
+        embedderPools = Stream.of("documents", "queries")
+                .map(pool -> new EmbedderPool(
+                        new CounterWindow(registry.find("worthwise.embedder.inputs")
+                                .tag("pool", pool)
+                                .counters()),
+                        new CounterWindow(registry.find("worthwise.embedder.failures")
+                                .tag("pool", pool)
+                                .counters())))
+                .toList();
+    }
+
+    @Override
+    public void addToHeartbeat(HeartbeatRequest.Builder heartbeat) {
+        long nowMillis = clock.getMonotonicMillis();
+        if (sampleMillis.isEmpty() || nowMillis - sampleMillis.getLast() >= SAMPLE_INTERVAL_MILLIS) {
+            traffic = sampleTraffic(Math.max(1, nowMillis - addSample(sampleMillis, nowMillis)) / 1e3);
+        }
+        heartbeat.setTraffic(traffic);
+    }
+
+    private NodeTraffic sampleTraffic(double windowSeconds) {
+        NodeTraffic.Builder result = NodeTraffic.newBuilder()
+                .setWritesPerSecond(writes.sampleIncrease() / windowSeconds)
+                .setFailuresPerSecond(failures.sampleIncrease() / windowSeconds);
+        for (EmbedderPool pool : embedderPools) {
+            double inputCount = pool.inputs.sampleIncrease();
+            if (pool.failures.sampleIncrease() >= MIN_EMBEDDER_FAILURE_COUNT && inputCount == 0) {
+                result.setEmbedderFailing(true);
+            }
+        }
+        if (searchTimer != null) {
+            HistogramSnapshot latest = searchTimer.takeSnapshot();
+            HistogramSnapshot oldest = addSample(searchSamples, latest);
+            result.setSearchesPerSecond((latest.count() - oldest.count()) / windowSeconds);
+            CountAtBucket[] buckets = latest.histogramCounts();
+            for (int index = 0; index < buckets.length; index++) {
+                result.addSearchLatencyBucketsBuilder()
+                        .setMaxMillis((int) buckets[index].bucket(TimeUnit.MILLISECONDS))
+                        .setSearchesPerSecond(
+                                (buckets[index].count() - oldest.histogramCounts()[index].count()) / windowSeconds);
+            }
+        }
+        return result.build();
+    }
+
+    /** Returns the oldest sample that remains in the window. */
+    private static <T> T addSample(Deque<T> samples, T sample) {
+        if (samples.size() == MAX_SAMPLE_COUNT) {
+            samples.removeFirst();
+        }
+        samples.addLast(sample);
+        return samples.getFirst();
+    }
+}
