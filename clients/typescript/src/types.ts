@@ -128,7 +128,7 @@ export interface ClusterStatus {
     start_key: string;
     end_key: string | null;
     leader: string | null;
-    replicas: { node: string; state: string; applied_version: number; log_term: number; log_index: number }[];
+    replicas: { node: string; state: string; applied_version: number; log_term: number; log_index: number; fenced: boolean }[];
   }[];
 }
 

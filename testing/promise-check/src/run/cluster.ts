@@ -134,7 +134,7 @@ export class Cluster {
   async waitUntilHealthy(): Promise<void> {
     for (const node of this.readClusterFile().nodes) {
       await waitUntil(`${node.name} is ready`, () =>
-        fetch(`${node.url}/readyz`, { signal: AbortSignal.timeout(5000) }).then(
+        fetch(`${node.url}/readyz/replicas`, { signal: AbortSignal.timeout(5000) }).then(
           async (response) => (await response.text()) !== undefined && response.ok,
           () => false,
         ),

@@ -55,9 +55,10 @@ final class Elections {
         this.lastTermWithLeader = state.term();
     }
 
-    /** Returns false for a replica that is not a voter. MicroRaft would let a removed one count its own vote. */
+    /** Returns false for a replica that is fenced or not a voter. MicroRaft would let a removed one count its own vote. */
     boolean canCampaign() {
         return campaignsAllowed
+                && context.host().epochs.getEpoch() > context.getOwnFencedEpoch()
                 && context.getContent().getLatestMembership().getVotersList().contains(context.self());
     }
 

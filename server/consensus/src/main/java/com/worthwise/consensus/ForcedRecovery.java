@@ -49,6 +49,7 @@ final class ForcedRecovery {
                             .setPosition(Positions.createPosition(content.getTerm(), stateIndex))
                             .setMembership(content.getLatestMembership())
                             .setStateIndex(stateIndex)
+                            .addAllFences(content.listFencesAt(content.getLastIndex()))
                             .build());
         }
     }

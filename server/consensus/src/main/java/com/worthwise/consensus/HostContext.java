@@ -12,6 +12,8 @@ import java.util.concurrent.atomic.AtomicLong;
 final class HostContext {
     final NodeEnvironment environment;
     final WriteAheadLog wal;
+    final NodeEpochs epochs;
+    final SealFile seal;
     final ConsensusMetrics metrics;
     final ConcurrentNavigableMap<Long, LocalReplica<?>> replicasByGroupId = new ConcurrentSkipListMap<>();
     final AtomicLong retainedBytes;
@@ -20,9 +22,17 @@ final class HostContext {
     final Throttle copyThrottle;
     final Throttle recoveryThrottle;
 
-    HostContext(NodeEnvironment environment, WriteAheadLog wal, ConsensusMetrics metrics, AtomicLong retainedBytes) {
+    HostContext(
+            NodeEnvironment environment,
+            WriteAheadLog wal,
+            NodeEpochs epochs,
+            SealFile seal,
+            ConsensusMetrics metrics,
+            AtomicLong retainedBytes) {
         this.environment = environment;
         this.wal = wal;
+        this.epochs = epochs;
+        this.seal = seal;
         this.metrics = metrics;
         this.retainedBytes = retainedBytes;
         this.maxRetainedBytes = environment.getSettings().get(ConsensusSettings.MAX_RETAINED_BYTES);

@@ -2,6 +2,7 @@ package com.worthwise.consensus;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.consensus.message.Entry;
+import com.worthwise.consensus.message.Fence;
 import com.worthwise.consensus.message.Member;
 import com.worthwise.consensus.message.MembershipRecord;
 import com.worthwise.consensus.message.RaftEnvelope;
@@ -42,6 +43,8 @@ final class Leadership {
     private static final Logger LOGGER = LoggerFactory.getLogger(Leadership.class);
     private static final long TRANSFER_TIMEOUT_MILLIS = 1500;
     private static final int MAX_LEARNER_COUNT = 2;
+    /** A member is fenced after this many leader timeouts of silence. It then needs the controller to rejoin. */
+    private static final int FENCE_DELAY_TIMEOUT_COUNT = 4;
 
     /** Thread-safe. */
     final ReadBarrier readBarrier;
@@ -135,6 +138,9 @@ final class Leadership {
             transfer.triggered = false;
         }
         advanceTransfer(engine);
+        if (isActive() && transfer == null && context.usesNodeEpochs()) {
+            fenceSilentMembers(engine);
+        }
     }
 
     /** Runs inside a task of {@code engine}. */
@@ -225,6 +231,25 @@ final class Leadership {
             links.sendEnvelope(
                     MicroRaftModels.toEndpoint(transfer.target),
                     RaftEnvelope.newBuilder().setTerm(engine.getTerm()).setTriggerElection(content.getLastPosition()));
+        }
+    }
+
+    /** Once a fence is committed, another replica can restart without a report of the fenced one. */
+    private void fenceSilentMembers(RaftEngine engine) {
+        LogContent content = context.getContent();
+        for (Member member : Memberships.listPossibleVoters(content.getLatestMembership())) {
+            long epoch = context.host().epochs.getEpochIfSilent(member.getAddress());
+            if (epoch > Math.max(0, content.getFencedEpoch(member.getReplicaId()))
+                    && !member.equals(context.self())
+                    && !contacts.isFollowerHeardWithin(
+                            member.getAddress(), FENCE_DELAY_TIMEOUT_COUNT * context.host().leaderTimeoutMillis)) {
+                Fence fence = Fence.newBuilder()
+                        .setReplicaId(member.getReplicaId())
+                        .setNodeEpoch(epoch)
+                        .build();
+                LOGGER.info("fencing {}: {} nodeEpoch={}", member.getAddress(), context.describeReplica(), epoch);
+                engine.runTask(() -> engine.appendFence(fence));
+            }
         }
     }
 

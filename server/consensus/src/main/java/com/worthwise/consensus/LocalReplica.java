@@ -89,6 +89,7 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
                 content.getLastPosition(),
                 Memberships.toMembership(content.getCommittedMembership()),
                 List.of(),
+                List.of(),
                 "opening the database");
     }
 
@@ -167,6 +168,10 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
     CompletableFuture<?> checkStanding(List<String> extraAddresses) {
         return this.<Boolean>callOnLoop(kept -> getLifecycle().checkStanding(extraAddresses, () -> kept.complete(true)))
                 .exceptionallyCompose(_ -> closeFuture.thenApply(_ -> false));
+    }
+
+    void addMemberHints(List<String> addresses) {
+        context.loop().execute(() -> getLifecycle().addMemberHints(addresses));
     }
 
     CompletableFuture<ReplicaSummary> getSummary() {

@@ -31,7 +31,8 @@ public interface LocalReplicas<S extends StateMachine> {
 
     /**
      * Recreates this node's replica among {@code members} under the restart rule, after its data was lost or a split
-     * was passed by a copy. Does nothing if the node has a replica of the group, or if that replica was removed.
+     * was passed by a copy. Does nothing if that replica was removed. An existing replica that does not serve
+     * asks {@code members} too.
      */
     CompletableFuture<@Nullable Void> recoverReplica(long groupId, List<Replica> members);
 

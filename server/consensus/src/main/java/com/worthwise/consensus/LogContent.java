@@ -1,11 +1,14 @@
 package com.worthwise.consensus;
 
 import com.worthwise.consensus.message.Entry;
+import com.worthwise.consensus.message.Fence;
 import com.worthwise.consensus.message.LogPosition;
+import com.worthwise.consensus.message.Member;
 import com.worthwise.consensus.message.MembershipRecord;
 import com.worthwise.consensus.message.SnapshotManifest;
 import com.worthwise.consensus.message.WalRecord;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -26,6 +29,7 @@ final class LogContent {
     private final AtomicLong nodeRetainedBytes;
     private final List<Entry> entries = new ArrayList<>();
     private final NavigableMap<Long, MembershipRecord> membershipsAfterSnapshot = new TreeMap<>();
+    private final NavigableMap<Long, Fence> fencesAfterSnapshot = new TreeMap<>();
     private SnapshotManifest snapshot = SnapshotManifest.getDefaultInstance();
     private long retainedBytes;
     private long commitIndex;
@@ -67,12 +71,14 @@ final class LogContent {
         removeEntries(0, discardedCount);
         snapshot = laterSnapshot;
         membershipsAfterSnapshot.headMap(getSnapshotIndex(), true).clear();
+        fencesAfterSnapshot.headMap(getSnapshotIndex(), true).clear();
         raiseCommitIndex(getSnapshotIndex());
     }
 
     void discardAllEntries() {
         removeEntries(0, entries.size());
         membershipsAfterSnapshot.clear();
+        fencesAfterSnapshot.clear();
     }
 
     void raiseCommitIndex(long index) {
@@ -187,13 +193,42 @@ final class LogContent {
         return List.copyOf(membershipsAfterSnapshot.tailMap(commitIndex, false).values());
     }
 
+    /** Returns the node epoch through which the log, committed or not, fences {@code replicaId}. */
+    long getFencedEpoch(long replicaId) {
+        return getFencedEpoch(replicaId, fencesAfterSnapshot.values());
+    }
+
+    /** Returns the highest fence of each member at {@code index}, which is not before the snapshot. */
+    List<Fence> listFencesAt(long index) {
+        List<Fence> fences = new ArrayList<>();
+        for (Member member : Memberships.listMembers(getMembershipAt(index))) {
+            long epoch = getFencedEpoch(
+                    member.getReplicaId(),
+                    fencesAfterSnapshot.headMap(index, true).values());
+            if (epoch != Fences.NOT_FENCED) {
+                fences.add(Fence.newBuilder()
+                        .setReplicaId(member.getReplicaId())
+                        .setNodeEpoch(epoch)
+                        .build());
+            }
+        }
+        return fences;
+    }
+
     /** Returns a manifest at {@code index}, for a state machine that has applied it and is at {@code stateIndex}. */
     SnapshotManifest createManifest(long index, long stateIndex) {
         return SnapshotManifest.newBuilder()
                 .setPosition(getPositionAt(index))
                 .setMembership(getMembershipAt(index))
                 .setStateIndex(Math.min(stateIndex, index))
+                .addAllFences(listFencesAt(index))
                 .build();
+    }
+
+    private long getFencedEpoch(long replicaId, Collection<Fence> laterFences) {
+        return Math.max(
+                Fences.getFencedEpoch(snapshot.getFencesList(), replicaId),
+                Fences.getFencedEpoch(laterFences, replicaId));
     }
 
     private void insertEntry(Entry entry) {
@@ -207,11 +242,14 @@ final class LogContent {
         } else if (index <= getLastIndex()) {
             removeEntries((int) (index - getFirstIndex()), entries.size());
             membershipsAfterSnapshot.tailMap(index, true).clear();
+            fencesAfterSnapshot.tailMap(index, true).clear();
         }
         entries.add(entry);
         addRetainedBytes(estimateHeapBytes(entry));
         if (entry.hasMembership()) {
             membershipsAfterSnapshot.put(index, entry.getMembership());
+        } else if (entry.hasFence()) {
+            fencesAfterSnapshot.put(index, entry.getFence());
         }
     }
 

@@ -82,13 +82,19 @@ final class LostNodeRecovery {
 
     private CompletableFuture<RecoverLostNodeResponse> advanceGroups(List<GroupSummary> groups) {
         groups.forEach(group -> affectedGroupIds.add(group.groupId()));
-        settledRoundCount = groups.stream().anyMatch(LostNodeRecovery::hasQuorum) ? 0 : settledRoundCount + 1;
+        // No partition can finish the restart rule before the controller registers its nodes.
+        List<GroupSummary> nextGroups = groups.stream()
+                .filter(group -> group.groupId() == RaftHost.CONTROLLER_GROUP_ID && !hasQuorum(group))
+                .findFirst()
+                .map(List::of)
+                .orElse(groups);
+        settledRoundCount = nextGroups.stream().anyMatch(LostNodeRecovery::hasQuorum) ? 0 : settledRoundCount + 1;
         boolean settled = settledRoundCount >= SETTLING_ROUND_COUNT;
-        if ((settled && groups.stream().allMatch(this::isRefused)) || host.getNowMillis() >= deadlineMillis) {
+        if ((settled && nextGroups.stream().allMatch(this::isRefused)) || host.getNowMillis() >= deadlineMillis) {
             return CompletableFuture.completedFuture(createResponse(groups));
         }
         List<CompletableFuture<Empty>> steps = new ArrayList<>();
-        for (GroupSummary group : groups) {
+        for (GroupSummary group : nextGroups) {
             GroupRecovery recovery = new GroupRecovery(host, group);
             if (hasQuorum(group)) {
                 steps.add(recovery.releaseWaitingReplicas()
@@ -100,6 +106,9 @@ final class LostNodeRecovery {
                 }
                 steps.add(recovery.forceBestReplica());
             }
+        }
+        if (settled) {
+            settledRoundCount = 0;
         }
         return Futures.collectResults(steps)
                 .exceptionally(failure -> {

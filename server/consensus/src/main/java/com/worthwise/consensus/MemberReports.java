@@ -1,5 +1,6 @@
 package com.worthwise.consensus;
 
+import com.worthwise.consensus.message.Fence;
 import com.worthwise.consensus.message.Member;
 import com.worthwise.consensus.message.MembershipRecord;
 import com.worthwise.consensus.message.ReplicaReport;
@@ -23,6 +24,7 @@ final class MemberReports {
 
     private final Member self;
     private final List<String> seedAddresses;
+    private final Set<String> hintedAddresses = new LinkedHashSet<>();
     private final MembershipRecord initialMembership;
     private final Map<String, ReplicaReport> reportsByAddress = new LinkedHashMap<>();
 
@@ -39,6 +41,11 @@ final class MemberReports {
         reportsByAddress.put(address, report);
     }
 
+    /** Adds nodes that are asked, and whose reports are not required. */
+    void addHints(List<String> addresses) {
+        hintedAddresses.addAll(addresses);
+    }
+
     ReplicaReport getReport(String address) {
         return reportsByAddress.getOrDefault(address, ReplicaReport.getDefaultInstance());
     }
@@ -48,13 +55,14 @@ final class MemberReports {
         return Memberships.findNewestCommitted(reportsByAddress.values());
     }
 
-    /** Returns every other node that may know something: the seeds and the members of the current memberships. */
+    /** Returns every other node that may know something: seeds, hints and the members of the current memberships. */
     List<String> listKnownAddresses() {
         Set<String> addresses = new LinkedHashSet<>();
         listCurrentMemberships()
                 .forEach(
                         membership -> addresses.addAll(Memberships.listAddresses(Memberships.listMembers(membership))));
         addresses.addAll(seedAddresses);
+        addresses.addAll(hintedAddresses);
         addresses.remove(self.getAddress());
         return List.copyOf(addresses);
     }
@@ -74,6 +82,29 @@ final class MemberReports {
         }
         addresses.removeAll(reportsByAddress.keySet());
         return List.copyOf(addresses);
+    }
+
+    /** Returns the voter count of the smallest current membership in which {@code address} may vote, or 0. */
+    int getMinVoterCount(String address) {
+        return listCurrentMemberships().stream()
+                .filter(membership -> Memberships.listAddresses(Memberships.listPossibleVoters(membership))
+                        .contains(address))
+                .mapToInt(MembershipRecord::getVotersCount)
+                .min()
+                .orElse(0);
+    }
+
+    /** Returns the node epoch through which committed entries fence every current member at {@code address}. */
+    long getCommittedFenceEpoch(String address) {
+        List<Fence> fences = reportsByAddress.values().stream()
+                .flatMap(report -> report.getCommittedFencesList().stream())
+                .toList();
+        return listCurrentMemberships().stream()
+                .flatMap(membership -> Memberships.listMembers(membership).stream())
+                .filter(member -> member.getAddress().equals(address))
+                .mapToLong(member -> Fences.getFencedEpoch(fences, member.getReplicaId()))
+                .min()
+                .orElse(Fences.NOT_FENCED);
     }
 
     Standing getStanding() {

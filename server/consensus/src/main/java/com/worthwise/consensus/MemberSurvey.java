@@ -50,7 +50,7 @@ final class MemberSurvey {
         cancelled = true;
     }
 
-    private void askNewAddresses() {
+    void askNewAddresses() {
         for (String address : reports.listKnownAddresses()) {
             if (askedAddresses.add(address)) {
                 pendingAddresses.add(address);

@@ -135,7 +135,8 @@ final class MicroRaftMessages {
                         .setLastLogTerm(envelope.getTriggerElection().getTerm())
                         .setLastLogIndex(envelope.getTriggerElection().getIndex())
                         .build();
-            case BODY_NOT_SET -> throw new IllegalArgumentException("envelope has no body: group=" + groupId);
+            case FENCED_EPOCH, BODY_NOT_SET ->
+                throw new IllegalArgumentException("envelope has no Raft message: group=" + groupId);
         };
     }
 }

@@ -2,6 +2,7 @@ package com.worthwise.consensus;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.consensus.message.Entry;
+import com.worthwise.consensus.message.Fence;
 import com.worthwise.consensus.message.Member;
 import com.worthwise.consensus.message.MembershipRecord;
 import com.worthwise.consensus.message.SnapshotManifest;
@@ -49,6 +50,7 @@ final class MicroRaftModels {
             Object operation = switch (entry.getKindCase()) {
                 case COMMAND -> entry.getCommand();
                 case MEMBERSHIP -> toOperation(entry.getMembership());
+                case FENCE -> entry.getFence();
                 case KIND_NOT_SET -> NEW_TERM_OPERATION;
             };
             converted.add(FACTORY.createLogEntryBuilder()
@@ -64,6 +66,8 @@ final class MicroRaftModels {
         Entry.Builder entry = Entry.newBuilder().setTerm(logEntry.getTerm()).setIndex(logEntry.getIndex());
         if (logEntry.getOperation() instanceof ByteString command) {
             entry.setCommand(command);
+        } else if (logEntry.getOperation() instanceof Fence fence) {
+            entry.setFence(fence);
         } else if (logEntry.getOperation() instanceof UpdateRaftGroupMembersOp change) {
             List<RaftEndpoint> learners = new ArrayList<>(change.getMembers());
             learners.removeAll(change.getVotingMembers());

@@ -125,7 +125,7 @@ final class PeerContacts {
         return contactMillis != null && contactMillis >= sinceMillis;
     }
 
-    private boolean isFollowerHeardWithin(String address, long intervalMillis) {
+    boolean isFollowerHeardWithin(String address, long intervalMillis) {
         return isFollowerHeardSince(address, context.getNowMillis() - intervalMillis + 1);
     }
 }

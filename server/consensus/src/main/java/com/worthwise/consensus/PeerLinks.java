@@ -53,6 +53,7 @@ final class PeerLinks {
                 .setRecipientNonce(link.peerNonce)
                 .setSenderNonce(link.expectedNonce)
                 .setGeneration(generation)
+                .setNodeEpoch(context.host().epochs.getEpoch())
                 .build();
         Runnable send = () -> context.getTransport().send(peer.address(), ConsensusMethods.RAFT_MESSAGE, envelope);
         if (envelope.hasAppendRequest()) {
@@ -60,6 +61,23 @@ final class PeerLinks {
         } else {
             context.log().runWhenDurable(send);
         }
+    }
+
+    /** Call it first. Returns false for a rejection, and for a message that it rejects because the sender is fenced. */
+    boolean checkFence(RaftEnvelope envelope) {
+        if (envelope.hasFencedEpoch()) {
+            context.host().epochs.registerAbove(envelope.getFencedEpoch());
+            return false;
+        }
+        long fencedEpoch =
+                context.getContent().getFencedEpoch(envelope.getSender().getReplicaId());
+        if (envelope.getNodeEpoch() > fencedEpoch) {
+            return true;
+        }
+        sendEnvelope(
+                MicroRaftModels.toEndpoint(envelope.getSender()),
+                RaftEnvelope.newBuilder().setFencedEpoch(fencedEpoch));
+        return false;
     }
 
     /**

@@ -3,6 +3,7 @@ package com.worthwise.consensus;
 import com.google.protobuf.ByteString;
 import com.worthwise.consensus.MicroRaftModels.Endpoint;
 import com.worthwise.consensus.message.Entry;
+import com.worthwise.consensus.message.Fence;
 import com.worthwise.consensus.message.LogPosition;
 import com.worthwise.consensus.message.MembershipRecord;
 import com.worthwise.consensus.message.RaftEnvelope;
@@ -161,6 +162,11 @@ final class RaftEngine {
         return appendOperation(MicroRaftModels.toOperation(membership));
     }
 
+    /** Like {@link #appendCommand}. */
+    boolean appendFence(Fence fence) {
+        return appendOperation(fence);
+    }
+
     /** Handles a message that {@link PeerLinks} has accepted. */
     void handleEnvelope(RaftEnvelope envelope) {
         runTask(() -> {
@@ -177,6 +183,7 @@ final class RaftEngine {
                         node.handle(MicroRaftMessages.toMessage(envelope));
                     }
                 }
+                case FENCED_EPOCH -> throw new IllegalArgumentException("a rejection passed the fence check");
                 case BODY_NOT_SET -> replication.resendAppendRequest(MicroRaftModels.toEndpoint(envelope.getSender()));
             }
         });

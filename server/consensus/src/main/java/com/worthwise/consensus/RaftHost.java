@@ -33,7 +33,7 @@ public final class RaftHost {
     private final Map<Long, ReplicaLog> unopenedLogsByGroupId = new TreeMap<>();
 
     /** Replays the write-ahead log, so it blocks on the disk. */
-    public RaftHost(NodeEnvironment environment) {
+    public RaftHost(NodeEnvironment environment, EpochRegistry registry) {
         ConsensusMetrics metrics = new ConsensusMetrics(environment.getMeterRegistry());
         AtomicLong retainedBytes = new AtomicLong();
         files = new ReplicaFiles(environment.getDisk(), metrics);
@@ -58,7 +58,9 @@ public final class RaftHost {
             unopenedLogsByGroupId.put(groupId, new ReplicaLog(wal, logId, content, wal.getFirstSegment()));
         }
         wal.startReclaiming();
-        host = new HostContext(environment, wal, metrics, retainedBytes);
+        NodeEpochs epochs = new NodeEpochs(environment, registry);
+        SealFile seal = new SealFile(environment.getDisk(), epochs, contentsByLogId);
+        host = new HostContext(environment, wal, epochs, seal, metrics, retainedBytes);
         metrics.registerGauges(retainedBytes::get, wal::getSegmentCount, this::countWaitingReplicas);
         registerHandlers(environment.getTransport());
         new FailureDetector(host).start();
@@ -69,9 +71,15 @@ public final class RaftHost {
         return openReplicas(groupId -> groupId == CONTROLLER_GROUP_ID, factory);
     }
 
-    /** Starts the stored replicas of all other groups. Call it once. */
+    /** Registers the node and starts the stored replicas of all other groups. Call it once. */
     public <S extends StateMachine> LocalReplicas<S> openPartitionReplicas(StateMachineFactory<S> factory) {
+        host.epochs.registerAbove(0);
         return openReplicas(groupId -> groupId != CONTROLLER_GROUP_ID, factory);
+    }
+
+    /** Takes the controller's recent epochs of this node and of the log nodes that are silent, which leaders fence. */
+    public void observeNodeEpochs(long ownEpoch, Map<String, Long> silentEpochsByAddress) {
+        host.epochs.observeEpochs(ownEpoch, silentEpochsByAddress);
     }
 
     /**

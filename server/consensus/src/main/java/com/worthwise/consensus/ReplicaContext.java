@@ -13,6 +13,16 @@ record ReplicaContext(
         return log.getContent();
     }
 
+    /** Returns the node epoch through which this replica's own log fences it. */
+    long getOwnFencedEpoch() {
+        return getContent().getFencedEpoch(self.getReplicaId());
+    }
+
+    /** Returns false for the controller group, which assigns the node epochs and so cannot wait for one. */
+    boolean usesNodeEpochs() {
+        return groupId != RaftHost.CONTROLLER_GROUP_ID;
+    }
+
     Transport getTransport() {
         return host.environment.getTransport();
     }

@@ -13,8 +13,7 @@ import com.worthwise.consensus.message.SnapshotManifest;
 import com.worthwise.protocol.message.Replica;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
-import java.time.Duration;
-import java.util.ArrayList;
+import com.worthwise.runtime.timing.RetryPolicy;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -46,7 +45,6 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
     }
 
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaLifecycle.class);
-    private static final Duration RETRY_DELAY = Duration.ofMillis(50);
     private static final long STANDING_CHECK_INTERVAL_MILLIS = 1000;
     private static final long WAIT_WARNING_INTERVAL_MILLIS = 30_000;
     private static final long OVERLOAD_HANDOVER_INTERVAL_MILLIS = 10_000;
@@ -65,6 +63,7 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
     private final long startMillis;
     private final boolean startedWithLostLog;
     private final Set<String> lostAddresses = new HashSet<>();
+    private List<String> hintedAddresses = List.of();
     private @Nullable RestartRule restartRule;
     private @Nullable CatchUp catchUp;
     private @Nullable RaftEngine engine;
@@ -128,8 +127,13 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
     }
 
     void handleEnvelope(RaftEnvelope envelope) {
+        if (restartRule != null) {
+            restartRule.addHints(List.of(envelope.getSender().getAddress()));
+        }
         boolean idleLearner = trusted && catchUp == null && content.isEmpty();
-        if (envelope.getRecipientId() != context.self().getReplicaId() || (engine == null && !idleLearner)) {
+        if (envelope.getRecipientId() != context.self().getReplicaId()
+                || (engine == null && !idleLearner)
+                || !links.checkFence(envelope)) {
             return;
         }
         if (links.updateGeneration(envelope) && engine != null) {
@@ -196,6 +200,14 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
     /** Asks once whether the replica is a member. It has the replica deleted if not, and runs {@code ifKept} if so. */
     void checkStanding(List<String> extraAddresses, Runnable ifKept) {
         new StandingCheck(extraAddresses, ifKept).start();
+    }
+
+    /** Adds nodes to ask. All the members that an old disk knows can have left the cluster. */
+    void addMemberHints(List<String> addresses) {
+        hintedAddresses = addresses;
+        if (restartRule != null) {
+            restartRule.addHints(addresses);
+        }
     }
 
     /** Hands over leadership and takes a checkpoint, then runs {@code continuation}. */
@@ -274,7 +286,7 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
         leadership.checkRole(current);
         applyingIndex = entry.getIndex();
         Object result = true;
-        if (entry.hasMembership()) {
+        if (entry.hasMembership() || entry.hasFence()) {
             context.log().storeCommitIndex(entry.getIndex());
             publishStatus();
         } else if (entry.hasCommand() && entry.getIndex() > state.machine.getAppliedIndex()) {
@@ -299,6 +311,7 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
     }
 
     private void maintainEngine(RaftEngine current, long nowMillis) {
+        context.host().epochs.registerAbove(context.getOwnFencedEpoch());
         current.runMaintenance();
         leadership.runMaintenance(current);
         if (leadership.isActive()
@@ -371,7 +384,7 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
                 onCopied.run();
             } else {
                 CatchUp failed = catchUp;
-                context.loop().schedule(RETRY_DELAY, () -> {
+                context.loop().schedule(RetryPolicy.BACKGROUND.firstDelay(), () -> {
                     if (failed != null && failed.equals(catchUp)) {
                         onSourceFailed.run();
                     }
@@ -423,9 +436,11 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
     }
 
     private MemberReports createReports(List<String> extraAddresses) {
-        List<String> seedAddresses = new ArrayList<>(extraAddresses);
-        seedAddresses.addAll(record.getSeedAddressesList());
-        return new MemberReports(context.self(), createReport().build(), seedAddresses, record.getInitialMembersList());
+        MemberReports reports = new MemberReports(
+                context.self(), createReport().build(), record.getSeedAddressesList(), record.getInitialMembersList());
+        reports.addHints(extraAddresses);
+        reports.addHints(hintedAddresses);
+        return reports;
     }
 
     private ReplicaReport.Builder createReport() {
@@ -436,6 +451,7 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
                 .setCommittedMembership(
                         Memberships.selectNewer(content.getCommittedMembership(), record.getMembershipAtDeletion()))
                 .addAllLaterMemberships(content.listUncommittedMemberships())
+                .addAllCommittedFences(content.listFencesAt(content.getCommitIndex()))
                 .setLeader(leadership.isActive());
     }
 
@@ -480,6 +496,7 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
                 content.getLastPosition(),
                 Memberships.toMembership(membership),
                 caughtUpMembers,
+                content.listFencesAt(content.getCommitIndex()),
                 serving ? "" : describeWait()));
     }
 

@@ -34,6 +34,10 @@ final class ReplicaLog {
         wal.addPin(logId, firstSegment);
     }
 
+    long getLogId() {
+        return logId;
+    }
+
     LogContent getContent() {
         return content;
     }

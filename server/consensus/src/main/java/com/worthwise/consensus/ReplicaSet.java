@@ -10,8 +10,10 @@ import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
@@ -95,7 +97,11 @@ final class ReplicaSet<S extends StateMachine> implements LocalReplicas<S> {
         List<Member> members = Memberships.toMembers(replicas);
         List<String> addresses = Memberships.listAddresses(members);
         Member self = findSelf(members).orElse(null);
-        if (self == null || replicasByGroupId.containsKey(groupId) || wasRemoved(groupId, self)) {
+        LocalReplica<S> existing = replicasByGroupId.get(groupId);
+        if (existing != null && !existing.isServing()) {
+            existing.addMemberHints(addresses);
+        }
+        if (self == null || existing != null || wasRemoved(groupId, self)) {
             return CompletableFuture.completedFuture(null);
         }
         return changeInBackground(() -> {
@@ -152,7 +158,20 @@ final class ReplicaSet<S extends StateMachine> implements LocalReplicas<S> {
                             .map(replica -> replica.closeFuture)
                             .toArray(CompletableFuture<?>[]::new);
                 })
-                .thenCompose(CompletableFuture::allOf);
+                .thenCompose(CompletableFuture::allOf)
+                .thenRunAsync(this::sealLogs, host.environment.getBackgroundExecutor())
+                .<@Nullable Void>thenApply(_ -> null);
+    }
+
+    private void sealLogs() {
+        Map<Long, LogContent> contentsByLogId = new TreeMap<>();
+        for (LocalReplica<S> replica : replicasByGroupId.values()) {
+            if (replica.isTrusted() && replica.context.usesNodeEpochs()) {
+                contentsByLogId.put(replica.record.getLogId(), replica.context.getContent());
+            }
+        }
+        host.wal.syncNow();
+        host.seal.writeSeal(contentsByLogId);
     }
 
     /** Opens a replica whose record is stored. */

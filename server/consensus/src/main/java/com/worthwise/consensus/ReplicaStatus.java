@@ -1,5 +1,6 @@
 package com.worthwise.consensus;
 
+import com.worthwise.consensus.message.Fence;
 import com.worthwise.consensus.message.LogPosition;
 import com.worthwise.protocol.message.PartitionReplicaStatus;
 import com.worthwise.protocol.message.Replica;
@@ -23,6 +24,7 @@ public record ReplicaStatus(
         LogPosition lastPosition,
         Membership membership,
         List<Replica> caughtUpMembers,
+        List<Fence> committedFences,
         String waitReason) {
 
     /** Returns the heartbeat report, without the fields that only the state machine knows. */
@@ -40,6 +42,7 @@ public record ReplicaStatus(
             status.addMembersBuilder()
                     .setReplica(member)
                     .setLearner(membership.learners().contains(member))
+                    .setFencedEpoch(Math.max(0, Fences.getFencedEpoch(committedFences, member.getReplicaId())))
                     .setCaughtUp(caughtUpMembers.contains(member));
         }
         return status;

@@ -3,6 +3,7 @@ package com.worthwise.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.consensus.message.RaftEnvelope;
 import com.worthwise.protocol.message.ChangeMembershipRequest.Action;
 import com.worthwise.protocol.message.Replica;
 import com.worthwise.runtime.disk.Database;
@@ -27,8 +28,10 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Simulated nodes that run {@link HistoryMachine}. It fails the run if two replicas apply different commands at one
@@ -40,6 +43,7 @@ final class RaftCluster {
     static final String B = "b:1";
     static final String C = "c:1";
     static final String D = "d:1";
+    static final String E = "e:1";
     static final List<String> FOUNDERS = List.of(A, B, C);
     static final Duration TIMEOUT = Duration.ofSeconds(60);
     /** Small enough that a few hundred commands cause state copies and checkpoints. */
@@ -53,6 +57,7 @@ final class RaftCluster {
 
     final Simulation simulation;
     final SimulatedNetwork network;
+    final FakeController controller = new FakeController();
     private final Settings settings;
     private final Map<String, Host> hostsByAddress = new TreeMap<>();
     private final Map<Slot, String> appliedNames = new HashMap<>();
@@ -116,8 +121,18 @@ final class RaftCluster {
             }
         };
         StallableWal wal = new StallableWal(node);
-        hostsByAddress.put(
-                address, new Host(node, wal, new RaftHost(wal.createEnvironment()).openPartitionReplicas(factory)));
+        RaftHost host = new RaftHost(wal.createEnvironment(), controller.createRegistry(node));
+        controller.startHeartbeats(node, host);
+        hostsByAddress.put(address, new Host(node, wal, host.openPartitionReplicas(factory)));
+    }
+
+    /** Stops the nodes at the same time, as SIGTERM does, and then cuts their power. */
+    void stopNodes(String... addresses) {
+        List<CompletableFuture<Void>> stops = Stream.of(addresses)
+                .map(address -> getReplicas(address).stopGracefully())
+                .toList();
+        stops.forEach(stop -> assertThat(awaitStatus(stop)).isNull());
+        Stream.of(addresses).forEach(address -> getNode(address).crash());
     }
 
     void restartNode(String address) {
@@ -139,6 +154,21 @@ final class RaftCluster {
 
     SimulatedNode getNode(String address) {
         return hostsByAddress.get(address).node();
+    }
+
+    /** Drops the Raft messages for which {@code filter}, given the receiver's address, returns true. */
+    void dropEnvelopes(BiPredicate<String, RaftEnvelope> filter) {
+        network.setInterceptor((message, deliver) -> {
+            if (!(message.payload() instanceof RaftEnvelope envelope && filter.test(message.receiver(), envelope))) {
+                deliver.accept(message.payload());
+            }
+        });
+    }
+
+    void sendEnvelope(String receiver, RaftEnvelope envelope) {
+        getNode(envelope.getSender().getAddress())
+                .getTransport()
+                .send(receiver, ConsensusMethods.RAFT_MESSAGE, envelope);
     }
 
     void setWalStalled(String address, boolean stalled) {

@@ -18,14 +18,15 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Writes and reads on every node under random faults and membership changes. A disk is lost, rolled back or corrupted
- * only while all replicas serve, since two such faults at once can destroy every copy of an entry.
+ * Writes and reads on every node under random faults and membership changes. Only one disk at a time is lost, rolled back or
+ * corrupted, since two such faults at once can destroy every copy of an entry.
  */
 final class RandomFaultTest {
     private static final List<String> ADDRESSES = List.of(A, B, C, D, "e:1");
@@ -36,21 +37,31 @@ final class RandomFaultTest {
     private final List<String> staleReads = new ArrayList<>();
     private RaftCluster cluster;
     private RandomGenerator random;
+    private String staleAddress;
+    private int maxRequestIntervalMillis = 10;
     private boolean clientsRunning;
     private int confirmedReadCount;
 
     @ParameterizedTest
     @MethodSource("com.worthwise.consensus.RaftCluster#listSeeds")
     void losesNoAcknowledgedCommandAndServesNoStaleRead(long seed) {
-        runScenario(seed);
+        runScenario(seed, RandomFaultTest::injectShortFault);
+    }
+
+    @ParameterizedTest
+    @MethodSource("com.worthwise.consensus.RaftCluster#listSeeds")
+    void losesNothingWhenRestartsSkipVotersAndOneDiskIsStale(long seed) {
+        maxRequestIntervalMillis = 100;
+        runScenario(seed, RandomFaultTest::injectLongFault);
     }
 
     @Test
     void repeatsARunExactly() {
-        assertThat(new RandomFaultTest().runScenario(1)).isEqualTo(new RandomFaultTest().runScenario(1));
+        assertThat(new RandomFaultTest().runScenario(1, RandomFaultTest::injectShortFault))
+                .isEqualTo(new RandomFaultTest().runScenario(1, RandomFaultTest::injectShortFault));
     }
 
-    private long runScenario(long seed) {
+    private long runScenario(long seed, Consumer<RandomFaultTest> faultStep) {
         cluster = new RaftCluster(seed, seed % 3 == 0 ? Settings.DEFAULTS : RaftCluster.SMALL_LOGS);
         random = cluster.simulation.getRandom();
         ADDRESSES.subList(FOUNDERS.size(), ADDRESSES.size()).forEach(cluster::startNode);
@@ -58,8 +69,7 @@ final class RandomFaultTest {
         runClients();
         runController();
         for (int step = 0; step < STEP_COUNT; step++) {
-            injectFault(pickElement(ADDRESSES));
-            cluster.runFor(random.nextLong(1L << random.nextInt(1, 12)));
+            faultStep.accept(this);
         }
         healCluster();
         clientsRunning = false;
@@ -70,6 +80,48 @@ final class RandomFaultTest {
         assertThat(staleReads).as("seed %d", seed).isEmpty();
         assertThat(confirmedReadCount).isPositive();
         return cluster.simulation.getTraceHash();
+    }
+
+    private void injectShortFault() {
+        injectFault(pickElement(ADDRESSES));
+        cluster.runFor(random.nextLong(1L << random.nextInt(1, 12)));
+    }
+
+    /** Isolates a node for long enough to be fenced and skipped, and restarts others meanwhile. */
+    private void injectLongFault() {
+        if (staleAddress != null && random.nextInt(3) == 0) {
+            waitUntilHealthy();
+            staleAddress = null;
+        }
+        cluster.network.healPartitions();
+        cluster.network.isolateMachine(pickElement(ADDRESSES));
+        cluster.controller.disconnectedAddresses.clear();
+        if (random.nextInt(3) == 0) {
+            cluster.controller.disconnectedAddresses.add(pickElement(ADDRESSES));
+        }
+        if (random.nextInt(15) == 0) {
+            splitGroup();
+        }
+        for (int restartCount = random.nextInt(3); restartCount > 0; restartCount--) {
+            restartWithAnyDisk(pickElement(ADDRESSES));
+        }
+        cluster.runFor(random.nextLong(5000));
+    }
+
+    private void restartWithAnyDisk(String address) {
+        if (random.nextBoolean()) {
+            cluster.stopNodes(address);
+        }
+        cluster.getNode(address).crash();
+        SimulatedDisk disk = cluster.simulation.getDisk(address);
+        if ((staleAddress == null || staleAddress.equals(address)) && random.nextBoolean()) {
+            staleAddress = address;
+            SimulatedDisk backup = backupsByAddress.get(address);
+            disk = backup == null || random.nextInt(4) == 0 ? new SimulatedDisk() : backup.createCopy();
+        } else {
+            backupsByAddress.put(address, disk.createCopy());
+        }
+        cluster.restartWithDisk(address, disk);
     }
 
     private void injectFault(String address) {
@@ -98,11 +150,15 @@ final class RandomFaultTest {
         }
     }
 
-    private void damageDisk(String address) {
+    private void waitUntilHealthy() {
         cluster.waitUntil("all replicas serve", () -> {
             healCluster();
             return groupIds.stream().allMatch(this::isHealthy);
         });
+    }
+
+    private void damageDisk(String address) {
+        waitUntilHealthy();
         SimulatedDisk disk = cluster.simulation.getDisk(address);
         switch (random.nextInt(3)) {
             case 0 -> disk = new SimulatedDisk();
@@ -134,6 +190,7 @@ final class RandomFaultTest {
     }
 
     private void healCluster() {
+        cluster.controller.disconnectedAddresses.clear();
         cluster.network.healPartitions();
         cluster.network.setFaults(SimulatedNetwork.Faults.NONE);
         for (String address : ADDRESSES) {
@@ -165,7 +222,7 @@ final class RandomFaultTest {
             }
         }
         if (clientsRunning) {
-            cluster.simulation.schedule(Duration.ofMillis(random.nextInt(10)), this::runClients);
+            cluster.simulation.schedule(Duration.ofMillis(random.nextInt(maxRequestIntervalMillis)), this::runClients);
         }
     }
 

@@ -146,6 +146,8 @@ final class RestartRuleTest {
         cluster.moveLeadership(GROUP, B);
         cluster.writeCommands(GROUP, 1);
         cluster.awaitConvergence(GROUP);
+        // With an entry less, C would need the log of A, and so wait for it.
+        cluster.runFor(10);
         SimulatedDisk oldDiskOfA = cluster.simulation.getDisk(A).createCopy();
         SimulatedDisk oldDiskOfC = cluster.simulation.getDisk(C).createCopy();
         cluster.setWalStalled(B, true);
@@ -193,6 +195,22 @@ final class RestartRuleTest {
         assertThat(cluster.findLeader(GROUP)).isNull();
         assertThat(cluster.getGroup(A).getStatus().waitReason()).contains(D);
         cluster.network.healPartitions();
+        assertThat(cluster.awaitConvergence(GROUP)).hasSize(5);
+    }
+
+    @Test
+    void learnsOfLaterVotersWithADiskOnWhichItIsTheOnlyOne() {
+        cluster.removeMember(GROUP, B);
+        cluster.removeMember(GROUP, C);
+        cluster.runFor(100);
+        SimulatedDisk oldDisk = cluster.simulation.getDisk(A).createCopy();
+        for (String address : List.of(D, RaftCluster.E)) {
+            cluster.startNode(address);
+            cluster.addVoter(GROUP, address);
+        }
+        cluster.writeCommands(GROUP, 5);
+        cluster.restartWithDisk(A, oldDisk);
+
         assertThat(cluster.awaitConvergence(GROUP)).hasSize(5);
     }
 

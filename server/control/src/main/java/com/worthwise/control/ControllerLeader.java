@@ -8,6 +8,7 @@ import com.worthwise.control.planner.ClusterView;
 import com.worthwise.control.planner.ClusterView.PartitionView;
 import com.worthwise.control.planner.OptimizationBudget;
 import com.worthwise.control.planner.Planner;
+import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.ApiKey;
 import com.worthwise.protocol.message.ApiKeyList;
@@ -20,18 +21,23 @@ import com.worthwise.protocol.message.HeartbeatResponse;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.NodeDescriptor;
 import com.worthwise.protocol.message.OperationStatus;
+import com.worthwise.protocol.message.RegisterNodeRequest;
+import com.worthwise.protocol.message.RegisterNodeResponse;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.StartOperationRequest;
+import com.worthwise.protocol.message.StringList;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** The controller during one term of leadership: it answers requests, and plans four times a second. */
 final class ControllerLeader {
     private static final Duration PLANNING_INTERVAL = Duration.ofMillis(250);
+    private static final Duration ANNOUNCEMENT_INTERVAL = Duration.ofSeconds(2);
     /** How long a status request is refused for want of a partition's first report. */
     private static final long FIRST_REPORT_TIMEOUT_MILLIS = 2000;
     /** Every gateway holds all keys, and a state copy sends them in one message. */
@@ -47,6 +53,7 @@ final class ControllerLeader {
     private final long spreadDelayMillis;
     private final OptimizationBudget budget;
     private long overloadEndMillis;
+    private Map<String, Long> silentNodeEpochs = Map.of();
 
     ControllerLeader(LeaderContext context) {
         this.context = context;
@@ -63,6 +70,7 @@ final class ControllerLeader {
     void start() {
         context.metrics.leader.set(1);
         runRound();
+        announceToDownNodes();
     }
 
     void stop() {
@@ -93,7 +101,9 @@ final class ControllerLeader {
                 .addAllAssignments(partitions.getAssignments(node.getAddress()))
                 .addAllControllerAddresses(controllers.listAddresses());
         if (node.getRolesList().contains(Role.LOG)) {
-            response.addAllControllerMembers(controllers.listMembers());
+            response.addAllControllerMembers(controllers.listMembers())
+                    .setNodeEpoch(context.state.getEpochs().getEpoch(node.getAddress()))
+                    .putAllSilentNodeEpochs(silentNodeEpochs);
         }
         if (heartbeat.getDirectoryVersion() != context.state.getDirectoryVersion()) {
             response.setDirectory(createDirectory(heartbeat.getDirectoryVersion()));
@@ -144,6 +154,14 @@ final class ControllerLeader {
                 .thenApply(_ -> Empty.getDefaultInstance());
     }
 
+    CompletableFuture<RegisterNodeResponse> registerNode(RegisterNodeRequest request) {
+        if (registry.isDeclaredLost(request.getAddress())) {
+            throw new RpcException(RpcStatus.REJECTED, "node " + request.getAddress() + " was declared lost");
+        }
+        return context.proposeCommand(EpochTable.createCommand(request, context.getWallClockMillis()))
+                .thenApply(_ -> context.state.getEpochs().createResponse(request));
+    }
+
     CompletableFuture<Empty> declareNodeLost(NodeDescriptor node) {
         ControllerCommand.Builder command = ControllerCommand.newBuilder();
         command.addNodesBuilder().setNode(node).setDrained(true).setLost(true);
@@ -178,6 +196,15 @@ final class ControllerLeader {
         return directory.build();
     }
 
+    private void announceToDownNodes() {
+        context.schedule(ANNOUNCEMENT_INTERVAL, this::announceToDownNodes);
+        StringList addresses = StringList.newBuilder()
+                .addAllValues(context.group.getMembership().listAddresses())
+                .build();
+        registry.listDownAddresses()
+                .forEach(address -> context.sendToNode(address, ControlMethods.ANNOUNCE_CONTROLLER, addresses));
+    }
+
     private void runRound() {
         context.schedule(PLANNING_INTERVAL, this::runRound);
         cluster.controllerGroup()
@@ -186,6 +213,7 @@ final class ControllerLeader {
                         context.group.getStatus().toHeartbeatStatus().build());
         partitions.synchronizePartitions();
         bootstrap.advancePlacement();
+        silentNodeEpochs = registry.getSilentNodeEpochs();
         if (!registry.isLivenessKnown()) {
             return;
         }

@@ -25,6 +25,7 @@ import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.Table;
 import com.worthwise.runtime.format.RowFormat;
+import com.worthwise.runtime.format.RowMigration;
 import com.worthwise.runtime.format.StoredFormat;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcMethod;
@@ -81,6 +82,7 @@ public final class ControllerService implements RoleService {
         registerLeaderHandler(ControlMethods.PUT_API_KEY, ControllerLeader::putApiKey);
         registerLeaderHandler(ControlMethods.LIST_API_KEYS, (current, _) -> current.listApiKeys());
         registerLeaderHandler(ControlMethods.DECLARE_NODE_LOST, ControllerLeader::declareNodeLost);
+        registerLeaderHandler(ControlMethods.REGISTER_NODE, ControllerLeader::registerNode);
         Transport transport = environment.getTransport();
         transport.registerHandler(ControlMethods.LOCATE_PARTITION, this::locatePartition);
         transport.registerHandler(
@@ -162,11 +164,14 @@ public final class ControllerService implements RoleService {
         if (machine == null) {
             throw createRedirect();
         }
-        PartitionRecord partition = machine.getState().findPartition(request.getKey());
+        PartitionRecord partition = request.getPartitionId() == 0
+                ? machine.getState().findPartition(request.getKey())
+                : machine.getState().findPartition(request.getPartitionId());
         if (partition == null) {
             throw new RpcException(
                     RpcStatus.UNAVAILABLE,
-                    "no partition has been placed for key " + KeyRanges.formatKey(request.getKey()));
+                    "no such partition has been placed: key=" + KeyRanges.formatKey(request.getKey()) + " partitionId="
+                            + request.getPartitionId());
         }
         return CompletableFuture.completedFuture(partition.getLocation());
     }
@@ -175,7 +180,7 @@ public final class ControllerService implements RoleService {
             implements StateMachineFactory<ControllerStateMachine>, ControllerStateMachine.LeadershipListener {
         @Override
         public RowFormat getRowFormat() {
-            return new RowFormat(StoredFormat.CONTROLLER_ROWS, Map.of());
+            return new RowFormat(StoredFormat.CONTROLLER_ROWS, Map.of(1, RowMigration.COMPATIBLE));
         }
 
         @Override
@@ -222,17 +227,15 @@ public final class ControllerService implements RoleService {
 
         @Override
         public void handleHeartbeatResponse(HeartbeatResponse response) {
+            host.observeNodeEpochs(response.getNodeEpoch(), response.getSilentNodeEpochsMap());
             List<Replica> members = response.getControllerMembersList();
+            getReplicas().recoverReplica(GROUP_ID, members);
             List<ReplicaStatus> statuses = getReplicas().listStatuses();
             long nowMillis = environment.getClock().getMonotonicMillis();
-            if (statuses.isEmpty()) {
-                lastConfirmedMillis = nowMillis;
-                if (response.getControllerAddressesList().contains(environment.getAddress())) {
-                    getReplicas().recoverReplica(GROUP_ID, members);
-                }
-            } else if (members.stream()
-                    .anyMatch(member ->
-                            member.getReplicaId() == statuses.getFirst().replicaId())) {
+            if (statuses.isEmpty()
+                    || members.stream()
+                            .anyMatch(member ->
+                                    member.getReplicaId() == statuses.getFirst().replicaId())) {
                 lastConfirmedMillis = nowMillis;
             } else if (nowMillis - lastConfirmedMillis > MEMBERSHIP_CHECK_DELAY_MILLIS) {
                 lastConfirmedMillis = nowMillis;

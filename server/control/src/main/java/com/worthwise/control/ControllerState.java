@@ -46,6 +46,7 @@ final class ControllerState {
     private final Map<Long, PlannedPartition> plannedPartitions = new ConcurrentSkipListMap<>();
     private final Map<String, OperationRecord> operations = new ConcurrentSkipListMap<>();
     private final Map<String, ApiKey> apiKeys = new ConcurrentSkipListMap<>();
+    private final EpochTable epochs = new EpochTable();
     private volatile StateRow.Counters counters = StateRow.Counters.getDefaultInstance();
 
     ControllerState(Database database) {
@@ -81,6 +82,10 @@ final class ControllerState {
     /** Returns the log index of the last change of a partition record or API key. Read it before those. */
     long getDirectoryVersion() {
         return counters.getDirectoryVersion();
+    }
+
+    EpochTable getEpochs() {
+        return epochs;
     }
 
     Collection<NodeRecord> getNodes() {
@@ -151,6 +156,7 @@ final class ControllerState {
             planPartitions(batch, command);
         }
         applyOperation(batch, index, command);
+        epochs.applyCommand(command, row -> putRow(batch, row));
         if (command.hasApiKey()) {
             ApiKey known = apiKeys.get(command.getApiKey().getKeyId());
             boolean revoked = command.getApiKey().getRevoked() || (known != null && known.getRevoked());
@@ -262,13 +268,15 @@ final class ControllerState {
                 plannedPartitions.put(row.getPlannedPartition().getPartitionId(), row.getPlannedPartition());
             case OPERATION -> operations.put(row.getOperation().getStatus().getOperationId(), row.getOperation());
             case API_KEY -> apiKeys.put(row.getApiKey().getKeyId(), row.getApiKey());
+            case EPOCH, BASE_EPOCH -> epochs.indexRow(row);
             case ROW_NOT_SET -> throw new IllegalStateException("a row of the controller state has no content");
         }
     }
 
     private static byte[] createRowKey(StateRow row) {
         String id = switch (row.getRowCase()) {
-            case COUNTERS, ROW_NOT_SET -> "";
+            case COUNTERS, BASE_EPOCH, ROW_NOT_SET -> "";
+            case EPOCH -> row.getEpoch().getAddress();
             case NODE -> row.getNode().getNode().getAddress();
             case PARTITION -> Long.toString(row.getPartition().getLocation().getPartitionId());
             case PLANNED_PARTITION -> Long.toString(row.getPlannedPartition().getPartitionId());

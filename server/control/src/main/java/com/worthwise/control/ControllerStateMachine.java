@@ -88,6 +88,11 @@ final class ControllerStateMachine implements StateMachine {
     }
 
     @Override
+    public ByteString createRecoveryCommand() {
+        return ControllerCommand.newBuilder().setRaiseEpochs(true).build().toByteString();
+    }
+
+    @Override
     public void onLeadershipAcquired(long term) {
         listener.onLeadershipAcquired(group, state);
     }

@@ -76,6 +76,10 @@ final class LeaderContext {
         return observedMillis;
     }
 
+    long getWallClockMillis() {
+        return environment.getClock().getWallClockMillis();
+    }
+
     void endTerm() {
         active = false;
     }
@@ -122,6 +126,10 @@ final class LeaderContext {
     <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callNode(
             String address, RpcMethod<Q, R> method, Q request, Duration timeout) {
         return runInTerm(() -> environment.getTransport().call(address, method, request, timeout));
+    }
+
+    <Q extends MessageLite> void sendToNode(String address, RpcMethod<Q, ?> method, Q message) {
+        environment.getTransport().send(address, method, message);
     }
 
     /** Calls the presumed leader of a partition at {@code address}, and follows one redirect. */

@@ -7,7 +7,9 @@ import com.worthwise.control.planner.ClusterView.NodeView;
 import com.worthwise.protocol.message.HeartbeatRequest;
 import com.worthwise.protocol.message.NodeDescriptor;
 import com.worthwise.protocol.message.Replica;
+import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.StoreReplicaStatus;
+import com.worthwise.routing.ControllerLink;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import java.util.Collection;
@@ -32,6 +34,9 @@ final class NodeRegistry {
 
     /** A replica that cannot catch up keeps leadership away from its node for at most this long. */
     private static final long MAX_CATCH_UP_MILLIS = 60_000;
+
+    /** Below the failure timeout, because a restart before the silent node is fenced needs an operator. */
+    private static final long SILENCE_MILLIS = 4 * ControllerLink.HEARTBEAT_INTERVAL.toMillis();
 
     private static final int MAX_DRAINED_RECORDS = 1000;
 
@@ -101,12 +106,27 @@ final class NodeRegistry {
 
     /** Returns true if an operator declared the sender lost, and it has not started with an empty data directory. */
     boolean isLostNodeWithReplicas(HeartbeatRequest heartbeat) {
-        String address = heartbeat.getNode().getAddress();
-        NodeRecord record = context.state.findNode(address);
-        return record != null
-                && record.getLost()
-                && !nodesByAddress.containsKey(address)
+        return isDeclaredLost(heartbeat.getNode().getAddress())
                 && heartbeat.getPartitionReplicasCount() + heartbeat.getStoreReplicasCount() > 0;
+    }
+
+    /** Returns true from an operator's declaration until {@code address} has joined again. */
+    boolean isDeclaredLost(String address) {
+        NodeRecord record = context.state.findNode(address);
+        return record != null && record.getLost() && !nodesByAddress.containsKey(address);
+    }
+
+    /** Returns the node epochs, by address, of the log nodes that have missed several heartbeats. */
+    Map<String, Long> getSilentNodeEpochs() {
+        Map<String, Long> epochsByAddress = new TreeMap<>();
+        long silentBeforeMillis = context.getNowMillis() - SILENCE_MILLIS;
+        nodesByAddress.forEach((address, node) -> {
+            if (node.heartbeatMillis < silentBeforeMillis
+                    && node.descriptor.getRolesList().contains(Role.LOG)) {
+                epochsByAddress.put(address, context.state.getEpochs().getEpoch(address));
+            }
+        });
+        return epochsByAddress;
     }
 
     Collection<TrackedNode> getNodes() {
@@ -175,6 +195,11 @@ final class NodeRegistry {
                         node.freeDiskBytes,
                         node.totalDiskBytes))
                 .toList();
+    }
+
+    /** Returns the nodes that were down at the last {@link #reportLiveness}. */
+    List<String> listDownAddresses() {
+        return downAddresses.stream().sorted().toList();
     }
 
     /** Logs the nodes that went down or came back since the last call, and updates the gauges. */

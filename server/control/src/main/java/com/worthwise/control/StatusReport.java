@@ -2,6 +2,7 @@ package com.worthwise.control;
 
 import com.worthwise.consensus.RaftHost;
 import com.worthwise.control.planner.ClusterView.GroupView;
+import com.worthwise.control.planner.ClusterView.Health;
 import com.worthwise.control.planner.ClusterView.MemberView;
 import com.worthwise.control.planner.PlannerLimits;
 import com.worthwise.control.planner.Transitions;
@@ -50,7 +51,7 @@ final class StatusReport {
         }
         status.addAllOperations(operations.listRunningStatuses())
                 .addAllFinishedOperations(operations.listFinishedStatuses(FINISHED_OPERATION_COUNT));
-        addMembershipChange(cluster.controllerGroup().createView(registry));
+        addController();
         partitions.forEach(this::addPartition);
         for (Role store : ShardTables.STORE_ROLES) {
             for (TrackedPartition partition : partitions) {
@@ -103,6 +104,7 @@ final class StatusReport {
         for (MemberView member : group.members()) {
             ClusterStatus.ShardReplica.Builder replica =
                     shard.addReplicasBuilder().setNodeName(registry.getName(member.getAddress()));
+            replica.setFenced(isFenced(partition, member.replica()));
             TrackedNode.GroupReplica report = registry.findGroupReplica(partition.partitionId, member.replica());
             if (report == null) {
                 replica.setState(describeAbsence(member.getAddress()));
@@ -115,13 +117,32 @@ final class StatusReport {
                         .setSizeBytes(report.status().getSizeBytes());
             }
         }
-        addMembershipChange(group);
+        addMembershipChange(group, PlannerLimits.getReplicationFactor(Role.LOG));
     }
 
-    private void addMembershipChange(GroupView group) {
+    private boolean isFenced(TrackedPartition partition, Replica replica) {
+        long epoch = Math.max(1, cluster.context().state.getEpochs().getEpoch(replica.getAddress()));
+        return partition.group.getStatus().getMembersList().stream()
+                .anyMatch(member -> member.getReplica().equals(replica) && member.getFencedEpoch() >= epoch);
+    }
+
+    private void addController() {
+        long logNodeCount = registry.createViews(operations.listDrainingAddresses()).stream()
+                .filter(node -> node.roles().contains(Role.LOG) && !node.draining() && node.health() != Health.LOST)
+                .count();
+        addMembershipChange(
+                cluster.controllerGroup().createView(registry), PlannerLimits.getControllerVoterCount(logNodeCount));
+        cluster.context()
+                .group
+                .getMembership()
+                .voters()
+                .forEach(voter -> status.addControllerVoterNames(registry.getName(voter.getAddress())));
+    }
+
+    private void addMembershipChange(GroupView group, int voterCount) {
         List<MemberView> learners =
                 group.members().stream().filter(MemberView::learner).toList();
-        if (learners.isEmpty() && group.members().size() <= PlannerLimits.getReplicationFactor(Role.LOG)) {
+        if (learners.isEmpty() && group.members().size() <= voterCount) {
             return;
         }
         String name = group.groupId() == RaftHost.CONTROLLER_GROUP_ID

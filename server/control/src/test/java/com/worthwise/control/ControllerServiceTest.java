@@ -116,18 +116,34 @@ class ControllerServiceTest {
     void rebuildsItsDirectoryInsteadOfPlacingAgainAfterLosingEveryDisk() {
         FakeCluster cluster = FakeCluster.startCluster(6, SETTINGS);
         List<ShardDescriptor> shards = cluster.model.listShards();
-        for (int index = 0; index < 3; index++) {
-            cluster.nodes.get(FakeCluster.getAddress(index)).crash();
-            cluster.simulation.replaceDisk(FakeCluster.getAddress(index), new SimulatedDisk());
-        }
-        IntStream.range(0, 3).forEach(cluster::startNode);
-        cluster.simulation.runFor(Duration.ofSeconds(20));
+        restartWithEmptyDisks(cluster, 6);
         assertThat(cluster.model.listShards())
                 .extracting(ShardDescriptor::getReplicasList)
                 .isEqualTo(shards.stream().map(ShardDescriptor::getReplicasList).toList());
         assertThat(cluster.callController(ControlMethods.LOCATE_PARTITION, LocatePartitionRequest.getDefaultInstance())
                         .getPartitionId())
                 .isEqualTo(1);
+    }
+
+    @Test
+    void seedsWithEmptyDisksJoinTheOtherVotersInsteadOfFoundingAgain() {
+        FakeCluster cluster = FakeCluster.startCluster(6, SETTINGS);
+        ApiKey key = ApiKey.newBuilder().setKeyId("key").build();
+        cluster.callController(ControlMethods.PUT_API_KEY, key);
+        cluster.simulation.runFor(Duration.ofSeconds(10));
+        restartWithEmptyDisks(cluster, 3);
+        assertThat(cluster.callController(ControlMethods.LIST_API_KEYS, Empty.getDefaultInstance())
+                        .getApiKeysList())
+                .containsExactly(key);
+    }
+
+    private static void restartWithEmptyDisks(FakeCluster cluster, int nodeCount) {
+        for (int index = 0; index < nodeCount; index++) {
+            cluster.nodes.get(FakeCluster.getAddress(index)).crash();
+            cluster.simulation.replaceDisk(FakeCluster.getAddress(index), new SimulatedDisk());
+        }
+        IntStream.range(0, nodeCount).forEach(cluster::startNode);
+        cluster.simulation.runFor(Duration.ofSeconds(20));
     }
 
     @Test

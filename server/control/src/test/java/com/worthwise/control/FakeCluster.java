@@ -107,7 +107,7 @@ final class FakeCluster {
         nodes.put(address, node);
         contexts.put(address, context);
         if (roles.contains(Role.LOG)) {
-            new ControllerService(context, new RaftHost(node)).start();
+            new ControllerService(context, new RaftHost(node, context.controllerLink()::registerNode)).start();
         }
         registerHandlers(node);
         context.controllerLink().addParticipant(new ControllerLink.Participant() {

@@ -8,7 +8,6 @@ import com.worthwise.protocol.message.Assignment;
 import com.worthwise.protocol.message.HeartbeatRequest;
 import com.worthwise.protocol.message.HeartbeatResponse;
 import com.worthwise.protocol.message.LocatePartitionRequest;
-import com.worthwise.protocol.message.PartitionDescriptor;
 import com.worthwise.protocol.message.PartitionLocation;
 import com.worthwise.routing.ControllerLink;
 import com.worthwise.routing.NodeContext;
@@ -76,7 +75,11 @@ final class ReplicaReconciler implements ControllerLink.Participant {
         Map<Long, Long> nextMillis = new HashMap<>();
         for (Assignment assignment : assignments) {
             long partitionId = assignment.getLocation().getPartitionId();
-            if (replicas.findStateMachine(partitionId) != null
+            PartitionReplica existing = replicas.findStateMachine(partitionId);
+            if (existing != null && !existing.getGroup().isServing()) {
+                replicas.recoverReplica(partitionId, assignment.getMembersList());
+            }
+            if (existing != null
                     || assignment.getMembersList().stream()
                             .noneMatch(member -> member.getAddress().equals(address))) {
                 continue;
@@ -132,12 +135,8 @@ final class ReplicaReconciler implements ControllerLink.Participant {
 
     /** Looks up the current members first, because all those that the replica knows can have left. */
     private void deleteIfRemoved(long partitionId) {
-        PartitionReplica replica = replicas.findStateMachine(partitionId);
-        PartitionDescriptor partition =
-                replica == null ? PartitionDescriptor.getDefaultInstance() : replica.getPartition();
-        LocatePartitionRequest request = LocatePartitionRequest.newBuilder()
-                .setKey(partition.getRange().getStartKey())
-                .build();
+        LocatePartitionRequest request =
+                LocatePartitionRequest.newBuilder().setPartitionId(partitionId).build();
         context.controllerLink()
                 .getController()
                 .callAnyReplica(ControlMethods.LOCATE_PARTITION, request, LOOKUP_TIMEOUT, LOOKUP_TIMEOUT)

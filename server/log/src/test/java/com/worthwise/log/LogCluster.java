@@ -18,6 +18,7 @@ import com.worthwise.protocol.message.HeartbeatResponse;
 import com.worthwise.protocol.message.NodeDescriptor;
 import com.worthwise.protocol.message.PartitionLocation;
 import com.worthwise.protocol.message.PartitionReplicaStatus;
+import com.worthwise.protocol.message.RegisterNodeResponse;
 import com.worthwise.protocol.message.Replica;
 import com.worthwise.protocol.message.WriteOperation;
 import com.worthwise.protocol.message.WriteRequest;
@@ -74,7 +75,9 @@ final class LogCluster {
     void startNode(String address) {
         SimulatedNode node = simulation.startNode(address, settings);
         NodeContext context = createContext(node);
-        new LogService(context, new RaftHost(node)).start();
+        RegisterNodeResponse registration =
+                RegisterNodeResponse.newBuilder().setNodeEpoch(1).build();
+        new LogService(context, new RaftHost(node, _ -> CompletableFuture.completedFuture(registration))).start();
         context.controllerLink().start();
     }
 

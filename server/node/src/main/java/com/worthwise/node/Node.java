@@ -28,11 +28,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The services of one node. They start from the log outwards and stop in the reverse order. */
 public final class Node {
+    private static final long MAX_REPLICA_WAIT_MILLIS = 15_000;
+
     private final NodeContext context;
     private final DirectoryCache directory;
     private final List<RoleService> services = new ArrayList<>();
     private final @Nullable GatewayService gateway;
     private final NodeEraser eraser;
+    private volatile long startMillis;
     private volatile boolean started;
     private volatile boolean stopping;
 
@@ -53,7 +56,7 @@ public final class Node {
         directory = new DirectoryCache(context);
         List<Role> roles = descriptor.getRolesList();
         if (roles.contains(Role.LOG)) {
-            RaftHost raftHost = new RaftHost(environment);
+            RaftHost raftHost = new RaftHost(environment, context.controllerLink()::registerNode);
             services.add(new ControllerService(context, raftHost));
             services.add(new LogService(context, raftHost));
         }
@@ -97,6 +100,7 @@ public final class Node {
         eraser.start();
         context.controllerLink().addParticipant(eraser);
         context.controllerLink().start();
+        startMillis = getNowMillis();
         started = true;
     }
 
@@ -108,7 +112,17 @@ public final class Node {
         return started;
     }
 
-    public boolean isReady() {
+    /**
+     * Returns true if a load balancer should send requests here. Local replicas delay that only briefly after the start,
+     * because a gateway serves every other partition while one is stalled.
+     */
+    public boolean isReadyForRequests() {
+        boolean routing = started && !stopping && (gateway == null || gateway.isReady());
+        return routing && (getNowMillis() - startMillis >= MAX_REPLICA_WAIT_MILLIS || areReplicasReady());
+    }
+
+    /** Returns true if every local replica serves, so that another node may be restarted. */
+    public boolean areReplicasReady() {
         return started && !stopping && services.stream().allMatch(RoleService::isReady);
     }
 
@@ -125,5 +139,9 @@ public final class Node {
             result = result.thenCompose(_ -> service.stopGracefully());
         }
         return result;
+    }
+
+    private long getNowMillis() {
+        return context.environment().getClock().getMonotonicMillis();
     }
 }

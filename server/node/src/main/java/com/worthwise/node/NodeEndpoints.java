@@ -34,7 +34,8 @@ final class NodeEndpoints implements HttpHandler {
         int queryStart = request.uri().indexOf('?');
         return switch (queryStart < 0 ? request.uri() : request.uri().substring(0, queryStart)) {
             case "/healthz" -> CompletableFuture.completedFuture(OK);
-            case "/readyz" -> CompletableFuture.completedFuture(node.isReady() ? OK : NOT_READY);
+            case "/readyz" -> CompletableFuture.completedFuture(node.isReadyForRequests() ? OK : NOT_READY);
+            case "/readyz/replicas" -> CompletableFuture.completedFuture(node.areReplicasReady() ? OK : NOT_READY);
             case "/metrics" -> CompletableFuture.supplyAsync(this::scrapeMetrics, environment.getWorkerExecutor());
             default -> {
                 HttpHandler gateway = node.getGateway();

@@ -25,8 +25,8 @@ final class ProcessMetrics {
     static void registerMeters(ProcessEnvironment environment, Node node) {
         MeterRegistry registry = environment.getMeterRegistry();
         LocalDisk disk = environment.getDisk();
-        Gauge.builder("worthwise.node.ready", () -> node.isReady() ? 1 : 0)
-                .description("1 while /readyz answers 200")
+        Gauge.builder("worthwise.node.ready", () -> node.areReplicasReady() ? 1 : 0)
+                .description("1 while /readyz/replicas answers 200")
                 .register(registry);
         double expirySeconds =
                 readCertificateExpirySeconds(environment.getSettings().get(RuntimeSettings.TLS_CERTIFICATE_FILE));

@@ -17,7 +17,10 @@ import com.worthwise.protocol.message.OperationStatus;
 import com.worthwise.protocol.message.PartitionLocation;
 import com.worthwise.protocol.message.RecoverLostNodeRequest;
 import com.worthwise.protocol.message.RecoverLostNodeResponse;
+import com.worthwise.protocol.message.RegisterNodeRequest;
+import com.worthwise.protocol.message.RegisterNodeResponse;
 import com.worthwise.protocol.message.StartOperationRequest;
+import com.worthwise.protocol.message.StringList;
 import com.worthwise.runtime.rpc.RpcMethod;
 
 /** The remote procedures of the controller. Its leader answers, unless stated otherwise. */
@@ -73,6 +76,14 @@ public final class ControlMethods {
     /** Removes the node from the registry. Its address can only join again without replicas. */
     public static final RpcMethod<NodeDescriptor, Empty> DECLARE_NODE_LOST =
             new RpcMethod<>(321, "declare_node_lost", NodeDescriptor.parser(), Empty.parser());
+
+    /** Idempotent, and durable on return. */
+    public static final RpcMethod<RegisterNodeRequest, RegisterNodeResponse> REGISTER_NODE =
+            new RpcMethod<>(322, "register_node", RegisterNodeRequest.parser(), RegisterNodeResponse.parser());
+
+    /** One-way, from the leader to a node that is down: the controller's addresses, which an old disk may all lack. */
+    public static final RpcMethod<StringList, Empty> ANNOUNCE_CONTROLLER =
+            new RpcMethod<>(323, "announce_controller", StringList.parser(), Empty.parser());
 
     private ControlMethods() {}
 }

@@ -1,10 +1,13 @@
 package com.worthwise.routing;
 
+import com.google.protobuf.Empty;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.message.HeartbeatRequest;
 import com.worthwise.protocol.message.HeartbeatResponse;
 import com.worthwise.protocol.message.NodeDescriptor;
+import com.worthwise.protocol.message.RegisterNodeRequest;
+import com.worthwise.protocol.message.RegisterNodeResponse;
 import com.worthwise.protocol.message.StringList;
 import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.Futures;
@@ -17,6 +20,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -68,12 +72,20 @@ public final class ControllerLink {
         return controller;
     }
 
+    public CompletableFuture<RegisterNodeResponse> registerNode(RegisterNodeRequest request) {
+        return controller.callLeader(ControlMethods.REGISTER_NODE, request, ATTEMPT_TIMEOUT, TIMEOUT);
+    }
+
     public void addParticipant(Participant participant) {
         loop.execute(() -> participants.add(participant));
     }
 
     /** Starts the heartbeats. Call it after every role has opened its replicas, so that the first one is complete. */
     public void start() {
+        environment.getTransport().registerHandler(ControlMethods.ANNOUNCE_CONTROLLER, addresses -> {
+            loop.execute(() -> updateControllerAddresses(addresses.getValuesList()));
+            return CompletableFuture.completedFuture(Empty.getDefaultInstance());
+        });
         loop.execute(this::sendHeartbeat);
     }
 

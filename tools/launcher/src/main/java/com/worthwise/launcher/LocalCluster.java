@@ -178,9 +178,9 @@ public final class LocalCluster {
         throw createExitException(name);
     }
 
-    /** Returns whether the node reports within {@code timeout} that it serves. Throws if it is not running. */
+    /** Returns whether the node reports within {@code timeout} that its replicas serve. Throws if it is not running. */
     public boolean waitUntilReady(String name, Duration timeout) {
-        boolean ready = waitForEndpoint(name, "/readyz", timeout);
+        boolean ready = waitForEndpoint(name, "/readyz/replicas", timeout);
         if (!ready && !isRunning(name)) {
             throw createExitException(name);
         }

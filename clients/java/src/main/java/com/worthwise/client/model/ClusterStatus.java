@@ -26,7 +26,10 @@ public record ClusterStatus(List<Node> nodes, List<Shard> shards, List<Operation
             @Nullable String leader,
             List<Replica> replicas) {}
 
-    /** {@code logTerm} and {@code logIndex} identify the last entry of a log replica, applied or not. */
+    /**
+     * {@code logTerm} and {@code logIndex} identify the last entry of a log replica, applied or not. The other replicas
+     * of a partition can restart without one that is {@code fenced}.
+     */
     public record Replica(
             String node,
             String state,
@@ -36,7 +39,8 @@ public record ClusterStatus(List<Node> nodes, List<Shard> shards, List<Operation
             long pendingCount,
             long lagMs,
             long logTerm,
-            long logIndex) {
+            long logIndex,
+            boolean fenced) {
         @JsonIgnore
         public boolean isServing() {
             return state.equals("serving");

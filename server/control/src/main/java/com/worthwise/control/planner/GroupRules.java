@@ -30,7 +30,7 @@ final class GroupRules {
     static void addLearner(Round round, GroupView group, String address, String reason) {
         round.addStep(new Step.AddLearner(Subject.ofGroup(group.groupId()), group, address, reason));
         if (group.groupId() != CONTROLLER_GROUP_ID) {
-            NodePool pool = round.getPool(Role.LOG);
+            NodePool pool = round.getGroupPool(group);
             pool.countReplica(address, 1, round.getGroupLoad(group));
             pool.countCopies(group.listAddresses(), List.of(address), group.sizeBytes());
         }
@@ -45,7 +45,7 @@ final class GroupRules {
     }
 
     private static void planGroup(Round round, GroupView group) {
-        NodePool pool = round.getPool(Role.LOG);
+        NodePool pool = round.getGroupPool(group);
         List<MemberView> voters =
                 group.members().stream().filter(member -> !member.learner()).toList();
         MemberView leaving = chooseLeavingVoter(round, group, voters);
@@ -69,7 +69,7 @@ final class GroupRules {
 
     /** Returns the voter that is removed when the running move ends, or null if the group has no member too many. */
     private static @Nullable MemberView chooseLeavingVoter(Round round, GroupView group, List<MemberView> voters) {
-        NodePool pool = round.getPool(Role.LOG);
+        NodePool pool = round.getGroupPool(group);
         List<String> addresses = new ArrayList<>(group.listAddresses());
         if (round.findStep(Subject.ofGroup(group.groupId())) instanceof Step.AddLearner step
                 && !addresses.contains(step.address())) {
@@ -94,7 +94,7 @@ final class GroupRules {
     }
 
     private static void removeVoter(Round round, GroupView group, List<MemberView> voters, MemberView leaving) {
-        NodePool pool = round.getPool(Role.LOG);
+        NodePool pool = round.getGroupPool(group);
         List<MemberView> healthyOthers = voters.stream()
                 .filter(voter -> !voter.equals(leaving)
                         && voter.caughtUp()
@@ -117,7 +117,7 @@ final class GroupRules {
     }
 
     private static void planLearner(Round round, GroupView group, List<MemberView> voters, MemberView learner) {
-        NodePool pool = round.getPool(Role.LOG);
+        NodePool pool = round.getGroupPool(group);
         boolean anyVoterDown = voters.stream()
                 .anyMatch(voter -> !pool.getHealth(voter.getAddress()).isUp());
         long stallTimeoutMillis = anyVoterDown
@@ -134,7 +134,7 @@ final class GroupRules {
     }
 
     private static void planRepair(Round round, GroupView group) {
-        NodePool pool = round.getPool(Role.LOG);
+        NodePool pool = round.getGroupPool(group);
         List<String> addresses = group.listAddresses();
         List<String> retained = addresses.stream().filter(pool::isRetained).toList();
         if (retained.size() >= pool.replicationFactor) {
@@ -159,7 +159,7 @@ final class GroupRules {
 
     /** The controller group is not balanced, but it follows the failure domains as partitions do. */
     private static void planControllerDomains(Round round, GroupView group) {
-        NodePool pool = round.getPool(Role.LOG);
+        NodePool pool = round.getGroupPool(group);
         List<String> addresses = group.listAddresses();
         if (addresses.stream().anyMatch(address -> pool.isDomainOverused(address, addresses))
                 && group.members().stream().allMatch(MemberView::caughtUp)) {

@@ -14,6 +14,8 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes of one role during a planning round: their load, and the choice of a destination for a replica. */
@@ -56,21 +58,36 @@ final class NodePool {
     private double busyUnit;
 
     NodePool(Role role, List<NodeView> nodes, PlannerLimits limits) {
+        this(role, PlannerLimits.getReplicationFactor(role), nodes, limits);
+    }
+
+    NodePool(Role role, int replicationFactor, List<NodeView> nodes, PlannerLimits limits) {
         this.role = role;
         this.limits = limits;
-        replicationFactor = PlannerLimits.getReplicationFactor(role);
+        this.replicationFactor = replicationFactor;
         nodes.stream()
                 .filter(node -> node.roles().contains(role))
                 .forEach(node -> loads.put(node.address(), new NodeLoad(node)));
         List<NodeLoad> retained =
                 loads.values().stream().filter(NodeLoad::isRetained).toList();
         retainedNodeCount = retained.size();
-        long domainCount = retained.stream()
-                .filter(load -> !isDiskLow(load))
-                .map(NodeLoad::getDomain)
-                .distinct()
-                .count();
-        maxReplicasPerDomain = Math.ceilDiv(replicationFactor, (int) Math.max(1, domainCount));
+        maxReplicasPerDomain = computeDomainLimit(
+                replicationFactor,
+                retained.stream()
+                        .filter(load -> !isDiskLow(load))
+                        .collect(Collectors.groupingBy(NodeLoad::getDomain, Collectors.counting()))
+                        .values());
+    }
+
+    /** Returns the lowest limit for one failure domain under which {@code replicaCount} replicas find nodes. */
+    private static int computeDomainLimit(int replicaCount, Collection<Long> domainSizes) {
+        return IntStream.range(1, replicaCount)
+                .filter(limit -> domainSizes.stream()
+                                .mapToLong(size -> Math.min(size, limit))
+                                .sum()
+                        >= replicaCount)
+                .findFirst()
+                .orElse(replicaCount);
     }
 
     /** Returns true if {@code replicaCount} replicas can be spread so that each node is within 20% of the mean. */

@@ -19,4 +19,9 @@ public record PlannerLimits(
     public static int getReplicationFactor(Role role) {
         return role == Role.LOG ? 3 : 2;
     }
+
+    /** Five voters let a member restart while another is lost. Four would tolerate no more than three. */
+    public static int getControllerVoterCount(long logNodeCount) {
+        return logNodeCount >= 5 ? 5 : 3;
+    }
 }

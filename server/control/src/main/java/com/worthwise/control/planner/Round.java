@@ -33,6 +33,7 @@ final class Round {
     private final Set<Long> partitionsWithSteps = new HashSet<>();
     private final Set<Subject> splitSubjects = new HashSet<>();
     private final Map<Long, ReplicaLoad> loadsByGroupId = new HashMap<>();
+    private final NodePool controllerPool;
     private long visitCount;
 
     Round(ClusterView view, PlannerLimits limits) {
@@ -41,6 +42,9 @@ final class Round {
         for (Role role : List.of(Role.LOG, Role.TEXT, Role.METADATA, Role.VECTOR)) {
             pools.put(role, new NodePool(role, view.nodes(), limits));
         }
+        int controllerVoterCount =
+                PlannerLimits.getControllerVoterCount(getPool(Role.LOG).getRetainedNodeCount());
+        controllerPool = new NodePool(Role.LOG, controllerVoterCount, view.nodes(), limits);
         view.runningSteps().forEach(this::reserveSubject);
         view.pendingSplits().forEach(split -> splitSubjects.add(split.subject()));
         view.partitions().forEach(this::countPartition);
@@ -48,6 +52,11 @@ final class Round {
 
     NodePool getPool(Role role) {
         return Objects.requireNonNull(pools.get(role));
+    }
+
+    /** The controller group has a pool of its own, for its voter count. That pool counts no load. */
+    NodePool getGroupPool(GroupView group) {
+        return group.groupId() == view.controller().groupId() ? controllerPool : getPool(Role.LOG);
     }
 
     Collection<NodePool> getPools() {

@@ -45,6 +45,7 @@ public final class ClusterModel {
         public final List<Replica> learners = new ArrayList<>();
         public PartitionDescriptor descriptor;
         public String leaderAddress;
+        public int maxVoterCount = 4;
         public long term = 1;
         public long membershipIndex;
 
@@ -221,8 +222,10 @@ public final class ClusterModel {
             case REMOVE_MEMBER -> {
                 requireValid(!replica.getAddress().equals(partition.leaderAddress), "removal of the leader");
                 assertThat(partition.learners.remove(replica)
-                                || (partition.voters.size() == 4 && partition.voters.remove(replica)))
-                        .as("a voter is removed from four only")
+                                || (partition.voters.size() > 3
+                                        && partition.voters.size() <= partition.maxVoterCount
+                                        && partition.voters.remove(replica)))
+                        .as("only a surplus voter is removed")
                         .isTrue();
             }
             default -> {

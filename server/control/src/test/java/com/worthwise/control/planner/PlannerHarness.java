@@ -99,7 +99,10 @@ final class PlannerHarness {
                                     createReplicas(shard.addresses()))));
             changePartition(partitionId, change);
         }
-        controller.voters.addAll(createReplicas(nodes.keySet().stream().limit(3).toList()));
+        controller.voters.addAll(createReplicas(nodes.keySet().stream()
+                .limit(PlannerLimits.getControllerVoterCount(nodes.size()))
+                .toList()));
+        controller.maxVoterCount = 6;
         controller.leaderAddress = "n0";
     }
 

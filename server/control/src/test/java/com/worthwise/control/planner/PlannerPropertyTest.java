@@ -64,7 +64,7 @@ class PlannerPropertyTest {
                 : countByDomain(harness, retained).size();
         assertThat(harness.createView(List.of()).pendingSplits()).isEmpty();
         assertThat(Transitions.listAddresses(harness.controller.voters))
-                .hasSize(3)
+                .hasSize(retained.size() >= 5 ? 5 : 3)
                 .isSubsetOf(retained);
         for (Role role : PlannerHarness.ROLES) {
             int replicaCount = PlannerLimits.getReplicationFactor(role);

@@ -20,6 +20,11 @@ final class StatusJson {
 
     static void writeCluster(JsonGenerator json, ClusterStatus status) throws IOException {
         writeOptionalName(json, "controller_leader", status.getControllerLeaderName());
+        json.writeArrayFieldStart("controller_voters");
+        for (String name : status.getControllerVoterNamesList()) {
+            json.writeString(name);
+        }
+        json.writeEndArray();
         JsonOutput.writeObjectsField(json, "nodes", status.getNodesList(), StatusJson::writeNode);
         JsonOutput.writeObjectsField(json, "shards", status.getShardsList(), StatusJson::writeShard);
         JsonOutput.writeObjectsField(json, "operations", status.getOperationsList(), StatusJson::writeOperation);
@@ -109,6 +114,7 @@ final class StatusJson {
         json.writeNumberField("lag_ms", replica.getLagMillis());
         json.writeNumberField("log_term", replica.getLogTerm());
         json.writeNumberField("log_index", replica.getLogIndex());
+        json.writeBooleanField("fenced", replica.getFenced());
     }
 
     private static void writeOptionalName(JsonGenerator json, String field, String name) throws IOException {

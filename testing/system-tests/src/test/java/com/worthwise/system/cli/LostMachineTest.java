@@ -3,12 +3,14 @@ package com.worthwise.system.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.worthwise.client.WorthwiseClient;
+import com.worthwise.client.model.ClusterStatus;
 import com.worthwise.client.model.DocumentWrite;
 import com.worthwise.client.model.SearchRequest;
 import com.worthwise.client.model.SearchResponse;
 import com.worthwise.client.model.WriteOperation;
 import com.worthwise.launcher.ClusterSpec;
 import com.worthwise.launcher.LocalCluster;
+import com.worthwise.launcher.Polling;
 import com.worthwise.launcher.TemporaryCluster;
 import java.time.Duration;
 import java.util.List;
@@ -46,6 +48,57 @@ final class LostMachineTest {
                     .doesNotContain("deleted");
             assertThat(CommandResult.runOnCluster(cluster, "verify").requireOutput())
                     .contains("21 documents: 0 missing, 0 orphaned, 0 mismatched");
+        }
+    }
+
+    @Test
+    void resumesByItselfAfterACleanStopAndAfterALaterCrash() {
+        ClusterSpec spec =
+                ClusterSpec.parseNodes("log=5,text+metadata+vector+gateway=1").withSetting("repair.delay", "1h");
+        try (TemporaryCluster temporary = TemporaryCluster.startCluster(spec);
+                WorthwiseClient client = createClient(temporary.getCluster())) {
+            LocalCluster cluster = temporary.getCluster();
+            checkWorkspaces(client, 1);
+            assertThat(Polling.waitUntil(
+                            TIMEOUT,
+                            () -> client.getAdmin()
+                                            .getClusterStatusJson(null)
+                                            .path("controller_voters")
+                                            .size()
+                                    == 5))
+                    .isTrue();
+            List<String> remainingNames = client.getAdmin().getClusterStatus(null).nodes().stream()
+                    .map(ClusterStatus.Node::name)
+                    .filter(name -> !name.equals("log-1"))
+                    .toList();
+
+            cluster.stopCluster();
+            cluster.startNode(LocalCluster.EMBEDDER_NAME);
+            remainingNames.forEach(cluster::startNode);
+            assertThat(remainingNames).allMatch(name -> cluster.waitUntilReady(name, TIMEOUT));
+            checkWorkspaces(client, 2);
+
+            assertThat(Polling.waitUntil(TIMEOUT, () -> isFencedEverywhere(client, "log-1")))
+                    .isTrue();
+            cluster.killNode("log-2");
+            cluster.startNode("log-2");
+            assertThat(cluster.waitUntilReady("log-2", TIMEOUT)).isTrue();
+            checkWorkspaces(client, 3);
+        }
+    }
+
+    private static boolean isFencedEverywhere(WorthwiseClient client, String name) {
+        return client.getAdmin().getClusterStatus(null).shards().stream()
+                .flatMap(shard -> shard.replicas().stream())
+                .allMatch(replica -> replica.fenced() == replica.node().equals(name));
+    }
+
+    /** Adds a page to enough workspaces to reach every partition, and expects {@code pageCount} pages in each. */
+    private static void checkWorkspaces(WorthwiseClient client, int pageCount) {
+        for (int index = 0; index < 50; index++) {
+            String workspaceId = "workspace-" + index;
+            assertThat(searchPages(client, workspaceId, putPage(client, workspaceId, "page-" + pageCount)))
+                    .hasSize(pageCount);
         }
     }
 

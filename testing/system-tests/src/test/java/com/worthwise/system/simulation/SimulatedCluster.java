@@ -225,6 +225,18 @@ public final class SimulatedCluster implements TestCluster {
         }
     }
 
+    /** Stops the nodes at the same time, as SIGTERM does. Each process ends when its own stop has finished. */
+    public void stopNodes(List<String> names) {
+        for (String name : names) {
+            SimulatedNode process = findProcess(name);
+            getNode(name).stopGracefully().thenRun(() -> simulation.schedule(Duration.ZERO, process::kill));
+        }
+        simulation.runUntil(
+                "the nodes have stopped",
+                Duration.ofSeconds(20),
+                () -> names.stream().allMatch(name -> findProcess(name) == null));
+    }
+
     /** Kills a node, and leaves it out of {@link #listNodes} and of the clients' gateways. */
     public void destroyNode(String name) {
         killNode(name);

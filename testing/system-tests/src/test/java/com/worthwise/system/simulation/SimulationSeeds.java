@@ -3,10 +3,10 @@ package com.worthwise.system.simulation;
 import java.util.stream.LongStream;
 
 /** The seeds of a simulation test, which system properties can override. */
-final class SimulationSeeds {
+public final class SimulationSeeds {
     private SimulationSeeds() {}
 
-    static LongStream listSeeds(int defaultSeedCount) {
+    public static LongStream listSeeds(int defaultSeedCount) {
         long firstSeed = Long.getLong("simulation.first_seed", 1);
         return LongStream.range(firstSeed, firstSeed + Long.getLong("simulation.seed_count", defaultSeedCount));
     }

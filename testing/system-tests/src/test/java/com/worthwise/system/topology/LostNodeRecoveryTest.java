@@ -9,10 +9,12 @@ import com.worthwise.protocol.LogMethods;
 import com.worthwise.protocol.message.ForceRecoveryRequest;
 import com.worthwise.protocol.message.RecoverLostNodeRequest;
 import com.worthwise.protocol.message.RecoverLostNodeResponse;
+import com.worthwise.protocol.message.RegisterNodeRequest;
 import com.worthwise.system.simulation.SimulatedCluster;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -96,6 +98,38 @@ class LostNodeRecoveryTest {
                 .containsExactly(0L, 1L, 2L);
         waitUntilHealthyWithout("node-1");
         loaded.checkPromises();
+    }
+
+    @Test
+    void reusesNoNodeEpochThatTheControllerHasLost() {
+        startTraffic(3);
+        cluster.getSimulation().getNetwork().isolateMachine(SimulatedCluster.getAddress("node-3"));
+        cluster.waitFor(Duration.ofSeconds(3));
+        String leaderName = loaded.operator.waitForValue(
+                "the controller leader",
+                Duration.ofMinutes(1),
+                () -> Optional.ofNullable(loaded.operator
+                        .sendRequest("GET", "/v1/admin/cluster", null)
+                        .parseTree()
+                        .path("controller_leader")
+                        .textValue()));
+        RegisterNodeRequest.Builder request = RegisterNodeRequest.newBuilder().setAddress("node-4:1");
+        long lostEpoch = cluster.callNode(
+                        leaderName,
+                        ControlMethods.REGISTER_NODE,
+                        request.setRegistrationId(1).build())
+                .getNodeEpoch();
+        cluster.destroyNode("node-1");
+        cluster.destroyNode("node-2");
+        cluster.healPartitions();
+        recoverLostNode("node-3", "node-1", true);
+
+        assertThat(cluster.callNode(
+                                "node-3",
+                                ControlMethods.REGISTER_NODE,
+                                request.setRegistrationId(2).build())
+                        .getPreviousNodeEpoch())
+                .isGreaterThan(lostEpoch);
     }
 
     @Test
