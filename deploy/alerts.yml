@@ -106,6 +106,7 @@ groups:
         expr: >-
           increase(worthwise_store_disk_failures_total[1h]) > 0 or increase(worthwise_store_rebuilds_total[1h]) > 0
           or worthwise_raft_corruptions_total > 0
+          or worthwise_log_damaged_texts_total > 0
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} found corrupt data or had a disk error" }
       - alert: WorthwiseStoresDiffer

@@ -49,7 +49,7 @@ export function encodeId(id: string): string {
 }
 
 export function isOutcomeUnknown(problem: Problem): boolean {
-  return problem.status >= 500 && problem.status !== 503;
+  return problem.status >= 500 && problem.status !== 503 && problem.code !== "document_damaged";
 }
 
 export function isRetrySafe(problem: Problem, effect: Effect): boolean {

@@ -9,12 +9,13 @@ import com.worthwise.consensus.message.LogPosition;
 import com.worthwise.consensus.message.SnapshotManifest;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.disk.DiskException;
+import com.worthwise.runtime.timing.RetryPolicy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -28,7 +29,6 @@ final class CatchUp {
     private static final Logger LOGGER = LoggerFactory.getLogger(CatchUp.class);
     private static final Duration LOG_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration STATE_TIMEOUT = Duration.ofSeconds(15);
-    private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
     private final ReplicaContext context;
     private final LogContent content;
@@ -36,7 +36,7 @@ final class CatchUp {
     private final String logAddress;
     private final LogPosition target;
     private final Consumer<Boolean> resultListener;
-    private final Set<String> stateAddresses = new LinkedHashSet<>();
+    private final SequencedSet<String> stateAddresses = new LinkedHashSet<>();
     private LogPosition knownCommitted = LogPosition.getDefaultInstance();
     private long copiedStateBytes;
     private boolean cancelled;
@@ -66,11 +66,13 @@ final class CatchUp {
 
     void cancelCatchUp() {
         cancelled = true;
+        state.setAwaitingCopy(false);
     }
 
     void addStateSources(List<String> addresses) {
         stateAddresses.addAll(addresses);
-        stateAddresses.remove(context.self().getAddress());
+        // Last, because this replica is a source only through a damaged database.
+        stateAddresses.addLast(context.self().getAddress());
     }
 
     String describeWait() {
@@ -160,24 +162,26 @@ final class CatchUp {
         addStateSources(Memberships.listAddresses(Memberships.listMembers(snapshot.getMembership())));
         addStateSources(Memberships.listAddresses(Memberships.listMembers(content.getLatestMembership())));
         raiseKnownCommitted(snapshot.getPosition());
+        state.setAwaitingCopy(true);
         fetchPage(snapshot, 0, continuation);
     }
 
-    private void fetchPage(SnapshotManifest snapshot, int failureCount, Runnable continuation) {
+    private void fetchPage(SnapshotManifest snapshot, int sourceIndex, Runnable continuation) {
         if (cancelled) {
             return;
         }
         if (state.coversSnapshot(snapshot)) {
+            state.setAwaitingCopy(false);
             continuation.run();
             return;
         }
-        Runnable retry =
-                () -> context.loop().schedule(RETRY_DELAY, () -> fetchPage(snapshot, failureCount + 1, continuation));
-        if (stateAddresses.isEmpty()) {
-            retry.run();
-            return;
-        }
-        String address = new ArrayList<>(stateAddresses).get(failureCount % stateAddresses.size());
+        int nextSourceIndex = (sourceIndex + 1) % stateAddresses.size();
+        Consumer<Throwable> retry = _ -> context.loop()
+                .schedule(
+                        RetryPolicy.BACKGROUND.firstDelay(), () -> fetchPage(snapshot, nextSourceIndex, continuation));
+        String address = new ArrayList<>(stateAddresses).get(sourceIndex);
+        RepairSource members = query -> MemberRows.queryMembers(
+                context, Memberships.selectNewer(snapshot.getMembership(), content.getLatestMembership()), query);
         long requestNanos = context.host().environment.getClock().getMonotonicNanos();
         FetchStateRequest request = FetchStateRequest.newBuilder()
                 .setGroupId(context.groupId())
@@ -188,11 +192,21 @@ final class CatchUp {
                 .build();
         awaitResult(
                 context.getTransport().call(address, ConsensusMethods.FETCH_STATE, request, STATE_TIMEOUT),
-                response -> {
-                    Duration delay = applyPage(response, requestNanos);
-                    context.loop().schedule(delay, () -> fetchPage(snapshot, failureCount, continuation));
-                },
-                _ -> retry.run());
+                response -> awaitResult(
+                        state.machine.completeCopyPage(response.getPage(), members),
+                        page -> {
+                            Duration delay =
+                                    applyPage(response.toBuilder().setPage(page).build(), requestNanos);
+                            context.loop()
+                                    .schedule(
+                                            delay,
+                                            () -> fetchPage(
+                                                    snapshot,
+                                                    response.getDamaged() ? nextSourceIndex : sourceIndex,
+                                                    continuation));
+                        },
+                        retry),
+                retry);
     }
 
     /** Returns the delay before the next page. */
@@ -207,6 +221,7 @@ final class CatchUp {
         HostContext host = context.host();
         long elapsedNanos = host.environment.getClock().getMonotonicNanos() - requestNanos;
         return Collections.max(List.of(
+                response.getDamaged() ? RetryPolicy.FOREGROUND.firstDelay() : Duration.ZERO,
                 host.copyThrottle.chargeUnits((long) (share * pageBytes), requestNanos),
                 host.recoveryThrottle.chargeUnits((long) (share * elapsedNanos), requestNanos)));
     }

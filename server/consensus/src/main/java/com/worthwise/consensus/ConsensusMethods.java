@@ -8,6 +8,8 @@ import com.worthwise.consensus.message.FetchStateRequest;
 import com.worthwise.consensus.message.FetchStateResponse;
 import com.worthwise.consensus.message.Keepalive;
 import com.worthwise.consensus.message.RaftEnvelope;
+import com.worthwise.consensus.message.ReadRowsRequest;
+import com.worthwise.consensus.message.ReadRowsResponse;
 import com.worthwise.consensus.message.RecoveryStep;
 import com.worthwise.consensus.message.ReplicaReport;
 import com.worthwise.consensus.message.ReplicaSummaries;
@@ -39,6 +41,8 @@ final class ConsensusMethods {
 
     static final RpcMethod<RecoveryStep, Empty> RUN_RECOVERY_STEP =
             new RpcMethod<>(121, "raft_run_recovery_step", RecoveryStep.parser(), Empty.parser());
+    static final RpcMethod<ReadRowsRequest, ReadRowsResponse> READ_ROWS =
+            new RpcMethod<>(110, "raft_read_rows", ReadRowsRequest.parser(), ReadRowsResponse.parser());
 
     private ConsensusMethods() {}
 }

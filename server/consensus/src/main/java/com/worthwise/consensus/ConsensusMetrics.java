@@ -14,6 +14,7 @@ final class ConsensusMetrics {
     final Counter unknownOutcomes;
     final Counter copiedStateBytes;
     final Counter corruptions;
+    final Counter scrubPasses;
     private final MeterRegistry registry;
 
     ConsensusMetrics(MeterRegistry registry) {
@@ -26,6 +27,7 @@ final class ConsensusMetrics {
         unknownOutcomes = createCounter("proposals.unknown", "Commands whose outcome this node did not learn");
         copiedStateBytes = createCounter("copied.bytes", "Bytes of state copied from other replicas");
         corruptions = createCounter("corruptions", "Corrupt WALs, replica records and state databases found");
+        scrubPasses = createCounter("scrub.passes", "Finished passes that read every row of a replica");
     }
 
     void registerGauges(Supplier<Number> retainedBytes, Supplier<Number> segmentCount, Supplier<Number> waitingCount) {

@@ -23,7 +23,14 @@ public final class ConsensusSettings {
             "Amount of write-ahead log after which the groups flush their state so that it can be reclaimed. A restart"
                     + " reads about this much into the heap.");
 
-    public static final List<Setting<?>> ALL = List.of(LEADER_TIMEOUT, MAX_RETAINED_BYTES, WAL_CHECKPOINT_BYTES);
+    public static final Setting<Duration> SCRUB_INTERVAL = Setting.ofDuration(
+            "raft.scrub_interval",
+            "168h",
+            "Longest time between two passes that read every row of a log or controller replica, at 4 MiB/s for the node, to"
+                    + " find corruption. Small replicas are read more often.");
+
+    public static final List<Setting<?>> ALL =
+            List.of(LEADER_TIMEOUT, MAX_RETAINED_BYTES, WAL_CHECKPOINT_BYTES, SCRUB_INTERVAL);
 
     private ConsensusSettings() {}
 }

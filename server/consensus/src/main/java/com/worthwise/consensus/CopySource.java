@@ -5,13 +5,15 @@ import com.worthwise.consensus.message.FetchLogRequest;
 import com.worthwise.consensus.message.FetchLogResponse;
 import com.worthwise.consensus.message.FetchStateRequest;
 import com.worthwise.consensus.message.FetchStateResponse;
+import com.worthwise.consensus.message.ReadRowsResponse;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
-/** Answers the requests of a peer's {@link CatchUp}. Called on the replica's event loop. */
+/** Answers the requests of a {@link CatchUp} or a {@link RepairSource}. Called on the replica's event loop. */
 final class CopySource {
     private CopySource() {}
 
@@ -42,28 +44,34 @@ final class CopySource {
     static void readState(
             ReplicaContext context,
             ReplicaState state,
+            @Nullable DamagedState damagedState,
             FetchStateRequest request,
             CompletableFuture<FetchStateResponse> response) {
         RpcException unavailable = new RpcException(
                 RpcStatus.UNAVAILABLE,
                 "the state is incomplete or below index " + request.getMinStateIndex() + ": "
                         + context.describeReplica());
-        if (!state.hasApplied(request.getMinStateIndex())) {
+        boolean sufficient = state.hasApplied(request.getMinStateIndex());
+        DamagedState fallback = sufficient ? null : damagedState;
+        if (!sufficient && fallback == null) {
             response.completeExceptionally(unavailable);
             return;
         }
         long copiedPageCount = state.getCopiedPageCount();
         CompletableFuture<ByteString> page = CompletableFuture.supplyAsync(
-                () -> state.machine.readCopyPage(request.getCopyRequest()),
+                () -> fallback == null
+                        ? state.machine.readCopyPage(request.getCopyRequest())
+                        : fallback.readCopyPage(request.getCopyRequest()),
                 context.host().environment.getBackgroundExecutor());
         Futures.handleOnLoop(
                 page,
                 context.loop(),
                 bytes -> {
                     LogContent content = context.getContent();
-                    if (state.getCopiedPageCount() == copiedPageCount) {
+                    if (fallback != null || state.getCopiedPageCount() == copiedPageCount) {
                         response.complete(FetchStateResponse.newBuilder()
                                 .setPage(bytes)
+                                .setDamaged(fallback != null)
                                 .setTerm(content.getTerm())
                                 .setCommitted(content.getPositionAt(content.getCommitIndex()))
                                 .build());
@@ -71,11 +79,38 @@ final class CopySource {
                         response.completeExceptionally(unavailable);
                     }
                 },
-                failure -> {
-                    response.completeExceptionally(failure);
-                    if (!(failure instanceof RpcException)) {
-                        throw failure instanceof DiskException disk ? disk : new IllegalStateException(failure);
+                failure -> handleReadFailure(failure, response));
+    }
+
+    static void readRows(
+            ReplicaContext context,
+            StateMachineFactory<?> factory,
+            ReplicaState state,
+            @Nullable DamagedState damagedState,
+            ByteString query,
+            CompletableFuture<ReadRowsResponse> response) {
+        boolean advancing = !state.isAwaitingCopy() && !context.getContent().isEmpty();
+        CompletableFuture<ReadRowsResponse> read = CompletableFuture.supplyAsync(
+                () -> {
+                    ReadRowsResponse.Builder answers = ReadRowsResponse.newBuilder();
+                    answers.addAnswersBuilder()
+                            .setRows(factory.readRepairRows(state.database, query))
+                            .setAdvancing(advancing);
+                    if (damagedState != null) {
+                        damagedState
+                                .readRepairRows(query)
+                                .ifPresent(rows -> answers.addAnswersBuilder().setRows(rows));
                     }
-                });
+                    return answers.build();
+                },
+                context.host().environment.getBackgroundExecutor());
+        Futures.handleOnLoop(read, context.loop(), response::complete, failure -> handleReadFailure(failure, response));
+    }
+
+    private static void handleReadFailure(Throwable failure, CompletableFuture<?> response) {
+        response.completeExceptionally(failure);
+        if (!(failure instanceof RpcException)) {
+            throw failure instanceof DiskException disk ? disk : new IllegalStateException(failure);
+        }
     }
 }

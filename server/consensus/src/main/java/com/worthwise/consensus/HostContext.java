@@ -4,6 +4,7 @@ import com.worthwise.consensus.wal.WriteAheadLog;
 import com.worthwise.protocol.ClusterSettings;
 import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.Throttle;
+import com.worthwise.runtime.disk.ScrubPass;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -21,6 +22,7 @@ final class HostContext {
     final long leaderTimeoutMillis;
     final Throttle copyThrottle;
     final Throttle recoveryThrottle;
+    final Throttle scrubThrottle;
 
     HostContext(
             NodeEnvironment environment,
@@ -40,6 +42,7 @@ final class HostContext {
                 environment.getSettings().get(ConsensusSettings.LEADER_TIMEOUT).toMillis();
         this.copyThrottle = ClusterSettings.createCopyThrottle(environment);
         this.recoveryThrottle = ClusterSettings.createRecoveryThrottle(environment);
+        this.scrubThrottle = new Throttle(environment.getClock(), ScrubPass.BYTES_PER_SECOND);
     }
 
     long getNowMillis() {

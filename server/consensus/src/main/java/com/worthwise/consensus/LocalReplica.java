@@ -10,6 +10,7 @@ import com.worthwise.consensus.message.FetchStateResponse;
 import com.worthwise.consensus.message.Member;
 import com.worthwise.consensus.message.MembershipRecord;
 import com.worthwise.consensus.message.RaftEnvelope;
+import com.worthwise.consensus.message.ReadRowsResponse;
 import com.worthwise.consensus.message.RecoveryStep;
 import com.worthwise.consensus.message.ReplicaRecord;
 import com.worthwise.consensus.message.ReplicaReport;
@@ -18,6 +19,7 @@ import com.worthwise.consensus.message.ReportRequest;
 import com.worthwise.protocol.message.ChangeMembershipRequest;
 import com.worthwise.protocol.message.Replica;
 import com.worthwise.runtime.EventLoop;
+import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DiskException;
@@ -30,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -60,6 +63,9 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
     private @Nullable Database database;
     private @Nullable ReplicaState state;
     private @Nullable ReplicaLifecycle lifecycle;
+    private @Nullable ReplicaScrubber scrubber;
+    private @Nullable DamagedState damagedState;
+    private boolean flushingReplacement;
     private volatile @Nullable S stateMachine;
     private volatile ReplicaStatus status;
     private volatile boolean trusted;
@@ -97,11 +103,14 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
     void start(boolean trustedStart) {
         trusted = trustedStart;
         context.loop().execute(() -> {
-            Database opened = owner.openDatabase(context.groupId());
+            damagedState = owner.openDamagedState(context.groupId());
+            Database opened = owner.openDatabase(ReplicaFiles.getDatabasePath(context.groupId()));
             database = opened;
             S machine = owner.factory.createStateMachine(this, opened);
             stateMachine = machine;
             state = new ReplicaState(opened, machine);
+            scrubber = new ReplicaScrubber(context, state, ReplicaState.listTables(owner.factory));
+            context.loop().scheduleRepeatedly(MAINTENANCE_INTERVAL, this::maintainDatabase);
             lifecycle = new ReplicaLifecycle(context, record, state, links, contacts, leadership, new Observer());
             context.loop().scheduleRepeatedly(MAINTENANCE_INTERVAL, lifecycle::runMaintenance);
             lifecycle.start(trustedStart);
@@ -160,7 +169,14 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
             if (engine != null) {
                 engine.learnCommit(request.getCommitted(), request.getTerm());
             }
-            CopySource.readState(context, Objects.requireNonNull(state), request, response);
+            CopySource.readState(context, Objects.requireNonNull(state), damagedState, request, response);
+        });
+    }
+
+    CompletableFuture<ReadRowsResponse> readRows(ByteString query) {
+        return callOnLoop(response -> {
+            Objects.requireNonNull(scrubber).requestPass();
+            CopySource.readRows(context, owner.factory, Objects.requireNonNull(state), damagedState, query, response);
         });
     }
 
@@ -316,6 +332,35 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
         }
     }
 
+    @Override
+    public CompletableFuture<RepairSource.Answers> queryMembers(ByteString query) {
+        return MemberRows.queryMembers(context, context.getContent().getLatestMembership(), query);
+    }
+
+    private void maintainDatabase() {
+        if (!isServing()) {
+            return;
+        }
+        Objects.requireNonNull(scrubber).startPassIfDue();
+        DamagedState replaced = damagedState;
+        if (replaced == null || flushingReplacement || getLeaderAddress().isEmpty()) {
+            return;
+        }
+        flushingReplacement = true;
+        Executor background = context.host().environment.getBackgroundExecutor();
+        Futures.handleOnLoop(
+                CompletableFuture.runAsync(Objects.requireNonNull(database)::flush, background),
+                context.loop(),
+                _ -> {
+                    damagedState = null;
+                    replaced.close();
+                    background.execute(() -> owner.deleteDamagedDatabase(this));
+                },
+                failure -> {
+                    throw failure instanceof DiskException disk ? disk : new IllegalStateException(failure);
+                });
+    }
+
     private ReplicaLifecycle getLifecycle() {
         return Objects.requireNonNull(lifecycle);
     }
@@ -359,12 +404,25 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
         if (closed && failure.getKind() == DiskException.Kind.CLOSED) {
             return;
         }
-        boolean soleVoter = Memberships.isSoleVoter(context.getContent().getLatestMembership(), context.self());
-        if (closed || soleVoter || failure.getKind() != DiskException.Kind.CORRUPT) {
+
+        if (closed || failure.getKind() != DiskException.Kind.CORRUPT) {
             context.host().environment.halt("the database of a replica failed: " + context.describeReplica(), failure);
             return;
         }
-        closeReplica("its database is corrupt", () -> owner.rebuildReplica(this, failure));
+        boolean flushed = flushDamagedDatabase();
+        closeReplica("its database is corrupt", () -> owner.rebuildReplica(this, failure, flushed));
+    }
+
+    /** Returns false if applied entries are missing from the files. A failed compaction prevents every flush. */
+    private boolean flushDamagedDatabase() {
+        try {
+            if (database != null) {
+                database.flush();
+            }
+            return true;
+        } catch (DiskException _) {
+            return false;
+        }
     }
 
     /** Runs on the event loop. {@code cleanup} runs once nothing uses the database or the log any more. */
@@ -386,6 +444,9 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
         context.loop().close();
         if (database != null) {
             database.close();
+        }
+        if (damagedState != null) {
+            damagedState.close();
         }
         context.host().environment.getBackgroundExecutor().execute(() -> {
             cleanup.run();

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * A Raft group as one local replica sees it. Thread-safe unless stated otherwise. Futures complete on the group's event
  * loop (on any thread once the replica is closed), within a bounded time, and fail with {@link RpcException}.
  */
-public interface RaftGroup {
+public interface RaftGroup extends RepairSource {
     /** The largest command that fits into one message to a follower. */
     int MAX_COMMAND_BYTES = 56 << 20;
 
@@ -82,7 +82,7 @@ public interface RaftGroup {
     void createChildReplica(long childGroupId, List<Replica> members, Consumer<Database> initializer);
 
     /**
-     * Reports a failure of the database outside a state machine callback. CORRUPT rebuilds the replica from the others,
+     * Reports a failure of the database outside a state machine callback. CORRUPT has the database replaced,
      * CLOSED is ignored, and any other kind halts the node.
      */
     void reportDiskFailure(DiskException failure);

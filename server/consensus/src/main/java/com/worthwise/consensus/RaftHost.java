@@ -22,7 +22,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
-import org.jspecify.annotations.Nullable;
 
 /** Hosts the Raft groups of a node on one write-ahead log. Thread-safe. */
 public final class RaftHost {
@@ -93,9 +92,16 @@ public final class RaftHost {
         return new LostNodeRecovery(host, lostAddress, logAddresses, dataLossAccepted).start();
     }
 
-    /** Completes once no file of the write-ahead log holds an entry that a local replica had applied at this call. */
-    public CompletableFuture<@Nullable Void> eraseAppliedEntries() {
-        return host.wal.eraseAppliedRecords();
+    /**
+     * Completes once no file of the write-ahead log holds an entry that a local replica had applied at this call. Fails
+     * while the node keeps a damaged database, which cannot be erased.
+     */
+    public CompletableFuture<Void> eraseAppliedEntries() {
+        return host.wal.eraseAppliedRecords().thenRun(() -> {
+            if (files.listLiveGroupIds().stream().anyMatch(files::hasDamagedDatabase)) {
+                throw new RpcException(RpcStatus.UNAVAILABLE, "a damaged database has not been replaced yet");
+            }
+        });
     }
 
     private <S extends StateMachine> LocalReplicas<S> openReplicas(
@@ -122,6 +128,9 @@ public final class RaftHost {
         transport.registerHandler(
                 ConsensusMethods.FETCH_STATE,
                 request -> getReplica(request.getGroupId()).fetchState(request));
+        transport.registerHandler(
+                ConsensusMethods.READ_ROWS,
+                request -> getReplica(request.getGroupId()).readRows(request.getQuery()));
         transport.registerHandler(ConsensusMethods.LIST_REPLICAS, _ -> listReplicas());
         transport.registerHandler(
                 ConsensusMethods.RUN_RECOVERY_STEP,

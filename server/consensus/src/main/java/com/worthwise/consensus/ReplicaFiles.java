@@ -12,18 +12,23 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The record and the database directory of each replica. A replica exists once its record is written, so a database
- * without a live record is left over from a crash. Thread-safe.
+ * The record and the database directory of each replica. A replica exists once its record is written. A database
+ * without a record is kept, because its record can have been corrupted. Thread-safe.
  */
 final class ReplicaFiles {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaFiles.class);
     private static final String RECORD_DIRECTORY = "raft/replicas";
     private static final String DATABASE_DIRECTORY = "raft/state";
 
+    private static final String DAMAGED_DIRECTORY = "raft/damaged";
+    private static final String TRASH_NAME = "deleted";
+    /** Where a split prepares the database of its child. */
+    static final String STAGING_PATH = DATABASE_DIRECTORY + "/staging";
+
     private final Disk disk;
     private final NavigableMap<Long, ReplicaRecord> recordsByGroupId = new ConcurrentSkipListMap<>();
 
-    /** Reads the records, and deletes the corrupt ones and the leftover databases. */
+    /** Reads the intact records, and deletes the databases that a crash left of deleted replicas. */
     ReplicaFiles(Disk disk, ConsensusMetrics metrics) {
         this.disk = disk;
         for (long groupId : listGroupIds(RECORD_DIRECTORY)) {
@@ -38,16 +43,24 @@ final class ReplicaFiles {
                 metrics.corruptions.increment();
             }
         }
-        for (long groupId : listGroupIds(DATABASE_DIRECTORY)) {
-            ReplicaRecord record = findRecord(groupId);
-            if (record != null && record.getState() != ReplicaRecord.State.LIVE) {
-                deleteDatabase(groupId);
+        disk.deletePath(STAGING_PATH);
+        for (String parent : List.of(DATABASE_DIRECTORY, DAMAGED_DIRECTORY)) {
+            disk.deletePath(parent + "/" + TRASH_NAME);
+            for (long groupId : listGroupIds(parent)) {
+                ReplicaRecord record = findRecord(groupId);
+                if (record != null && record.getState() != ReplicaRecord.State.LIVE) {
+                    deleteDirectory(parent, groupId);
+                }
             }
         }
     }
 
     static String getDatabasePath(long groupId) {
         return DATABASE_DIRECTORY + "/" + Long.toUnsignedString(groupId);
+    }
+
+    static String getDamagedPath(long groupId) {
+        return DAMAGED_DIRECTORY + "/" + Long.toUnsignedString(groupId);
     }
 
     List<Long> listLiveGroupIds() {
@@ -68,11 +81,35 @@ final class ReplicaFiles {
     }
 
     void deleteDatabase(long groupId) {
+        deleteDirectory(DATABASE_DIRECTORY, groupId);
+    }
+
+    boolean hasDamagedDatabase(long groupId) {
+        return listGroupIds(DAMAGED_DIRECTORY).contains(groupId);
+    }
+
+    /**
+     * Moves the group's closed database, if it has one, to {@link #getDamagedPath}. If that path is taken, the database
+     * is the unfinished replacement of the one there, and is deleted.
+     */
+    void quarantineDatabase(long groupId) {
+        if (hasDamagedDatabase(groupId)) {
+            deleteDatabase(groupId);
+        } else if (listGroupIds(DATABASE_DIRECTORY).contains(groupId)) {
+            disk.renamePath(getDatabasePath(groupId), getDamagedPath(groupId));
+        }
+    }
+
+    void deleteDamagedDatabase(long groupId) {
+        deleteDirectory(DAMAGED_DIRECTORY, groupId);
+    }
+
+    private void deleteDirectory(String parent, long groupId) {
         // A crash during the deletion must not leave a part of the database under its name.
-        String trashPath = DATABASE_DIRECTORY + "/deleted";
+        String trashPath = parent + "/" + TRASH_NAME;
         disk.deletePath(trashPath);
-        if (listGroupIds(DATABASE_DIRECTORY).contains(groupId)) {
-            disk.renamePath(getDatabasePath(groupId), trashPath);
+        if (listGroupIds(parent).contains(groupId)) {
+            disk.renamePath(parent + "/" + Long.toUnsignedString(groupId), trashPath);
             disk.deletePath(trashPath);
         }
     }

@@ -38,6 +38,14 @@ final class ReplicaLog {
         return logId;
     }
 
+    /** Replaces this log by its durable form, which also has the entries that were only freed from the heap. */
+    ReplicaLog reloadLog(LogContent emptyContent) {
+        content.discardAllEntries();
+        wal.replayLog(logId, emptyContent::applyRecord);
+        emptyContent.finishReplay();
+        return new ReplicaLog(wal, logId, emptyContent, wal.getPinnedSegment(logId));
+    }
+
     LogContent getContent() {
         return content;
     }

@@ -182,12 +182,26 @@ final class ReplicaSet<S extends StateMachine> implements LocalReplicas<S> {
         host.replicasByGroupId.put(groupId, replica);
     }
 
-    Database openDatabase(long groupId) {
-        return factory.getRowFormat()
-                .openDatabase(
-                        host.environment.getDisk(),
-                        ReplicaFiles.getDatabasePath(groupId),
-                        ReplicaState.listTables(factory));
+    Database openDatabase(String path) {
+        return factory.getRowFormat().openDatabase(host.environment.getDisk(), path, ReplicaState.listTables(factory));
+    }
+
+    /** Returns the database that the group's replica is replacing, or null. */
+    @Nullable
+    DamagedState openDamagedState(long groupId) {
+        return files.hasDamagedDatabase(groupId)
+                ? new DamagedState(host.environment.getDisk(), groupId, factory)
+                : null;
+    }
+
+    /** Deletes the damaged database whose replacement {@code replica} has flushed, unless that has been closed since. */
+    void deleteDamagedDatabase(LocalReplica<S> replica) {
+        synchronized (files) {
+            if (replica.findStateMachine() != null) {
+                files.deleteDamagedDatabase(replica.getGroupId());
+                LOGGER.info("replaced a damaged database: {}", replica.context.describeReplica());
+            }
+        }
     }
 
     /** The record is written last, so after a crash the parent replays the split and starts over. */
@@ -199,11 +213,13 @@ final class ReplicaSet<S extends StateMachine> implements LocalReplicas<S> {
                 return;
             }
             files.deleteDatabase(groupId);
-            parent.createCheckpoint(ReplicaFiles.getDatabasePath(groupId));
-            try (Database database = openDatabase(groupId)) {
+            // Under the group's name, the parent's rows could be taken for a damaged state of the child after a crash.
+            parent.createCheckpoint(ReplicaFiles.STAGING_PATH);
+            try (Database database = openDatabase(ReplicaFiles.STAGING_PATH)) {
                 initializer.accept(database);
                 database.flush();
             }
+            host.environment.getDisk().renamePath(ReplicaFiles.STAGING_PATH, ReplicaFiles.getDatabasePath(groupId));
             ReplicaRecord record = createRecord(groupId, self.getReplicaId(), Memberships.listAddresses(members))
                     .build();
             ReplicaLog log = createLog(record);
@@ -217,14 +233,20 @@ final class ReplicaSet<S extends StateMachine> implements LocalReplicas<S> {
         }
     }
 
-    /** Reopens a closed replica with its log and an empty database, which it fills from the others. */
-    void rebuildReplica(LocalReplica<S> closed, DiskException cause) {
+    /**
+     * Reopens a closed replica with an empty database, which it fills from the others and from the damaged one. Unless
+     * that was {@code flushed}, the entries since the last checkpoint are read back, since no database may have them.
+     */
+    void rebuildReplica(LocalReplica<S> closed, DiskException cause, boolean flushed) {
         LOGGER.error("rebuilding a replica whose database is corrupt: {}", closed.context.describeReplica(), cause);
         host.metrics.corruptions.increment();
         synchronized (files) {
-            files.deleteDatabase(closed.getGroupId());
+            files.quarantineDatabase(closed.getGroupId());
             if (!stopped) {
-                openReplica(closed.getGroupId(), closed.record, closed.context.log(), closed.isTrusted());
+                ReplicaLog log = flushed
+                        ? closed.context.log()
+                        : closed.context.log().reloadLog(new LogContent(host.retainedBytes));
+                openReplica(closed.getGroupId(), closed.record, log, flushed && closed.isTrusted());
             }
         }
     }
@@ -243,6 +265,7 @@ final class ReplicaSet<S extends StateMachine> implements LocalReplicas<S> {
                             .build());
             closed.context.log().releaseResources();
             files.deleteDatabase(groupId);
+            files.deleteDamagedDatabase(groupId);
             host.replicasByGroupId.remove(groupId);
             replicasByGroupId.remove(groupId);
         }
@@ -250,7 +273,8 @@ final class ReplicaSet<S extends StateMachine> implements LocalReplicas<S> {
 
     private void createEmptyReplica(long groupId, ReplicaRecord.Builder builder, boolean trusted) {
         ReplicaRecord record = builder.build();
-        files.deleteDatabase(groupId);
+        // A database is here if its record was corrupt.
+        files.quarantineDatabase(groupId);
         files.writeRecord(groupId, record);
         openReplica(groupId, record, createLog(record), trusted);
     }

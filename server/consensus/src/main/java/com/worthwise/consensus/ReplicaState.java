@@ -21,6 +21,7 @@ final class ReplicaState {
     final StateMachine machine;
     private boolean copying;
     private long copiedPageCount;
+    private boolean awaitingCopy;
 
     ReplicaState(Database database, StateMachine machine) {
         this.database = database;
@@ -42,6 +43,15 @@ final class ReplicaState {
 
     boolean coversSnapshot(SnapshotManifest snapshot) {
         return hasApplied(snapshot.getStateIndex());
+    }
+
+    /** Returns true while the replica can apply no entry, because it has to copy state first. */
+    boolean isAwaitingCopy() {
+        return awaitingCopy;
+    }
+
+    void setAwaitingCopy(boolean newAwaitingCopy) {
+        awaitingCopy = newAwaitingCopy;
     }
 
     /** Returns a number that changes whenever the state may have been inconsistent. */

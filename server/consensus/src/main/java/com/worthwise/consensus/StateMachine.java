@@ -1,13 +1,16 @@
 package com.worthwise.consensus;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.runtime.disk.ScrubPass;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * The replicated state of one local replica, kept in the database that {@link StateMachineFactory} was given. The host
  * opens, flushes, closes and deletes that database.
  *
  * <p>Methods run on the group's event loop unless stated otherwise. A {@code DiskException} of kind {@code CORRUPT}
- * rebuilds the replica from the others, with a new state machine. Any other exception halts the node.
+ * makes the host set the database aside and fill a new one, with a new state machine, from the other replicas and from the
+ * intact rows of the damaged one. Any other exception halts the node.
  */
 public interface StateMachine {
     /**
@@ -40,6 +43,19 @@ public interface StateMachine {
      * RpcException} to make the peer ask another replica, for example if this one is behind the cursor.
      */
     ByteString readCopyPage(ByteString request);
+
+    /**
+     * Returns {@code page} with the rows that its source could not read, taken from {@code source}. If the future
+     * fails, the host requests the page again.
+     */
+    default CompletableFuture<ByteString> completeCopyPage(ByteString page, RepairSource source) {
+        return CompletableFuture.completedFuture(page);
+    }
+
+    /** Starts to overwrite a value that a scrub could not read, or throws CORRUPT to have the database replaced. */
+    default CompletableFuture<?> repairValue(ScrubPass.DamagedValue value) {
+        throw value.failure();
+    }
 
     /**
      * Writes a page. Returns true if the state now equals the source's state at {@link #getAppliedIndex}; in-memory

@@ -1,8 +1,11 @@
 package com.worthwise.consensus;
 
+import com.google.protobuf.ByteString;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.Table;
 import com.worthwise.runtime.format.RowFormat;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
 import java.util.List;
 
 /** Creates the state machines of one kind of group. */
@@ -18,4 +21,18 @@ public interface StateMachineFactory<S extends StateMachine> {
      * unfinished copy.
      */
     S createStateMachine(RaftGroup group, Database database);
+
+    /**
+     * Like {@link StateMachine#readCopyPage}, for a database that no longer changes and of which any read can fail as
+     * CORRUPT. Runs on a background thread.
+     */
+    ByteString readDamagedCopyPage(Database database, ByteString request);
+
+    /**
+     * Answers a query of a {@link RepairSource} with the readable rows of a database in any state. Runs on a background
+     * thread. Only a state machine that sends such queries needs it.
+     */
+    default ByteString readRepairRows(Database database, ByteString query) {
+        throw new RpcException(RpcStatus.REJECTED, "this kind of group does not repair single rows");
+    }
 }

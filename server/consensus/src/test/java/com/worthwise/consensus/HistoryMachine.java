@@ -93,6 +93,10 @@ final class HistoryMachine implements StateMachine {
 
     @Override
     public ByteString readCopyPage(ByteString request) {
+        return readCopyPage(database, request);
+    }
+
+    static ByteString readCopyPage(Database database, ByteString request) {
         long firstPosition = request.asReadOnlyByteBuffer().getLong();
         try (Database.Snapshot snapshot = database.createSnapshot()) {
             ByteBuffer progress = readProgress(snapshot);

@@ -119,6 +119,11 @@ final class RaftCluster {
             public HistoryMachine createStateMachine(RaftGroup group, Database database) {
                 return new HistoryMachine(group, database, RaftCluster.this::recordApplied);
             }
+
+            @Override
+            public ByteString readDamagedCopyPage(Database database, ByteString request) {
+                return HistoryMachine.readCopyPage(database, request);
+            }
         };
         StallableWal wal = new StallableWal(node);
         RaftHost host = new RaftHost(wal.createEnvironment(), controller.createRegistry(node));

@@ -194,6 +194,12 @@ public final class ControllerService implements RoleService {
         }
 
         @Override
+        public ByteString readDamagedCopyPage(Database database, ByteString request) {
+            return ControllerStateMachine.readCopyPage(
+                    database, new ControllerState(database).getAppliedIndex(), request);
+        }
+
+        @Override
         public void onLeadershipAcquired(RaftGroup group, ControllerState state) {
             loop.execute(() -> {
                 LOGGER.info("node {} leads the controller group", environment.getAddress());

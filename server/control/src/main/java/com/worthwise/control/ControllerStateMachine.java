@@ -67,11 +67,14 @@ final class ControllerStateMachine implements StateMachine {
 
     @Override
     public ByteString readCopyPage(ByteString request) {
+        return readCopyPage(database, getAppliedIndex(), request);
+    }
+
+    static ByteString readCopyPage(Database database, long appliedIndex, ByteString request) {
         long minIndex = request.asReadOnlyByteBuffer().getLong();
-        if (getAppliedIndex() < minIndex) {
+        if (appliedIndex < minIndex) {
             throw new RpcException(
-                    RpcStatus.UNAVAILABLE,
-                    "appliedIndex=" + getAppliedIndex() + " is below the requester's " + minIndex);
+                    RpcStatus.UNAVAILABLE, "appliedIndex=" + appliedIndex + " is below the requester's " + minIndex);
         }
         return ControllerState.readRows(database).toByteString();
     }

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.worthwise.consensus.RaftHost;
 import com.worthwise.log.state.PartitionState;
-import com.worthwise.log.state.StoredText;
 import com.worthwise.log.write.TextEncoder;
 import com.worthwise.protocol.DocumentText;
 import com.worthwise.protocol.Keys;
@@ -73,9 +72,8 @@ final class LeaderWarmUp {
                     .build()
                     .toByteArray()
                     .length;
-            StoredText text = change.hasHeader() ? state.findText(change) : null;
-            if (text != null) {
-                Change document = text.addToChange(change.toBuilder()).build();
+            Change document = change.hasHeader() ? state.completeChange(change) : null;
+            if (document != null && document.hasHeader()) {
                 // The key of an absent document selects a new page instead of a delta.
                 write.addOperationsBuilder()
                         .setKey(

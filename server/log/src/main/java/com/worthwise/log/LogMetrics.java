@@ -1,5 +1,6 @@
 package com.worthwise.log;
 
+import com.worthwise.log.state.TextRepair;
 import com.worthwise.log.write.WriteContext;
 import com.worthwise.protocol.message.FetchChangesResponse;
 import com.worthwise.protocol.message.WriteOperation;
@@ -18,6 +19,8 @@ final class LogMetrics implements WriteContext.Metrics {
     private final List<Counter> operationsByOutcome;
     private final DistributionSummary entryOperations;
     private final Counter deltas;
+    private final Counter repairedTexts;
+    private final Counter lostTexts;
     private final Counter overloadedRequests;
     private final Counter movedRequests;
     private final Counter completeFeedBatches;
@@ -37,6 +40,8 @@ final class LogMetrics implements WriteContext.Metrics {
         deltas = Counter.builder("worthwise.log.deltas")
                 .description("Puts that a partition leader proposed as a delta instead of a page")
                 .register(registry);
+        repairedTexts = createDamageCounter(registry, "repaired");
+        lostTexts = createDamageCounter(registry, "lost");
         overloadedRequests = createRefusalCounter(registry, "overloaded");
         movedRequests = createRefusalCounter(registry, "moved");
         completeFeedBatches = createFeedCounter(registry, "complete");
@@ -71,6 +76,21 @@ final class LogMetrics implements WriteContext.Metrics {
 
     void recordFeedBatch(FetchChangesResponse batch) {
         (batch.getMayHaveSkipped() ? compactedFeedBatches : completeFeedBatches).increment();
+    }
+
+    void recordRepair(TextRepair.Result result) {
+        switch (result) {
+            case REPAIRED -> repairedTexts.increment();
+            case LOST -> lostTexts.increment();
+            case INTACT -> {}
+        }
+    }
+
+    private static Counter createDamageCounter(MeterRegistry registry, String outcome) {
+        return Counter.builder("worthwise.log.damaged.texts")
+                .description("Damaged texts that another replica supplied, and those that none could")
+                .tag("outcome", outcome)
+                .register(registry);
     }
 
     private static Counter createRefusalCounter(MeterRegistry registry, String reason) {

@@ -1,5 +1,6 @@
 package com.worthwise.log;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import com.worthwise.consensus.LocalReplicas;
@@ -7,7 +8,9 @@ import com.worthwise.consensus.RaftGroup;
 import com.worthwise.consensus.RaftHost;
 import com.worthwise.consensus.ReplicaStatus;
 import com.worthwise.consensus.StateMachineFactory;
+import com.worthwise.log.state.CopyReader;
 import com.worthwise.log.state.LogTables;
+import com.worthwise.log.state.MemberCopies;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.LogMethods;
 import com.worthwise.protocol.message.ChangeMembershipRequest;
@@ -77,6 +80,16 @@ public final class LogService implements RoleService {
             @Override
             public PartitionReplica createStateMachine(RaftGroup group, Database database) {
                 return new PartitionReplica(context, group, database);
+            }
+
+            @Override
+            public ByteString readDamagedCopyPage(Database database, ByteString request) {
+                return CopyReader.readPage(database, request, true);
+            }
+
+            @Override
+            public ByteString readRepairRows(Database database, ByteString query) {
+                return MemberCopies.readRepairRows(database, query);
             }
         });
         registerHandlers();

@@ -6,10 +6,12 @@ import com.worthwise.log.feed.ChangeTail;
 import com.worthwise.log.feed.FeedBatch;
 import com.worthwise.log.feed.StateWaiters;
 import com.worthwise.log.state.AppliedState;
+import com.worthwise.log.state.DamagedTextException;
 import com.worthwise.log.state.ListingQueries;
 import com.worthwise.log.state.PartitionQueries;
 import com.worthwise.log.state.PartitionReader;
 import com.worthwise.log.state.PartitionState;
+import com.worthwise.log.state.TextRepair;
 import com.worthwise.log.write.LogClock;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.message.CheckVersionsRequest;
@@ -56,6 +58,7 @@ final class PartitionReads {
     private final ChangeTail tail;
     private final StateWaiters waiters;
     private final LogClock logClock;
+    private final TextRepair textRepair;
     private final AtomicInteger runningReadCount = new AtomicInteger();
 
     /** Stands in for the creation time of a workspace whose row has none. It is read once. */
@@ -67,7 +70,9 @@ final class PartitionReads {
             PartitionState state,
             ChangeTail tail,
             StateWaiters waiters,
-            LogClock logClock) {
+            LogClock logClock,
+            TextRepair textRepair) {
+        this.textRepair = textRepair;
         this.context = context;
         this.group = group;
         this.state = state;
@@ -186,7 +191,6 @@ final class PartitionReads {
         CompletableFuture<R> result = admitRead();
         group.awaitReadBarrier().whenComplete((_, failure) -> {
             if (failure != null) {
-                runningReadCount.decrementAndGet();
                 result.completeExceptionally(RpcException.fromFailure(failure));
                 return;
             }
@@ -233,19 +237,27 @@ final class PartitionReads {
                     RpcStatus.OVERLOADED,
                     "partitionId=" + group.getGroupId() + " has " + MAX_RUNNING_READ_COUNT + " reads running");
         }
-        return new CompletableFuture<>();
+        CompletableFuture<R> result = new CompletableFuture<>();
+        result.whenComplete((_, _) -> runningReadCount.decrementAndGet());
+        return result;
     }
 
     private <R> void runRead(CompletableFuture<R> result, Supplier<R> read) {
         try {
             result.complete(read.get());
+        } catch (DamagedTextException e) {
+            textRepair.repairText(e.getDocumentKey()).whenComplete((_, failure) -> {
+                if (failure == null) {
+                    context.getBacklogExecutor().execute(() -> runRead(result, read));
+                } else {
+                    result.completeExceptionally(failure);
+                }
+            });
         } catch (DiskException e) {
             result.completeExceptionally(new RpcException(RpcStatus.UNAVAILABLE, "read failed: " + e.getMessage()));
             group.reportDiskFailure(e);
         } catch (RuntimeException e) {
             result.completeExceptionally(e);
-        } finally {
-            runningReadCount.decrementAndGet();
         }
     }
 }

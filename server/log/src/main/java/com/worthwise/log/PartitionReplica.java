@@ -2,6 +2,7 @@ package com.worthwise.log;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.consensus.RaftGroup;
+import com.worthwise.consensus.RepairSource;
 import com.worthwise.consensus.ReplicaStatus;
 import com.worthwise.consensus.StateMachine;
 import com.worthwise.log.feed.ChangeTail;
@@ -10,13 +11,17 @@ import com.worthwise.log.message.LogCommand;
 import com.worthwise.log.message.PositionRow;
 import com.worthwise.log.state.AppliedState;
 import com.worthwise.log.state.AppliedWrites;
+import com.worthwise.log.state.CopyRepair;
 import com.worthwise.log.state.LogTables;
+import com.worthwise.log.state.LossPolicy;
 import com.worthwise.log.state.PartitionState;
 import com.worthwise.log.state.RowPurger;
+import com.worthwise.log.state.TextRepair;
 import com.worthwise.log.write.LeaderWriter;
 import com.worthwise.log.write.LogClock;
 import com.worthwise.log.write.WriteStatistics;
 import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.ChangePartitionRequest;
 import com.worthwise.protocol.message.PartitionDescriptor;
 import com.worthwise.protocol.message.PartitionReplicaStatus;
@@ -24,6 +29,7 @@ import com.worthwise.protocol.message.Replica;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DiskException;
+import com.worthwise.runtime.disk.ScrubPass;
 import com.worthwise.runtime.rpc.RpcException;
 import java.time.Duration;
 import java.util.List;
@@ -52,10 +58,13 @@ final class PartitionReplica implements StateMachine {
     private final PartitionReads reads;
     private final RowPurger purger;
     private final PartitionEraser eraser;
+    private final LossPolicy lossPolicy;
+    private final TextRepair textRepair;
     private volatile @Nullable LeaderWriter writer;
     private volatile long sizeBytes;
     private boolean purgeScheduled;
     private int commandBytes;
+    private boolean repairUnflushed;
 
     PartitionReplica(LogContext context, RaftGroup group, Database database) {
         this.context = context;
@@ -65,7 +74,9 @@ final class PartitionReplica implements StateMachine {
         logClock = context.takeClock(group.getGroupId());
         logClock.observePosition(state.getApplied().position());
         waiters = new StateWaiters(context.getEnvironment(), state::getApplied);
-        reads = new PartitionReads(context, group, state, tail, waiters, logClock);
+        lossPolicy = new LossPolicy(context.getEnvironment().getClock());
+        textRepair = new TextRepair(group, database, state, lossPolicy, this::handleRepair);
+        reads = new PartitionReads(context, group, state, tail, waiters, logClock, textRepair);
         purger = new RowPurger(database, compaction -> context.submitCompaction(() -> runOnDatabase(compaction)));
         sizeBytes = database.getSizeBytes();
         eraser = new PartitionEraser(context.getEnvironment(), group, database, state, () -> purgeScheduled);
@@ -163,6 +174,19 @@ final class PartitionReplica implements StateMachine {
     }
 
     @Override
+    public CompletableFuture<ByteString> completeCopyPage(ByteString page, RepairSource source) {
+        return CopyRepair.completePage(page, source, group.getEventLoop(), lossPolicy);
+    }
+
+    @Override
+    public CompletableFuture<?> repairValue(ScrubPass.DamagedValue value) {
+        if (!value.table().equals(LogTables.TEXTS)) {
+            throw value.failure();
+        }
+        return textRepair.repairText(Keys.getDocumentKey(value.key()));
+    }
+
+    @Override
     public boolean applyCopyPage(ByteString page) {
         tail.clear();
         boolean complete = state.applyCopyPage(page);
@@ -225,7 +249,17 @@ final class PartitionReplica implements StateMachine {
         return partition;
     }
 
+    private void handleRepair(TextRepair.Result result) {
+        context.getMetrics().recordRepair(result);
+        repairUnflushed |= result != TextRepair.Result.INTACT;
+    }
+
     private void runPeriodicTasks() {
+        if (repairUnflushed) {
+            // A repair is in no log entry, so only a flush makes it durable.
+            repairUnflushed = false;
+            context.getEnvironment().getBackgroundExecutor().execute(() -> runOnDatabase(database::flush));
+        }
         runOnDatabase(() -> sizeBytes = database.getSizeBytes());
         LeaderWriter current = writer;
         if (current != null) {

@@ -31,6 +31,6 @@ public record Problem(
     /** Returns whether a write may have taken effect, or may still do so. */
     @JsonIgnore
     public boolean isOutcomeUnknown() {
-        return status >= 500 && status != 503;
+        return status >= 500 && status != 503 && !"document_damaged".equals(code);
     }
 }

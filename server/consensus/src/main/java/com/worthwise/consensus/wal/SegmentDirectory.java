@@ -86,6 +86,13 @@ final class SegmentDirectory {
         return lastNumber == numbers.getLast();
     }
 
+    /** Reads a segment without changing it. */
+    void readSegment(long number, Consumer<WalRecord> consumer) {
+        try (SegmentFile segment = openSegment(number)) {
+            segment.replayRecords(consumer);
+        }
+    }
+
     /** Creates the next segment. The previous one must be sealed. */
     SegmentFile createSegment() {
         lastNumber++;

@@ -147,6 +147,25 @@ public final class WriteAheadLog {
         }
     }
 
+    /** Blocks while it passes the records of the idle log {@code logId} to {@code consumer}, as a restart would. */
+    public void replayLog(long logId, Consumer<WalRecord> consumer) {
+        // The lock keeps the segments, although a checkpoint that has just become durable can still advance the pin.
+        synchronized (fileLock) {
+            syncNow();
+            for (long number = getPinnedSegment(logId); number <= currentSegment; number++) {
+                directory.readSegment(number, record -> {
+                    if (record.getLogId() == logId) {
+                        consumer.accept(record);
+                    }
+                });
+            }
+        }
+    }
+
+    public long getPinnedSegment(long logId) {
+        return pinnedSegmentsByLogId.getOrDefault(logId, currentSegment);
+    }
+
     /** Returns why new commands must be refused, or an empty string. */
     public String getOverloadReason() {
         if (diskNearlyFull) {

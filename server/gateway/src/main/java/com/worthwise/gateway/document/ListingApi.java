@@ -65,6 +65,9 @@ public final class ListingApi {
         return readListing(LogMethods.LIST_RECORDS, parseDocumentListing(request))
                 .thenCompose(response -> {
                     ReadApi.requireLive(response.getWorkspace());
+                    if (response.getLostDocumentKeysCount() > 0) {
+                        throw ReadApi.createDamagedException(response.getLostDocumentKeys(0));
+                    }
                     request.reserveResponseBytes(response.getSerializedSize()
                             + response.getRecordsList().stream()
                                     .mapToLong(record -> DocumentText.getMaxTextBytes(record.getDocument()))

@@ -11,6 +11,7 @@ import com.worthwise.gateway.partition.PartitionReader;
 import com.worthwise.gateway.search.FreshnessReader;
 import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.DocumentText;
+import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.LogMethods;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.GetDocumentRequest;
@@ -51,6 +52,9 @@ public final class ReadApi {
                                 .build())
                 .thenCompose(response -> {
                     requireNotDeleted(response.getWorkspace());
+                    if (response.getLost()) {
+                        throw createDamagedException(key);
+                    }
                     if (!response.hasDocument()) {
                         throw new ApiException(
                                 ErrorCode.NOT_FOUND,
@@ -125,5 +129,12 @@ public final class ReadApi {
         if (workspace.getDeleted()) {
             throw ApiException.ofDeletedWorkspace(workspace.getDeletedVersion());
         }
+    }
+
+    static ApiException createDamagedException(ByteString documentKey) {
+        return new ApiException(
+                ErrorCode.DOCUMENT_DAMAGED,
+                "every stored copy of document " + ApiException.quoteInput(Keys.getDocumentId(documentKey))
+                        + " is damaged: put it again or delete it");
     }
 }

@@ -8,7 +8,6 @@ import com.worthwise.log.state.Changes;
 import com.worthwise.log.state.PartitionQueries;
 import com.worthwise.log.state.PartitionReader;
 import com.worthwise.log.state.PartitionState;
-import com.worthwise.log.state.StoredText;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.Change;
@@ -93,11 +92,11 @@ public final class FeedBatch {
             return;
         }
         // A patch or a delta does not carry the page. If a later change has replaced the text, this one is skipped.
-        StoredText text = state.findText(change);
-        if (text == null) {
+        Change complete = state.completeChange(change);
+        if (complete == null) {
             markSkipped(state.readStoredVersion(request.getRange()));
         } else {
-            addChange(text.addToChange(change.toBuilder()).build());
+            addChange(complete);
         }
     }
 
@@ -120,10 +119,8 @@ public final class FeedBatch {
 
     private void addIndexChange(PartitionReader reader, long version, ByteString key, DocumentRow row) {
         if (row.getVersion() != 0) {
-            StoredText text = request.getIncludeText()
-                    ? reader.readTextAfter(key, row, request.getCompleteVersion())
-                    : StoredText.NONE;
-            addChange(Changes.createDocumentChange(key, row, text));
+            addChange(reader.readChangeAfter(
+                    key, row, request.getIncludeText() ? request.getCompleteVersion() : version));
             return;
         }
         WorkspaceRow workspace = reader.readWorkspace(key);

@@ -43,8 +43,8 @@ public final class BaseTextEraser {
                 byte[] value = rows.getValue();
                 readBytes += key.size() + value.length;
                 DocumentRow row = LogTables.decodeDocument(LogTables.isWorkspaceKey(key) ? null : value);
-                StoredText text = row.hasDelta() ? snapshot.findText(key, false) : null;
-                ByteString stored = text == null ? null : text.page();
+                ByteString stored =
+                        snapshot.readIntactText(key, row.hasDelta(), false).page();
                 if (stored != null) {
                     readBytes += stored.size() + row.getDelta().getBaseBytes();
                     ByteString erased = TextDeltas.eraseUnusedText(

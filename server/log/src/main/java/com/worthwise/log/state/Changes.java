@@ -5,6 +5,7 @@ import com.worthwise.log.message.DocumentRow;
 import com.worthwise.log.message.WorkspaceRow;
 import com.worthwise.protocol.TextDeltas;
 import com.worthwise.protocol.message.Change;
+import com.worthwise.protocol.message.StringList;
 import com.worthwise.protocol.message.TextDelta;
 import com.worthwise.protocol.message.WorkspaceState;
 
@@ -25,6 +26,29 @@ public final class Changes {
                         || delta.getPreviousTextVersion() == 0
                         || delta.getPreviousTextVersion() == row.getTextVersion()
                         || TextDeltas.retainsBaseChunks(row.getDelta(), delta));
+    }
+
+    /** Returns true if {@code change}, which was read for {@code row}, is a tombstone only because of damage. */
+    static boolean isLost(DocumentRow row, Change change) {
+        return row.getLost() || (row.hasHeader() && !change.hasHeader());
+    }
+
+    static boolean hasPageAfter(DocumentRow row, long version) {
+        return row.hasHeader() && getBaseVersion(row) > version;
+    }
+
+    static boolean hasLiteralsAfter(DocumentRow row, long version) {
+        return row.hasDelta() && row.getTextVersion() > version;
+    }
+
+    /** Returns the substitute of an unreadable row. Its readers are empty, so that a later put cannot widen them. */
+    static DocumentRow createLostRow(long version, long logTimeMillis) {
+        return DocumentRow.newBuilder()
+                .setVersion(version)
+                .setLogTimeMillis(logTimeMillis)
+                .setReaders(StringList.getDefaultInstance())
+                .setLost(true)
+                .build();
     }
 
     /** Returns the document without its page and its literals, or the tombstone. */

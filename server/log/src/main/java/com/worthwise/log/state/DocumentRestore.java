@@ -51,7 +51,7 @@ final class DocumentRestore {
      * @param storedText is called only for a live document with the chunks of the operation
      */
     static @Nullable WriteResult checkRestore(
-            WriteOperation operation, DocumentRow stored, Supplier<StoredText> storedText) {
+            WriteOperation operation, DocumentRow stored, Supplier<@Nullable StoredText> storedText) {
         Restore restore = operation.getRestore();
         boolean unchanged = stored.getVersion() != 0;
         for (Field field : Field.values()) {
@@ -111,7 +111,7 @@ final class DocumentRestore {
     }
 
     private static boolean hasEqualValue(
-            WriteOperation operation, Field field, DocumentRow stored, Supplier<StoredText> storedText) {
+            WriteOperation operation, Field field, DocumentRow stored, Supplier<@Nullable StoredText> storedText) {
         PutDocument restored =
                 operation.hasPut() ? operation.getPut() : operation.getRestore().getTombstone();
         return switch (field) {
@@ -133,13 +133,18 @@ final class DocumentRestore {
     }
 
     /** Equal chunk lists can still differ in the whitespace between chunks. */
-    private static boolean hasEqualText(PutDocument put, DocumentRow stored, Supplier<StoredText> storedText) {
-        return stored.hasHeader()
-                && stored.getHeader().getChunkList().equals(put.getHeader().getChunkList())
+    private static boolean hasEqualText(
+            PutDocument put, DocumentRow stored, Supplier<@Nullable StoredText> storedText) {
+        StoredText text = stored.hasHeader()
+                        && stored.getHeader()
+                                .getChunkList()
+                                .equals(put.getHeader().getChunkList())
+                ? storedText.get()
+                : null;
+        return text != null
                 && Arrays.equals(
                         new PageText(put.getPageText()).readText(),
-                        DocumentText.fromChange(
-                                        Changes.createDocumentChange(ByteString.EMPTY, stored, storedText.get()))
+                        DocumentText.fromChange(Changes.createDocumentChange(ByteString.EMPTY, stored, text))
                                 .readText());
     }
 }

@@ -7,6 +7,7 @@ import com.worthwise.log.message.WorkspaceRow;
 import com.worthwise.protocol.DocumentText;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.ListDocumentsRequest;
 import com.worthwise.protocol.message.ListDocumentsResponse;
@@ -77,10 +78,14 @@ public final class ListingQueries {
                 ListRecordsResponse.newBuilder().setWorkspace(Changes.createWorkspaceState(workspace));
         if (!Changes.isDeleted(workspace)) {
             collectRows(reader, request, ListingQueries::isRecord, (key, row) -> {
+                        Change change = reader.readChange(key, row, true);
+                        if (Changes.isLost(row, change)) {
+                            response.addLostDocumentKeys(key);
+                            return key.size();
+                        }
                         ListRecordsResponse.Record.Builder record = ListRecordsResponse.Record.newBuilder()
-                                .setDocument(reader.readChange(key, row, true).toBuilder()
-                                        .clearReaders()
-                                        .setHeader(DocumentRestore.getFields(row)))
+                                .setDocument(
+                                        change.toBuilder().clearReaders().setHeader(DocumentRestore.getFields(row)))
                                 .addAllSources(DocumentRestore.listSources(row));
                         if (row.hasReaders()) {
                             record.setReaders(row.getReaders());

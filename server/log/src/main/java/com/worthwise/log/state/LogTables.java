@@ -12,6 +12,7 @@ import com.worthwise.log.message.WorkspaceRow;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.TextDeltas;
 import com.worthwise.protocol.message.KeyRange;
+import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.Table;
 import com.worthwise.runtime.disk.WriteBatch;
 import java.io.IOException;
@@ -19,6 +20,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LogTables {
     static final Table ROWS = new Table("rows", Table.Layout.SMALL_VALUES);
-    static final Table TEXTS = new Table("texts", Table.Layout.ARCHIVED_VALUES);
+    public static final Table TEXTS = new Table("texts", Table.Layout.ARCHIVED_VALUES);
     static final Table CHANGES = new Table("changes", Table.Layout.QUEUE);
     static final Table PURGES = new Table("purges", Table.Layout.QUEUE);
     static final Table CONTROL = new Table("control", Table.Layout.SMALL_VALUES);
@@ -50,6 +52,9 @@ public final class LogTables {
     /** Present while the change index has entries outside the range. The value is the next version to examine. */
     static final byte[] SWEEP_KEY = "sweep".getBytes(StandardCharsets.US_ASCII);
 
+    /** Followed by a text version that no member could supply. It is local to a replica, and the value is empty. */
+    private static final byte[] LOST_TEXT_PREFIX = "lost".getBytes(StandardCharsets.US_ASCII);
+
     static final byte[] UNBOUNDED = {};
 
     private LogTables() {}
@@ -61,7 +66,10 @@ public final class LogTables {
         try {
             return parser.parseFrom(input);
         } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException("cannot parse a log message of " + source.size() + " bytes", e);
+            throw new DiskException(
+                    DiskException.Kind.UNSUPPORTED_FORMAT,
+                    "cannot parse a log row or entry of " + source.size() + " bytes",
+                    e);
         }
     }
 
@@ -87,6 +95,25 @@ public final class LogTables {
         return ByteBuffer.allocate(Long.BYTES).putLong(value).array();
     }
 
+    static byte[] encodeLostTextKey(long textVersion) {
+        return ByteBuffer.allocate(LOST_TEXT_PREFIX.length + Long.BYTES)
+                .put(LOST_TEXT_PREFIX)
+                .putLong(textVersion)
+                .array();
+    }
+
+    /** Returns the result of {@code read}, or null if it fails as CORRUPT. */
+    static <T> @Nullable T readIfIntact(Supplier<@Nullable T> read) {
+        try {
+            return read.get();
+        } catch (DiskException e) {
+            if (e.getKind() != DiskException.Kind.CORRUPT) {
+                throw e;
+            }
+            return null;
+        }
+    }
+
     static ByteString decodeChangeKey(byte[] changeValue) {
         return UnsafeByteOperations.unsafeWrap(changeValue, Long.BYTES, changeValue.length - Long.BYTES);
     }
@@ -103,7 +130,8 @@ public final class LogTables {
      */
     static void putDocument(WriteBatch batch, byte[] key, DocumentRow stored, DocumentRow row, StoredText newText) {
         batch.put(ROWS, key, encodeDocument(row));
-        moveIndexEntry(batch, key, stored.getVersion(), row.getVersion(), row.getLogTimeMillis());
+        deleteIndexEntry(batch, stored.getVersion(), row.getVersion());
+        insertIndexEntry(batch, key, stored.getVersion(), row.getVersion(), row.getLogTimeMillis());
         putTextValue(batch, key, stored.hasHeader(), row.hasHeader(), newText.page());
         putTextValue(batch, TextDeltas.createRowKey(key), stored.hasDelta(), row.hasDelta(), newText.literals());
     }
@@ -111,8 +139,12 @@ public final class LogTables {
     /** Replaces a workspace's row and index entries, and returns true if that queued a purge. */
     static boolean putWorkspace(WriteBatch batch, byte[] key, WorkspaceRow stored, WorkspaceRow row) {
         batch.put(ROWS, key, row.toByteArray());
-        moveIndexEntry(batch, key, stored.getOpenedVersion(), row.getOpenedVersion(), row.getOpenedLogTimeMillis());
-        moveIndexEntry(batch, key, stored.getDeletedVersion(), row.getDeletedVersion(), row.getDeletedLogTimeMillis());
+        // Both deletions come first, because a reconstructed row can exchange the two versions.
+        deleteIndexEntry(batch, stored.getOpenedVersion(), row.getOpenedVersion());
+        deleteIndexEntry(batch, stored.getDeletedVersion(), row.getDeletedVersion());
+        insertIndexEntry(batch, key, stored.getOpenedVersion(), row.getOpenedVersion(), row.getOpenedLogTimeMillis());
+        insertIndexEntry(
+                batch, key, stored.getDeletedVersion(), row.getDeletedVersion(), row.getDeletedLogTimeMillis());
         if (row.getDeletedVersion() == stored.getDeletedVersion()) {
             return false;
         }
@@ -142,13 +174,16 @@ public final class LogTables {
         }
     }
 
-    private static void moveIndexEntry(
-            WriteBatch batch, byte[] key, long oldVersion, long newVersion, long logTimeMillis) {
-        if (oldVersion == newVersion) {
-            return;
-        }
-        if (oldVersion != 0) {
+    private static void deleteIndexEntry(WriteBatch batch, long oldVersion, long newVersion) {
+        if (oldVersion != newVersion && oldVersion != 0) {
             batch.delete(CHANGES, encodeLong(oldVersion));
+        }
+    }
+
+    private static void insertIndexEntry(
+            WriteBatch batch, byte[] key, long oldVersion, long newVersion, long logTimeMillis) {
+        if (oldVersion == newVersion || newVersion == 0) {
+            return;
         }
         byte[] value = ByteBuffer.allocate(Long.BYTES + key.length)
                 .putLong(logTimeMillis)

@@ -53,8 +53,10 @@ public final class PartitionQueries {
         GetDocumentResponse.Builder response = GetDocumentResponse.newBuilder()
                 .setWorkspace(Changes.createWorkspaceState(reader.readWorkspace(Keys.getWorkspaceKey(key))));
         DocumentRow row = reader.readDocument(key);
-        if (row.hasHeader()) {
-            response.setDocument(reader.readChange(key, row, true));
+        Change change = reader.readChange(key, row, true);
+        response.setLost(Changes.isLost(row, change));
+        if (change.hasHeader()) {
+            response.setDocument(change);
             SourceOrder.findHighestSourceVersion(row).ifPresent(response::setSourceVersion);
         }
         return response.build();

@@ -56,42 +56,50 @@ public final class PartitionReader {
 
     /** Returns the document or tombstone of {@code row}, with all of its text if {@code includeText} is true. */
     public Change readChange(ByteString documentKey, DocumentRow row, boolean includeText) {
-        return Changes.createDocumentChange(
-                documentKey, row, includeText ? readTextAfter(documentKey, row, 0) : StoredText.NONE);
+        return includeText ? readChangeAfter(documentKey, row, 0) : Changes.createDocumentChange(documentKey, row);
     }
 
-    /** Returns the parts of the text of {@code row} that were written after {@code version}. */
-    public StoredText readTextAfter(ByteString documentKey, DocumentRow row, long version) {
-        if (!row.hasHeader()) {
-            return StoredText.NONE;
+    /**
+     * Returns the document or tombstone of {@code row}, with the text that was written after {@code version}. A document
+     * whose text is lost becomes a tombstone, and other unreadable text throws {@link DamagedTextException}.
+     */
+    public Change readChangeAfter(ByteString documentKey, DocumentRow row, long version) {
+        StoredText text = readIntactText(documentKey, row, version);
+        Change change = Changes.createDocumentChange(documentKey, row, text);
+        return text.isCompleteAfter(row, version) ? change : replaceUnreadable(change);
+    }
+
+    /** Returns the tombstone that stands for {@code document} if its text is lost, and otherwise throws. */
+    Change replaceUnreadable(Change document) {
+        if (!isTextLost(document.getTextVersion())) {
+            throw new DamagedTextException(document.getKey());
         }
+        return Changes.createDocumentChange(
+                document.getKey(), Changes.createLostRow(document.getVersion(), document.getLogTimeMillis()));
+    }
+
+    boolean isTextLost(long textVersion) {
+        return database.getValue(LogTables.CONTROL, LogTables.encodeLostTextKey(textVersion)) != null;
+    }
+
+    /** Returns the readable parts of the text of {@code row} that were written after {@code version}. */
+    StoredText readIntactText(ByteString documentKey, DocumentRow row, long version) {
+        return readIntactText(documentKey, Changes.hasPageAfter(row, version), Changes.hasLiteralsAfter(row, version));
+    }
+
+    /** Returns those of the requested values that are present and readable. */
+    StoredText readIntactText(ByteString documentKey, boolean includePage, boolean includeLiterals) {
         byte[] key = documentKey.toByteArray();
         return new StoredText(
-                Changes.getBaseVersion(row) > version ? readTextValue(key) : null,
-                row.hasDelta() && row.getTextVersion() > version ? readTextValue(TextDeltas.createRowKey(key)) : null);
-    }
-
-    /** Returns null if the page is absent, or the literals although {@code hasDelta} is true. */
-    @Nullable
-    StoredText findText(ByteString documentKey, boolean hasDelta) {
-        byte[] key = documentKey.toByteArray();
-        ByteString page = findTextValue(key);
-        ByteString literals = hasDelta ? findTextValue(TextDeltas.createRowKey(key)) : null;
-        return page == null || (hasDelta && literals == null) ? null : new StoredText(page, literals);
-    }
-
-    private ByteString readTextValue(byte[] key) {
-        ByteString value = findTextValue(key);
-        if (value == null) {
-            throw new IllegalStateException(
-                    "live document has no text: key=" + KeyRanges.formatKey(ByteString.copyFrom(key)));
-        }
-        return value;
+                includePage ? findTextValue(key) : null,
+                includeLiterals ? findTextValue(TextDeltas.createRowKey(key)) : null);
     }
 
     private @Nullable ByteString findTextValue(byte[] key) {
-        byte[] value = database.getValue(LogTables.TEXTS, key);
-        return value == null ? null : UnsafeByteOperations.unsafeWrap(value);
+        return LogTables.readIfIntact(() -> {
+            byte[] value = database.getValue(LogTables.TEXTS, key);
+            return value == null ? null : UnsafeByteOperations.unsafeWrap(value);
+        });
     }
 
     /**

@@ -17,6 +17,7 @@ import com.worthwise.protocol.message.PartitionDescriptor;
 import com.worthwise.protocol.message.Replica;
 import com.worthwise.runtime.CatchUpProgress;
 import com.worthwise.runtime.disk.Database;
+import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.runtime.disk.WriteBatch;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
@@ -41,6 +42,7 @@ public final class PartitionState {
     private final Database database;
     private final Listener listener;
     private volatile AppliedState applied;
+    private volatile boolean hasLostTexts;
     private CatchUpProgress copyProgress = new CatchUpProgress();
     private double copyBacklogShare;
 
@@ -160,28 +162,46 @@ public final class PartitionState {
                 : readSnapshot(rangeCheck, reader -> PartitionQueries.checkVersions(reader, request));
     }
 
-    /** Returns the text that the applied change {@code document} omits, or null if a later change has replaced it. */
-    public @Nullable StoredText findText(Change document) {
+    /**
+     * Returns the applied change {@code document} with the text that it omits, or null if a later change has replaced
+     * that. It treats unreadable text as {@link PartitionReader#readChangeAfter} does.
+     */
+    public @Nullable Change completeChange(Change document) {
         AppliedState before = applied;
         before.requireReadable();
         // A version never returns, so a row that still has it vouches for the text that was read before the row.
         PartitionReader reader = new PartitionReader(database);
         boolean needsLiterals = document.hasDelta() && !document.getDelta().hasLiterals();
-        StoredText text = reader.findText(document.getKey(), needsLiterals);
+        StoredText text = reader.readIntactText(document.getKey(), true, needsLiterals);
         DocumentRow row = reader.readDocument(document.getKey());
         checkStateSince(before, state -> state.requireKey(document.getKey()));
-        if (text == null || row.getTextVersion() == document.getTextVersion()) {
-            return text;
+        boolean sameText = row.getTextVersion() == document.getTextVersion();
+        boolean sameBase =
+                document.getDelta().hasLiterals() && Changes.getBaseVersion(row) == TextDeltas.getBaseVersion(document);
+        if (text.page() == null || (needsLiterals && text.literals() == null)) {
+            return sameText ? reader.replaceUnreadable(document) : null;
         }
+        Change complete = text.addToChange(document.toBuilder()).build();
         // The chunks that a later delta dropped from the same base can have been erased.
-        return document.getDelta().hasLiterals()
-                        && Changes.getBaseVersion(row) == TextDeltas.getBaseVersion(document)
-                        && (TextDeltas.retainsBaseChunks(row.getDelta(), document.getDelta())
-                                || DocumentText.fromChange(text.addToChange(document.toBuilder())
-                                                .build())
-                                        .matchesChunkHashes())
-                ? text
+        return sameText
+                        || (sameBase
+                                && (TextDeltas.retainsBaseChunks(row.getDelta(), document.getDelta())
+                                        || DocumentText.fromChange(complete).matchesChunkHashes()))
+                ? complete
                 : null;
+    }
+
+    /** Returns true if no member could supply the text of {@code row}, so that no delta may refer to it. */
+    public boolean isTextLost(DocumentRow row) {
+        return hasLostTexts && new PartitionReader(database).isTextLost(row.getTextVersion());
+    }
+
+    /** Records that no member could supply the text of {@code row}. */
+    void markTextLost(DocumentRow row) {
+        WriteBatch batch = new WriteBatch();
+        batch.put(LogTables.CONTROL, LogTables.encodeLostTextKey(row.getTextVersion()), new byte[0]);
+        hasLostTexts = true;
+        database.write(batch);
     }
 
     /** Returns recent rows as hints. They can be of different states, and of deleted workspaces. */
@@ -213,9 +233,7 @@ public final class PartitionState {
     }
 
     public ByteString readCopyPage(ByteString request) {
-        try (Database.Snapshot snapshot = database.createSnapshot()) {
-            return StateCopy.readPage(snapshot, request).toByteString();
-        }
+        return CopyReader.readPage(database, request, false);
     }
 
     /** Writes a page of a state copy, and returns true if it was the last. */
@@ -249,6 +267,10 @@ public final class PartitionState {
     }
 
     private AppliedState loadAppliedState(long copyPageCount) {
+        try (DatabaseReader.Cursor lostTexts = database.openCursor(
+                LogTables.CONTROL, LogTables.encodeLostTextKey(0), LogTables.encodeLostTextKey(Long.MAX_VALUE))) {
+            hasLostTexts = lostTexts.advance();
+        }
         PartitionReader reader = new PartitionReader(database);
         return new AppliedState(
                 reader.readPosition(),

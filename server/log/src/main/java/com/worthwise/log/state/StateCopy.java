@@ -7,27 +7,22 @@ import com.worthwise.log.message.DocumentRow;
 import com.worthwise.log.message.PositionRow;
 import com.worthwise.log.message.WorkspaceRow;
 import com.worthwise.protocol.Keys;
-import com.worthwise.protocol.message.PartitionDescriptor;
+import com.worthwise.protocol.TextDeltas;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.WriteBatch;
-import com.worthwise.runtime.rpc.RpcException;
-import com.worthwise.runtime.rpc.RpcStatus;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Optional;
-import java.util.Set;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Copies a partition's state along the change index. A row that changes after it was copied moves to the end of the
  * index and is copied again, so the receiver equals the source as soon as one page reaches the end. The cursor is a
- * version, which means the same on every replica.
+ * version, which means the same on every replica. {@link CopyReader} is the source's side.
  */
 final class StateCopy {
-    /** A larger page is a humongous object for G1, and causes marking pauses at the source, which leads partitions. */
-    private static final int PAGE_BYTES = 448 << 10;
 
     private StateCopy() {}
 
@@ -41,51 +36,21 @@ final class StateCopy {
             return LogTables.parseValue(CopyCursor.parser(), stored);
         }
         PositionRow position = new PartitionReader(database).readPosition();
-        return createCursor(position.getAppliedVersion(), position, position.getAppliedVersion());
-    }
-
-    static CopyPage readPage(DatabaseReader snapshot, ByteString request) {
-        CopyCursor cursor = LogTables.parseMessage(CopyCursor.parser(), request);
-        PartitionReader reader = new PartitionReader(snapshot);
-        PositionRow position = reader.readPosition();
-        // An older source could end the copy below rows that the receiver has, or before a split whose rows it lacks.
-        if (isUnfinished(snapshot) || position.getAppliedIndex() < cursor.getMinSourceIndex()) {
-            throw new RpcException(
-                    RpcStatus.UNAVAILABLE,
-                    "copy source has no complete state at minSourceIndex=" + cursor.getMinSourceIndex()
-                            + ": appliedIndex=" + position.getAppliedIndex());
-        }
-        PartitionDescriptor partition = reader.readPartition();
-        CopyPage.Builder page = CopyPage.newBuilder().setSourcePosition(position);
-        Set<ByteString> workspaceKeys = new HashSet<>();
-        int[] pageBytes = {0};
-        PartitionReader.ScanEnd end =
-                reader.scanChanges(cursor.getAfterVersion(), partition.getRange(), (_, key, row) -> {
-                    ByteString workspaceKey = Keys.getWorkspaceKey(key);
-                    if (workspaceKeys.add(workspaceKey)) {
-                        page.addWorkspacesBuilder().setKey(workspaceKey).setRow(reader.readWorkspace(workspaceKey));
-                    }
-                    if (row.getVersion() != 0) {
-                        CopyPage.Document document =
-                                createDocument(key, row, reader.readTextAfter(key, row, cursor.getCompleteVersion()));
-                        page.addDocuments(document);
-                        pageBytes[0] += document.getSerializedSize();
-                    }
-                    pageBytes[0] += key.size() + workspaceKey.size();
-                    return pageBytes[0] < PAGE_BYTES;
-                });
-        if (end.throughVersion() == position.getAppliedVersion()) {
-            page.setPartition(partition);
-        }
-        return page.setThroughVersion(end.throughVersion()).build();
+        return createCursor(position.getAppliedVersion(), position.getAppliedIndex(), position.getAppliedVersion());
     }
 
     static void writePage(Database database, CopyPage page) {
         PartitionReader reader = new PartitionReader(database);
         WriteBatch batch = new WriteBatch();
+        Map<ByteString, WorkspaceReconstruction> reconstructions = new LinkedHashMap<>();
         for (CopyPage.Workspace workspace : page.getWorkspacesList()) {
             WorkspaceRow stored = reader.readWorkspace(workspace.getKey());
-            LogTables.putWorkspace(batch, workspace.getKey().toByteArray(), stored, workspace.getRow());
+            if (!workspace.hasRow()) {
+                reconstructions.put(
+                        workspace.getKey(), new WorkspaceReconstruction(stored, workspace.getIndexEntriesList()));
+            } else if (workspace.getRow().getLatestVersion() >= stored.getLatestVersion()) {
+                LogTables.putWorkspace(batch, workspace.getKey().toByteArray(), stored, workspace.getRow());
+            }
         }
         List<byte[]> keys = page.getDocumentsList().stream()
                 .map(document -> document.getKey().toByteArray())
@@ -95,8 +60,20 @@ final class StateCopy {
             CopyPage.Document document = page.getDocuments(index);
             DocumentRow stored = LogTables.decodeDocument(storedRows.get(index));
             LogTables.putDocument(batch, keys.get(index), stored, document.getRow(), getNewText(document, stored));
+            if (document.getIncomplete() && document.getRow().hasHeader()) {
+                markTextLost(batch, document, stored);
+            }
+            WorkspaceReconstruction reconstruction =
+                    reconstructions.isEmpty() ? null : reconstructions.get(Keys.getWorkspaceKey(document.getKey()));
+            if (reconstruction != null) {
+                reconstruction.countDocument(stored, document.getRow());
+            }
         }
-        if (page.hasPartition()) {
+        reconstructions.forEach((key, reconstruction) -> reconstruction.writeRow(batch, key));
+        long minSourceIndex = Math.max(readCursor(database).getMinSourceIndex(), page.getRepairIndex());
+        long sourceIndex = page.getSourcePosition().getAppliedIndex();
+        // An older source could end the copy below rows that the receiver has, or before a split whose rows it lacks.
+        if (page.hasPartition() && sourceIndex >= minSourceIndex) {
             if (!page.getPartition().getRange().equals(reader.readPartition().getRange())) {
                 LogTables.deleteForeignRows(batch, page.getPartition().getRange());
             }
@@ -112,44 +89,56 @@ final class StateCopy {
         } else {
             CopyCursor cursor = createCursor(
                     page.getThroughVersion(),
-                    page.getSourcePosition(),
+                    Math.max(minSourceIndex, sourceIndex),
                     reader.readPosition().getAppliedVersion());
             batch.put(LogTables.CONTROL, LogTables.COPY_KEY, cursor.toByteArray());
         }
         database.write(batch);
     }
 
-    private static CopyPage.Document createDocument(ByteString key, DocumentRow row, StoredText text) {
-        CopyPage.Document.Builder document =
-                CopyPage.Document.newBuilder().setKey(key).setRow(row);
-        Optional.ofNullable(text.page()).ifPresent(document::setPageText);
-        Optional.ofNullable(text.literals()).ifPresent(document::setLiterals);
-        return document.build();
-    }
-
     /** Throws CORRUPT, which rebuilds the replica, if {@code document} omits text that {@code stored} does not have. */
     private static StoredText getNewText(CopyPage.Document document, DocumentRow stored) {
         DocumentRow row = document.getRow();
-        boolean hasPage = document.hasPageText()
-                || (stored.hasHeader() && Changes.getBaseVersion(stored) == Changes.getBaseVersion(row));
-        boolean hasLiterals = document.hasLiterals() || stored.getTextVersion() == row.getTextVersion();
-        if ((row.hasHeader() && !hasPage) || (row.hasDelta() && !hasLiterals)) {
+        if (!document.getIncomplete() && (lacksPage(document, stored) || lacksLiterals(document, stored))) {
             throw new DiskException(
                     DiskException.Kind.CORRUPT,
                     "the state copy omits textVersion=" + row.getTextVersion() + ", but storedTextVersion="
                             + stored.getTextVersion(),
                     null);
         }
-        return new StoredText(
-                document.hasPageText() ? document.getPageText() : null,
-                document.hasLiterals() ? document.getLiterals() : null);
+        return StoredText.fromCopy(document);
     }
 
-    private static CopyCursor createCursor(long afterVersion, PositionRow position, long completeVersion) {
+    /** Also deletes the values of earlier versions, which would be taken for the missing ones. */
+    private static void markTextLost(WriteBatch batch, CopyPage.Document document, DocumentRow stored) {
+        byte[] key = document.getKey().toByteArray();
+        batch.put(
+                LogTables.CONTROL, LogTables.encodeLostTextKey(document.getRow().getTextVersion()), new byte[0]);
+        if (lacksPage(document, stored)) {
+            batch.delete(LogTables.TEXTS, key);
+        }
+        if (lacksLiterals(document, stored)) {
+            batch.delete(LogTables.TEXTS, TextDeltas.createRowKey(key));
+        }
+    }
+
+    private static boolean lacksPage(CopyPage.Document document, DocumentRow stored) {
+        return document.getRow().hasHeader()
+                && !document.hasPageText()
+                && Changes.getBaseVersion(stored) != Changes.getBaseVersion(document.getRow());
+    }
+
+    private static boolean lacksLiterals(CopyPage.Document document, DocumentRow stored) {
+        return document.getRow().hasDelta()
+                && !document.hasLiterals()
+                && stored.getTextVersion() != document.getRow().getTextVersion();
+    }
+
+    private static CopyCursor createCursor(long afterVersion, long minSourceIndex, long completeVersion) {
         return CopyCursor.newBuilder()
                 .setAfterVersion(afterVersion)
                 .setCompleteVersion(completeVersion)
-                .setMinSourceIndex(position.getAppliedIndex())
+                .setMinSourceIndex(minSourceIndex)
                 .build();
     }
 }

@@ -1,6 +1,8 @@
 package com.worthwise.log.state;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.log.message.CopyPage;
+import com.worthwise.log.message.DocumentRow;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.PutDocument;
 import org.jspecify.annotations.Nullable;
@@ -10,10 +12,22 @@ public record StoredText(
         @Nullable ByteString page, @Nullable ByteString literals) {
     public static final StoredText NONE = new StoredText(null, null);
 
+    static StoredText fromCopy(CopyPage.Document document) {
+        return new StoredText(
+                document.hasPageText() ? document.getPageText() : null,
+                document.hasLiterals() ? document.getLiterals() : null);
+    }
+
     static StoredText fromPut(PutDocument put) {
         return put.hasDelta()
                 ? new StoredText(null, put.getDelta().getLiterals())
                 : new StoredText(put.getPageText(), null);
+    }
+
+    /** Returns true if this has every part of the text of {@code row} that was written after {@code version}. */
+    boolean isCompleteAfter(DocumentRow row, long version) {
+        return (page != null || !Changes.hasPageAfter(row, version))
+                && (literals != null || !Changes.hasLiteralsAfter(row, version));
     }
 
     /** Sets the values that are present, and returns {@code change}. */

@@ -18,6 +18,7 @@ import com.worthwise.protocol.message.WriteOperation;
 import com.worthwise.protocol.message.WriteResult;
 import com.worthwise.protocol.message.WriteResult.Outcome;
 import com.worthwise.runtime.disk.DatabaseReader;
+import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.WriteBatch;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -191,7 +192,8 @@ final class WriteTransaction {
         if (earlyResult != null) {
             return earlyResult;
         }
-        DocumentRow.Builder row = previous.toBuilder().setVersion(++lastVersion).setLogTimeMillis(logTimeMillis);
+        DocumentRow.Builder row =
+                previous.toBuilder().clearLost().setVersion(++lastVersion).setLogTimeMillis(logTimeMillis);
         SourceOrder.recordWrite(operation, ordersFields ? fields : EnumSet.allOf(Field.class), previous, row);
         applyFields(operation, fields, row);
         if (operation.hasRestore()) {
@@ -304,21 +306,35 @@ final class WriteTransaction {
         }
     }
 
-    private StoredText readCurrentText(Document document) {
+    /** Returns null if the text is lost. */
+    private @Nullable StoredText readCurrentText(Document document) {
         StoredText written = document.newText;
         if (written.page() != null) {
             return written;
         }
-        StoredText stored =
-                new PartitionReader(database).readTextAfter(ByteString.copyFrom(document.key), document.stored, 0);
-        return written.literals() == null ? stored : new StoredText(stored.page(), written.literals());
+        StoredText stored = readStoredText(document);
+        return stored == null || written.literals() == null
+                ? stored
+                : new StoredText(stored.page(), written.literals());
     }
 
     private @Nullable ByteString findPage(Document document) {
-        StoredText text = document.newText.page() != null
-                ? document.newText
-                : new PartitionReader(database).findText(ByteString.copyFrom(document.key), false);
+        StoredText text = readCurrentText(document);
         return text == null ? null : text.page();
+    }
+
+    /** Throws CORRUPT if the page is damaged here only, because the other replicas would compare it. */
+    private @Nullable StoredText readStoredText(Document document) {
+        PartitionReader reader = new PartitionReader(database);
+        StoredText text = reader.readIntactText(ByteString.copyFrom(document.key), document.stored, 0);
+        if (text.isCompleteAfter(document.stored, 0)) {
+            return text;
+        }
+        if (reader.isTextLost(document.stored.getTextVersion())) {
+            return null;
+        }
+        throw new DiskException(
+                DiskException.Kind.CORRUPT, "cannot read textVersion=" + document.stored.getTextVersion(), null);
     }
 
     private static int countDocuments(DocumentRow row) {

@@ -56,7 +56,7 @@ public final class TextEncoder {
     private WriteOperation encodePut(WriteOperation operation, DocumentRow row, CompletableFuture<?> response) {
         ByteString key = operation.getKey();
         PutDocument put = operation.getPut();
-        TextDelta delta = row.hasHeader() && !unappliedPageCounts.containsKey(key)
+        TextDelta delta = row.hasHeader() && !unappliedPageCounts.containsKey(key) && !state.isTextLost(row)
                 ? TextDeltas.encodeText(
                         put.getPlainText(),
                         new ChunkList(put.getHeader().getChunkList()),

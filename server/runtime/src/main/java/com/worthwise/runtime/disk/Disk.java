@@ -20,6 +20,11 @@ public interface Disk {
     /** Opens or creates a database. After a crash it holds the writes up to some flush, as whole batches. */
     Database openDatabase(String path, List<Table> tables);
 
+    /** Opens an existing database for reading only. Rows in its damaged files fail as CORRUPT when they are read. */
+    default Database openDamagedDatabase(String path, List<Table> tables) {
+        return openDatabase(path, tables);
+    }
+
     /** Returns an empty cache, whose memory all caches of the node share. */
     ValueCache createValueCache();
 

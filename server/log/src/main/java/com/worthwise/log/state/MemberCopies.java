@@ -1,0 +1,133 @@
+package com.worthwise.log.state;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.consensus.RepairSource;
+import com.worthwise.log.message.DocumentRow;
+import com.worthwise.log.message.RepairQuery;
+import com.worthwise.log.message.RepairRows;
+import com.worthwise.log.message.WorkspaceRow;
+import com.worthwise.runtime.disk.Database;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/** What the members of a partition can read of one document or workspace. Immutable. */
+public final class MemberCopies {
+    private final List<RepairRows> copies;
+    private final long version;
+    private final boolean complete;
+    private final boolean memberBehind;
+
+    private MemberCopies(RepairSource.Answers answers, long version) {
+        this.version = version;
+        copies = answers.answers().stream()
+                .map(answer -> LogTables.parseMessage(RepairRows.parser(), answer.rows()))
+                .toList();
+        complete = answers.complete();
+        memberBehind = IntStream.range(0, copies.size())
+                .anyMatch(index -> answers.answers().get(index).advancing() && !hasApplied(copies.get(index)));
+    }
+
+    /** Asks every member for the row of {@code key}, which had a change at {@code version}. */
+    static CompletableFuture<MemberCopies> queryMembers(RepairSource source, ByteString key, long version) {
+        return source.queryMembers(RepairQuery.newBuilder()
+                        .setKey(key)
+                        .setVersion(version)
+                        .build()
+                        .toByteString())
+                .thenApply(answers -> new MemberCopies(answers, version));
+    }
+
+    /** Answers a member's query with what {@code database} can read. */
+    public static ByteString readRepairRows(Database database, ByteString queryBytes) {
+        RepairQuery query = LogTables.parseMessage(RepairQuery.parser(), queryBytes);
+        ByteString key = query.getKey();
+        RepairRows.Builder rows = RepairRows.newBuilder();
+        try (Database.Snapshot snapshot = database.createSnapshot()) {
+            PartitionReader reader = new PartitionReader(snapshot);
+            LogTables.readIfIntact(
+                    () -> StateCopy.isUnfinished(snapshot) ? rows : rows.setPosition(reader.readPosition()));
+            if (LogTables.isWorkspaceKey(key)) {
+                LogTables.readIfIntact(() -> rows.setWorkspace(reader.readWorkspace(key)));
+            } else {
+                LogTables.readIfIntact(() -> rows.setDocument(
+                        LogTables.decodeDocument(snapshot.getValue(LogTables.ROWS, key.toByteArray()))));
+                LogTables.readIfIntact(() -> rows.setVersionIndexed(
+                        snapshot.getValue(LogTables.CHANGES, LogTables.encodeLong(query.getVersion())) != null));
+                StoredText text = reader.readIntactText(key, true, true);
+                Optional.ofNullable(text.page()).ifPresent(rows::setPageText);
+                Optional.ofNullable(text.literals()).ifPresent(rows::setLiterals);
+            }
+        }
+        return rows.build().toByteString();
+    }
+
+    /** Returns true if every member answered and none is yet to apply the version, so that what they lack is lost. */
+    boolean isExhaustive() {
+        return complete && !memberBehind;
+    }
+
+    /** Returns the document's row at the queried version. */
+    Optional<DocumentRow> findDocument() {
+        return copies.stream()
+                .map(RepairRows::getDocument)
+                .filter(row -> row.getVersion() == version && !row.getLost())
+                .findFirst();
+    }
+
+    /** Returns {@code text} with the missing parts of the text of {@code row}, of the queried version, that a member has. */
+    StoredText completeText(DocumentRow row, StoredText text) {
+        ByteString page = text.page();
+        ByteString literals = text.literals();
+        for (RepairRows copy : copies) {
+            DocumentRow other = !copy.hasDocument() && copy.getVersionIndexed() ? row : copy.getDocument();
+            // Erasure can have cleared the parts of a base that a later text no longer uses.
+            if (page == null
+                    && row.hasHeader()
+                    && copy.hasPageText()
+                    && Changes.getBaseVersion(other) == Changes.getBaseVersion(row)
+                    && other.getTextVersion() <= row.getTextVersion()) {
+                page = copy.getPageText();
+            }
+            if (literals == null
+                    && row.hasDelta()
+                    && copy.hasLiterals()
+                    && other.getTextVersion() == row.getTextVersion()) {
+                literals = copy.getLiterals();
+            }
+        }
+        return new StoredText(page, literals);
+    }
+
+    /** Returns the oldest state in which the queried version of the document has been replaced, purged or split off. */
+    Optional<RepairRows> findSupersedingState() {
+        return findOldestState(copy -> copy.hasDocument() && copy.getDocument().getVersion() != version);
+    }
+
+    /** Returns a row of the workspace that includes the queried version and no version above {@code maxVersion}. */
+    Optional<WorkspaceRow> findWorkspace(long maxVersion) {
+        return copies.stream()
+                .map(RepairRows::getWorkspace)
+                .filter(row -> row.getLatestVersion() >= version && row.getLatestVersion() <= maxVersion)
+                .findFirst();
+    }
+
+    /** Returns the oldest state that includes the queried version and in which the workspace's row is readable. */
+    Optional<RepairRows> findWorkspaceState() {
+        return findOldestState(RepairRows::hasWorkspace);
+    }
+
+    private Optional<RepairRows> findOldestState(Predicate<RepairRows> condition) {
+        return copies.stream()
+                .filter(this::hasApplied)
+                .filter(condition)
+                .min(Comparator.comparingLong(copy -> copy.getPosition().getAppliedIndex()));
+    }
+
+    private boolean hasApplied(RepairRows copy) {
+        return copy.getPosition().getAppliedVersion() >= version;
+    }
+}
