@@ -1,6 +1,8 @@
 package com.worthwise.consensus;
 
 import com.worthwise.consensus.message.SnapshotManifest;
+import com.worthwise.consensus.replica.ReplicaContext;
+import com.worthwise.consensus.replica.ReplicaLog;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DiskException;
 

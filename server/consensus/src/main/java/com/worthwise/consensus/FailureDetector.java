@@ -3,6 +3,11 @@ package com.worthwise.consensus;
 import com.google.protobuf.Empty;
 import com.worthwise.consensus.message.Keepalive;
 import com.worthwise.consensus.message.Member;
+import com.worthwise.consensus.microraft.RaftEngine;
+import com.worthwise.consensus.replica.ConsensusMethods;
+import com.worthwise.consensus.replica.HostContext;
+import com.worthwise.consensus.replica.Memberships;
+import com.worthwise.consensus.replica.PeerContacts;
 import com.worthwise.runtime.rpc.Transport;
 import java.time.Duration;
 import java.util.Map;
@@ -18,12 +23,14 @@ final class FailureDetector {
     private static final long MIN_INTERVAL_MILLIS = 10;
 
     private final HostContext host;
+    private final Map<Long, LocalReplica<?>> replicasByGroupId;
     private final Transport transport;
     private final long intervalMillis;
     private long lastTickMillis;
     private boolean lastCheckSkipped;
 
-    FailureDetector(HostContext host) {
+    FailureDetector(HostContext host, Map<Long, LocalReplica<?>> replicasByGroupId) {
+        this.replicasByGroupId = replicasByGroupId;
         this.host = host;
         this.transport = host.environment.getTransport();
         this.intervalMillis = Math.max(MIN_INTERVAL_MILLIS, host.leaderTimeoutMillis / KEEPALIVES_PER_TIMEOUT);
@@ -43,7 +50,7 @@ final class FailureDetector {
         lastCheckSkipped = skipCheck;
         lastTickMillis = nowMillis;
         Map<String, Keepalive.Builder> keepalivesByAddress = new TreeMap<>();
-        for (LocalReplica<?> replica : host.replicasByGroupId.values()) {
+        for (LocalReplica<?> replica : replicasByGroupId.values()) {
             PeerContacts contacts = replica.getContacts();
             PeerContacts.Role role = contacts.getRole();
             if (role == null || contacts.isLoopStalled()) {
@@ -85,7 +92,7 @@ final class FailureDetector {
 
     private CompletableFuture<Empty> receiveKeepalive(Keepalive keepalive) {
         for (Keepalive.Group group : keepalive.getGroupsList()) {
-            LocalReplica<?> replica = host.replicasByGroupId.get(group.getGroupId());
+            LocalReplica<?> replica = replicasByGroupId.get(group.getGroupId());
             if (replica != null) {
                 replica.getContacts().recordKeepalive(keepalive.getSenderAddress(), group);
             }
@@ -94,7 +101,7 @@ final class FailureDetector {
     }
 
     private void handleDisconnect(String address) {
-        for (LocalReplica<?> replica : host.replicasByGroupId.values()) {
+        for (LocalReplica<?> replica : replicasByGroupId.values()) {
             if (replica.getLeaderAddress().equals(address)) {
                 replica.runOnEngine(engine -> engine.handleDisconnect(address));
             }

@@ -4,6 +4,10 @@ import com.google.protobuf.ByteString;
 import com.worthwise.consensus.message.Entry;
 import com.worthwise.consensus.message.MembershipRecord;
 import com.worthwise.consensus.message.SnapshotManifest;
+import com.worthwise.consensus.replica.LogContent;
+import com.worthwise.consensus.replica.Positions;
+import com.worthwise.consensus.replica.ReplicaContext;
+import com.worthwise.consensus.replica.ReplicaLog;
 
 /** Rewrites the log of a replica that continues without the other voters. The replica must take no part in Raft. */
 final class ForcedRecovery {

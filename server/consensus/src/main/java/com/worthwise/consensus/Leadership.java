@@ -6,6 +6,12 @@ import com.worthwise.consensus.message.Fence;
 import com.worthwise.consensus.message.Member;
 import com.worthwise.consensus.message.MembershipRecord;
 import com.worthwise.consensus.message.RaftEnvelope;
+import com.worthwise.consensus.microraft.RaftEngine;
+import com.worthwise.consensus.replica.LogContent;
+import com.worthwise.consensus.replica.Memberships;
+import com.worthwise.consensus.replica.PeerContacts;
+import com.worthwise.consensus.replica.PeerLinks;
+import com.worthwise.consensus.replica.ReplicaContext;
 import com.worthwise.protocol.message.ChangeMembershipRequest.Action;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
@@ -229,7 +235,7 @@ final class Leadership {
                 && engine.replication.getMatchIndex(transfer.target) == content.getLastIndex()) {
             transfer.triggered = true;
             links.sendEnvelope(
-                    MicroRaftModels.toEndpoint(transfer.target),
+                    transfer.target,
                     RaftEnvelope.newBuilder().setTerm(engine.getTerm()).setTriggerElection(content.getLastPosition()));
         }
     }
@@ -336,7 +342,7 @@ final class Leadership {
     private void startTransfer(RaftEngine engine, Member target, CompletableFuture<Object> outcome) {
         transfer = new Transfer(
                 target, context.getNowMillis(), context.getContent().getLastIndex(), outcome);
-        engine.replication.resendAppendRequest(MicroRaftModels.toEndpoint(target));
+        engine.replication.resendAppendRequest(target);
     }
 
     private void failTransfer(String reason) {

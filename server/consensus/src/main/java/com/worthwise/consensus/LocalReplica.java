@@ -16,6 +16,14 @@ import com.worthwise.consensus.message.ReplicaRecord;
 import com.worthwise.consensus.message.ReplicaReport;
 import com.worthwise.consensus.message.ReplicaSummary;
 import com.worthwise.consensus.message.ReportRequest;
+import com.worthwise.consensus.microraft.RaftEngine;
+import com.worthwise.consensus.replica.HostContext;
+import com.worthwise.consensus.replica.LogContent;
+import com.worthwise.consensus.replica.Memberships;
+import com.worthwise.consensus.replica.PeerContacts;
+import com.worthwise.consensus.replica.PeerLinks;
+import com.worthwise.consensus.replica.ReplicaContext;
+import com.worthwise.consensus.replica.ReplicaLog;
 import com.worthwise.protocol.message.ChangeMembershipRequest;
 import com.worthwise.protocol.message.Replica;
 import com.worthwise.runtime.EventLoop;
@@ -93,7 +101,7 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
                 content.getTerm(),
                 content.getCommitIndex(),
                 content.getLastPosition(),
-                Memberships.toMembership(content.getCommittedMembership()),
+                Membership.fromRecord(content.getCommittedMembership()),
                 List.of(),
                 List.of(),
                 "opening the database");
@@ -312,7 +320,7 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
 
     @Override
     public Membership getAppliedMembership() {
-        return Memberships.toMembership(getLifecycle().getAppliedMembership());
+        return Membership.fromRecord(getLifecycle().getAppliedMembership());
     }
 
     @Override

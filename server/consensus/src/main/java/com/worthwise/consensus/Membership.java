@@ -1,5 +1,7 @@
 package com.worthwise.consensus;
 
+import com.worthwise.consensus.message.MembershipRecord;
+import com.worthwise.consensus.replica.Memberships;
 import com.worthwise.protocol.message.Replica;
 import java.util.List;
 import java.util.stream.Stream;
@@ -13,6 +15,13 @@ public record Membership(long index, List<Replica> voters, List<Replica> learner
     public Membership {
         voters = List.copyOf(voters);
         learners = List.copyOf(learners);
+    }
+
+    static Membership fromRecord(MembershipRecord record) {
+        return new Membership(
+                record.getPosition().getIndex(),
+                Memberships.toReplicas(record.getVotersList()),
+                Memberships.toReplicas(record.getLearnersList()));
     }
 
     /** Returns the voters, then the learners. */

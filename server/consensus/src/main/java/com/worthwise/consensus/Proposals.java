@@ -1,6 +1,8 @@
 package com.worthwise.consensus;
 
 import com.worthwise.consensus.message.Entry;
+import com.worthwise.consensus.replica.LogContent;
+import com.worthwise.consensus.replica.ReplicaContext;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import java.util.ArrayDeque;

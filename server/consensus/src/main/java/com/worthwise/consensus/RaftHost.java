@@ -7,6 +7,17 @@ import com.worthwise.consensus.message.ReplicaRecord;
 import com.worthwise.consensus.message.ReplicaReport;
 import com.worthwise.consensus.message.ReplicaSummaries;
 import com.worthwise.consensus.message.ReportRequest;
+import com.worthwise.consensus.recovery.LostNodeRecovery;
+import com.worthwise.consensus.replica.ConsensusMethods;
+import com.worthwise.consensus.replica.ConsensusMetrics;
+import com.worthwise.consensus.replica.ConsensusSettings;
+import com.worthwise.consensus.replica.EpochRegistry;
+import com.worthwise.consensus.replica.HostContext;
+import com.worthwise.consensus.replica.LogContent;
+import com.worthwise.consensus.replica.NodeEpochs;
+import com.worthwise.consensus.replica.ReplicaContext;
+import com.worthwise.consensus.replica.ReplicaLog;
+import com.worthwise.consensus.replica.SealFile;
 import com.worthwise.consensus.wal.WriteAheadLog;
 import com.worthwise.protocol.message.RecoverLostNodeResponse;
 import com.worthwise.runtime.Futures;
@@ -20,15 +31,17 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
 
 /** Hosts the Raft groups of a node on one write-ahead log. Thread-safe. */
 public final class RaftHost {
-    public static final long CONTROLLER_GROUP_ID = 0;
+    public static final long CONTROLLER_GROUP_ID = ReplicaContext.CONTROLLER_GROUP_ID;
 
     private final ReplicaFiles files;
     private final HostContext host;
+    private final Map<Long, LocalReplica<?>> replicasByGroupId = new ConcurrentSkipListMap<>();
     private final Map<Long, ReplicaLog> unopenedLogsByGroupId = new TreeMap<>();
 
     /** Replays the write-ahead log, so it blocks on the disk. */
@@ -59,10 +72,10 @@ public final class RaftHost {
         wal.startReclaiming();
         NodeEpochs epochs = new NodeEpochs(environment, registry);
         SealFile seal = new SealFile(environment.getDisk(), epochs, contentsByLogId);
-        host = new HostContext(environment, wal, epochs, seal, metrics, retainedBytes);
+        host = new HostContext(environment, wal, epochs, seal, metrics, retainedBytes, replicasByGroupId::size);
         metrics.registerGauges(retainedBytes::get, wal::getSegmentCount, this::countWaitingReplicas);
         registerHandlers(environment.getTransport());
-        new FailureDetector(host).start();
+        new FailureDetector(host, replicasByGroupId).start();
     }
 
     /** Starts the stored replica of the controller group, if any. Call it once. */
@@ -106,7 +119,7 @@ public final class RaftHost {
 
     private <S extends StateMachine> LocalReplicas<S> openReplicas(
             LongPredicate groupIds, StateMachineFactory<S> factory) {
-        ReplicaSet<S> replicas = new ReplicaSet<>(host, files, factory);
+        ReplicaSet<S> replicas = new ReplicaSet<>(host, files, factory, replicasByGroupId);
         synchronized (files) {
             unopenedLogsByGroupId.forEach((groupId, log) -> {
                 if (groupIds.test(groupId)) {
@@ -146,7 +159,7 @@ public final class RaftHost {
     }
 
     private CompletableFuture<Empty> receiveEnvelope(RaftEnvelope envelope) {
-        LocalReplica<?> replica = host.replicasByGroupId.get(envelope.getGroupId());
+        LocalReplica<?> replica = replicasByGroupId.get(envelope.getGroupId());
         if (replica != null) {
             replica.handleEnvelope(envelope);
         }
@@ -175,7 +188,7 @@ public final class RaftHost {
     }
 
     private LocalReplica<?> getReplica(long groupId) {
-        LocalReplica<?> replica = host.replicasByGroupId.get(groupId);
+        LocalReplica<?> replica = replicasByGroupId.get(groupId);
         if (replica == null) {
             throw new RpcException(
                     RpcStatus.UNAVAILABLE,
@@ -189,7 +202,7 @@ public final class RaftHost {
     }
 
     private long countWaitingReplicas() {
-        return host.replicasByGroupId.values().stream()
+        return replicasByGroupId.values().stream()
                 .filter(replica -> !replica.isServing())
                 .count();
     }

@@ -2,6 +2,8 @@ package com.worthwise.consensus;
 
 import com.worthwise.consensus.message.ConfirmTermRequest;
 import com.worthwise.consensus.message.Member;
+import com.worthwise.consensus.replica.ConsensusMethods;
+import com.worthwise.consensus.replica.ReplicaContext;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import java.time.Duration;

@@ -2,6 +2,7 @@ package com.worthwise.consensus;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.worthwise.consensus.message.ReplicaRecord;
+import com.worthwise.consensus.replica.ConsensusMetrics;
 import com.worthwise.runtime.disk.Disk;
 import com.worthwise.runtime.disk.DiskException;
 import java.util.List;

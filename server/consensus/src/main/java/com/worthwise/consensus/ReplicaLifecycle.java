@@ -10,6 +10,16 @@ import com.worthwise.consensus.message.ReplicaReport;
 import com.worthwise.consensus.message.ReplicaSummary;
 import com.worthwise.consensus.message.ReportRequest;
 import com.worthwise.consensus.message.SnapshotManifest;
+import com.worthwise.consensus.microraft.RaftEngine;
+import com.worthwise.consensus.replica.LogContent;
+import com.worthwise.consensus.replica.Memberships;
+import com.worthwise.consensus.replica.PeerContacts;
+import com.worthwise.consensus.replica.PeerLinks;
+import com.worthwise.consensus.replica.Positions;
+import com.worthwise.consensus.replica.ReplicaContext;
+import com.worthwise.consensus.restart.MemberReports;
+import com.worthwise.consensus.restart.MemberSurvey;
+import com.worthwise.consensus.restart.RestartRule;
 import com.worthwise.protocol.message.Replica;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
@@ -494,7 +504,7 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
                 content.getTerm(),
                 content.getCommitIndex(),
                 content.getLastPosition(),
-                Memberships.toMembership(membership),
+                Membership.fromRecord(membership),
                 caughtUpMembers,
                 content.listFencesAt(content.getCommitIndex()),
                 serving ? "" : describeWait()));

@@ -1,5 +1,7 @@
 package com.worthwise.consensus;
 
+import com.worthwise.consensus.replica.ConsensusSettings;
+import com.worthwise.consensus.replica.ReplicaContext;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.ScrubPass;

@@ -4,6 +4,11 @@ import com.google.protobuf.ByteString;
 import com.worthwise.consensus.message.Member;
 import com.worthwise.consensus.message.MembershipRecord;
 import com.worthwise.consensus.message.ReplicaRecord;
+import com.worthwise.consensus.recovery.GroupRecovery;
+import com.worthwise.consensus.replica.HostContext;
+import com.worthwise.consensus.replica.LogContent;
+import com.worthwise.consensus.replica.Memberships;
+import com.worthwise.consensus.replica.ReplicaLog;
 import com.worthwise.protocol.message.Replica;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DiskException;
@@ -32,9 +37,15 @@ final class ReplicaSet<S extends StateMachine> implements LocalReplicas<S> {
     private final ReplicaFiles files;
     private final RandomGenerator random;
     private final NavigableMap<Long, LocalReplica<S>> replicasByGroupId = new ConcurrentSkipListMap<>();
+    private final Map<Long, LocalReplica<?>> nodeReplicasByGroupId;
     private boolean stopped;
 
-    ReplicaSet(HostContext host, ReplicaFiles files, StateMachineFactory<S> factory) {
+    ReplicaSet(
+            HostContext host,
+            ReplicaFiles files,
+            StateMachineFactory<S> factory,
+            Map<Long, LocalReplica<?>> nodeReplicasByGroupId) {
+        this.nodeReplicasByGroupId = nodeReplicasByGroupId;
         this.host = host;
         this.files = files;
         this.factory = factory;
@@ -179,7 +190,7 @@ final class ReplicaSet<S extends StateMachine> implements LocalReplicas<S> {
         LocalReplica<S> replica = new LocalReplica<>(host, this, groupId, record, log);
         replica.start(trusted);
         replicasByGroupId.put(groupId, replica);
-        host.replicasByGroupId.put(groupId, replica);
+        nodeReplicasByGroupId.put(groupId, replica);
     }
 
     Database openDatabase(String path) {
@@ -266,7 +277,7 @@ final class ReplicaSet<S extends StateMachine> implements LocalReplicas<S> {
             closed.context.log().releaseResources();
             files.deleteDatabase(groupId);
             files.deleteDamagedDatabase(groupId);
-            host.replicasByGroupId.remove(groupId);
+            nodeReplicasByGroupId.remove(groupId);
             replicasByGroupId.remove(groupId);
         }
     }

@@ -2,6 +2,7 @@ package com.worthwise.consensus;
 
 import com.worthwise.consensus.message.Fence;
 import com.worthwise.consensus.message.LogPosition;
+import com.worthwise.consensus.replica.Fences;
 import com.worthwise.protocol.message.PartitionReplicaStatus;
 import com.worthwise.protocol.message.Replica;
 import java.util.List;

@@ -7,6 +7,7 @@ import static com.worthwise.consensus.RaftCluster.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.worthwise.consensus.message.RaftEnvelope;
+import com.worthwise.consensus.replica.ConsensusMethods;
 import com.worthwise.protocol.message.ChangeMembershipRequest.Action;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;

@@ -1,5 +1,6 @@
 package com.worthwise.consensus;
 
+import com.worthwise.consensus.replica.EpochRegistry;
 import com.worthwise.protocol.message.RegisterNodeRequest;
 import com.worthwise.protocol.message.RegisterNodeResponse;
 import com.worthwise.runtime.Futures;

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.consensus.message.RaftEnvelope;
+import com.worthwise.consensus.replica.ConsensusMethods;
+import com.worthwise.consensus.replica.ConsensusSettings;
 import com.worthwise.protocol.message.ChangeMembershipRequest.Action;
 import com.worthwise.protocol.message.Replica;
 import com.worthwise.runtime.disk.Database;

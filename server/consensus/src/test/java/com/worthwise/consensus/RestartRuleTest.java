@@ -12,6 +12,7 @@ import com.google.protobuf.MessageLite;
 import com.worthwise.consensus.message.RaftEnvelope;
 import com.worthwise.consensus.message.ReplicaReport;
 import com.worthwise.consensus.message.ReportRequest;
+import com.worthwise.consensus.replica.ConsensusMethods;
 import com.worthwise.protocol.message.ChangeMembershipRequest.Action;
 import com.worthwise.protocol.message.Replica;
 import com.worthwise.runtime.rpc.RpcStatus;

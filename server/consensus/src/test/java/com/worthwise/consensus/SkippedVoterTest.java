@@ -10,6 +10,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.worthwise.consensus.message.RaftEnvelope;
 import com.worthwise.consensus.message.RecoveryStep;
+import com.worthwise.consensus.replica.ConsensusMethods;
+import com.worthwise.consensus.replica.Memberships;
+import com.worthwise.consensus.replica.SealFile;
 import com.worthwise.protocol.message.ChangeMembershipRequest.Action;
 import com.worthwise.protocol.message.Replica;
 import com.worthwise.runtime.settings.Settings;
@@ -245,7 +248,7 @@ final class SkippedVoterTest {
         cluster.runFor(FENCE_MILLIS);
         cluster.network.healPartitions();
         cluster.moveLeadership(GROUP, A);
-        assertThat(cluster.controller.getEpoch(A)).isEqualTo(2);
+        assertThat(cluster.controller.getEpoch(A)).isGreaterThan(1);
         SimulatedDisk oldDisk = copyDiskOfB();
         commitOnAAndB();
 

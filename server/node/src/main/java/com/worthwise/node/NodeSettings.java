@@ -1,6 +1,6 @@
 package com.worthwise.node;
 
-import com.worthwise.consensus.ConsensusSettings;
+import com.worthwise.consensus.replica.ConsensusSettings;
 import com.worthwise.control.ControlSettings;
 import com.worthwise.embedder.EmbedderSettings;
 import com.worthwise.gateway.GatewaySettings;

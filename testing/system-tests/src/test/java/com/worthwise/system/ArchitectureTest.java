@@ -103,10 +103,10 @@ class ArchitectureTest {
     }
 
     @Test
-    void onlyConsensusUsesTheRaftLibrary() {
+    void onePackageUsesTheRaftLibraryAndItsInternals() {
         noClasses()
                 .that()
-                .resideOutsideOfPackage("com.worthwise.consensus..")
+                .resideOutsideOfPackage("com.worthwise.consensus.microraft")
                 .should()
                 .dependOnClassesThat()
                 .resideInAPackage("io.microraft..")

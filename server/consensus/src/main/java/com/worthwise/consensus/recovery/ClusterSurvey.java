@@ -1,0 +1,87 @@
+package com.worthwise.consensus.recovery;
+
+import com.google.protobuf.Empty;
+import com.worthwise.consensus.message.ReplicaSummaries;
+import com.worthwise.consensus.message.ReplicaSummary;
+import com.worthwise.consensus.replica.ConsensusMethods;
+import com.worthwise.consensus.replica.Memberships;
+import com.worthwise.runtime.Futures;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
+import com.worthwise.runtime.rpc.Transport;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+
+/** Asks nodes for their replicas once, and then the members that those replicas name. */
+final class ClusterSurvey {
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(4);
+
+    private final Transport transport;
+    private final Set<String> visitedAddresses;
+    private final Map<String, ReplicaSummaries> summariesByAddress = new ConcurrentSkipListMap<>();
+
+    private ClusterSurvey(Transport transport, Set<String> excludedAddresses) {
+        this.transport = transport;
+        this.visitedAddresses = new TreeSet<>(excludedAddresses);
+    }
+
+    /**
+     * Returns the groups in the order of their IDs. Fails with UNAVAILABLE if a node runs but cannot list its replicas
+     * yet, because that node may have the best log.
+     */
+    static CompletableFuture<List<GroupSummary>> surveyGroups(
+            Transport transport, Collection<String> addresses, Set<String> excludedAddresses) {
+        return new ClusterSurvey(transport, excludedAddresses).askNodes(addresses);
+    }
+
+    private CompletableFuture<List<GroupSummary>> askNodes(Collection<String> addresses) {
+        List<CompletableFuture<Boolean>> calls = new ArrayList<>();
+        for (String address : addresses) {
+            if (visitedAddresses.add(address)) {
+                calls.add(askNode(address));
+            }
+        }
+        if (calls.isEmpty()) {
+            return CompletableFuture.completedFuture(listGroups());
+        }
+        return Futures.collectResults(calls)
+                .thenCompose(_ -> askNodes(listGroups().stream()
+                        .flatMap(group -> Memberships.listAddresses(group.listMembers()).stream())
+                        .toList()));
+    }
+
+    private CompletableFuture<Boolean> askNode(String address) {
+        return transport
+                .call(address, ConsensusMethods.LIST_REPLICAS, Empty.getDefaultInstance(), CALL_TIMEOUT)
+                .handle((summaries, failure) -> {
+                    if (failure == null) {
+                        summariesByAddress.put(address, summaries);
+                    } else if (RpcException.fromFailure(failure).getStatus() == RpcStatus.UNAVAILABLE) {
+                        throw new RpcException(RpcStatus.UNAVAILABLE, "node " + address + " is starting or stopping");
+                    }
+                    return failure == null;
+                });
+    }
+
+    private List<GroupSummary> listGroups() {
+        Map<Long, List<ReplicaSummary>> replicasByGroupId = new TreeMap<>();
+        for (ReplicaSummaries summaries : summariesByAddress.values()) {
+            for (ReplicaSummary replica : summaries.getReplicasList()) {
+                replicasByGroupId
+                        .computeIfAbsent(replica.getGroupId(), _ -> new ArrayList<>())
+                        .add(replica);
+            }
+        }
+        return replicasByGroupId.entrySet().stream()
+                .map(entry -> new GroupSummary(entry.getKey(), entry.getValue(), summariesByAddress.keySet()))
+                .toList();
+    }
+}

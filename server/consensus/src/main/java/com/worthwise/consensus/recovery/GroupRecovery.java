@@ -1,0 +1,96 @@
+package com.worthwise.consensus.recovery;
+
+import com.google.protobuf.Empty;
+import com.worthwise.consensus.message.Member;
+import com.worthwise.consensus.message.RecoveryStep;
+import com.worthwise.consensus.message.ReplicaSummary;
+import com.worthwise.consensus.replica.ConsensusMethods;
+import com.worthwise.consensus.replica.HostContext;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** Sends the steps of an operator's recovery to the replicas of one group. */
+public final class GroupRecovery {
+    private static final Duration STEP_TIMEOUT = Duration.ofSeconds(15);
+
+    private final HostContext host;
+    private final GroupSummary group;
+
+    public GroupRecovery(HostContext host, GroupSummary group) {
+        this.host = host;
+        this.group = group;
+    }
+
+    /** Runs {@link #forceBestReplica} for a group that has a replica on this node or on one of its peers. */
+    public static CompletableFuture<Empty> forceGroup(HostContext host, long groupId) {
+        return ClusterSurvey.surveyGroups(
+                        host.environment.getTransport(), List.of(host.environment.getAddress()), Set.of())
+                .thenCompose(groups -> groups.stream()
+                        .filter(group -> group.groupId() == groupId)
+                        .findFirst()
+                        .map(group -> new GroupRecovery(host, group).forceBestReplica())
+                        .orElseGet(() -> rejectRecovery(groupId, "no reachable node has a replica")));
+    }
+
+    /** Makes the reachable replica with the best log the only voter. */
+    CompletableFuture<Empty> forceBestReplica() {
+        ReplicaSummary leader = group.findLeader().orElse(null);
+        if (leader != null) {
+            return rejectRecovery(
+                    group.groupId(),
+                    "the group has the leader " + leader.getReplica().getAddress());
+        }
+        ReplicaSummary best = group.findBestReplica().orElse(null);
+        if (best == null) {
+            return rejectRecovery(group.groupId(), "no reachable replica has a complete state");
+        }
+        return sendStep(best, RecoveryStep.newBuilder().setForceAfterTerm(group.getHighestTerm()));
+    }
+
+    /** Lets the replicas that wait under the restart rule skip the unreachable members, if a majority is intact. */
+    CompletableFuture<Empty> releaseWaitingReplicas() {
+        CompletableFuture<Empty> result = CompletableFuture.completedFuture(Empty.getDefaultInstance());
+        if (!group.hasIntactMajority() || group.replicas().stream().noneMatch(ReplicaSummary::getWaiting)) {
+            return result;
+        }
+        RecoveryStep.Skip skip = RecoveryStep.Skip.newBuilder()
+                .addAllMembers(group.listUnreachableMembers())
+                .setNeedsRecoveryCommand(group.findLeader().isEmpty())
+                .build();
+        // The running replicas come first, because one of them can be elected as soon as a waiting one is released.
+        for (ReplicaSummary replica : group.replicas().stream()
+                .sorted(Comparator.comparing(ReplicaSummary::getWaiting))
+                .toList()) {
+            result = result.thenCompose(
+                    _ -> sendStep(replica, RecoveryStep.newBuilder().setSkip(skip)));
+        }
+        return result;
+    }
+
+    /** Does nothing while the group has no leader. */
+    public CompletableFuture<Empty> removeMember(Member member) {
+        return group.findLeader()
+                .map(leader -> sendStep(leader, RecoveryStep.newBuilder().setRemovedMember(member)))
+                .orElseGet(() -> CompletableFuture.completedFuture(Empty.getDefaultInstance()));
+    }
+
+    private CompletableFuture<Empty> sendStep(ReplicaSummary replica, RecoveryStep.Builder step) {
+        return host.environment
+                .getTransport()
+                .call(
+                        replica.getReplica().getAddress(),
+                        ConsensusMethods.RUN_RECOVERY_STEP,
+                        step.setGroupId(group.groupId()).build(),
+                        STEP_TIMEOUT);
+    }
+
+    private static CompletableFuture<Empty> rejectRecovery(long groupId, String reason) {
+        return CompletableFuture.failedFuture(
+                new RpcException(RpcStatus.REJECTED, "cannot force recovery, since " + reason + ": group=" + groupId));
+    }
+}

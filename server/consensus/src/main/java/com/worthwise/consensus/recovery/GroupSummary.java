@@ -1,0 +1,91 @@
+package com.worthwise.consensus.recovery;
+
+import com.worthwise.consensus.message.Member;
+import com.worthwise.consensus.message.MembershipRecord;
+import com.worthwise.consensus.message.ReplicaSummary;
+import com.worthwise.consensus.replica.Memberships;
+import com.worthwise.consensus.replica.Positions;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** The reachable replicas of one group, as an operator's recovery sees them. */
+record GroupSummary(long groupId, List<ReplicaSummary> replicas, Set<String> reachableAddresses) {
+    /** Returns the members of the newest committed membership and of all later ones. */
+    List<Member> listMembers() {
+        return listCurrentMemberships().stream()
+                .flatMap(membership -> Memberships.listMembers(membership).stream())
+                .distinct()
+                .toList();
+    }
+
+    Optional<Member> findMember(String address) {
+        return listMembers().stream()
+                .filter(member -> member.getAddress().equals(address))
+                .findFirst();
+    }
+
+    List<Member> listUnreachableMembers() {
+        return listMembers().stream()
+                .filter(member -> !reachableAddresses.contains(member.getAddress()))
+                .toList();
+    }
+
+    Optional<ReplicaSummary> findLeader() {
+        return replicas.stream()
+                .filter(replica -> replica.getReport().getLeader())
+                .max(Comparator.comparingInt(replica -> replica.getReport().getTerm()));
+    }
+
+    int getHighestTerm() {
+        return replicas.stream()
+                .mapToInt(replica -> replica.getReport().getTerm())
+                .max()
+                .orElse(0);
+    }
+
+    /** Returns true if the reachable voters that have their state can elect a leader. */
+    boolean hasIntactMajority() {
+        return listCurrentMemberships().stream()
+                .allMatch(membership -> 2 * countIntactVoters(membership) > membership.getVotersCount());
+    }
+
+    /** Returns true if every possible quorum includes a reachable voter that has its state. */
+    boolean hasAllCommittedEntries() {
+        return listCurrentMemberships().stream()
+                .allMatch(membership -> 2 * countIntactVoters(membership) >= membership.getVotersCount());
+    }
+
+    /** Returns the complete replica with the most up-to-date log, which includes the entries that it has not applied. */
+    Optional<ReplicaSummary> findBestReplica() {
+        return replicas.stream()
+                .filter(ReplicaSummary::getComplete)
+                .reduce((best, other) -> isAhead(other, best) ? other : best);
+    }
+
+    /** A state can have committed entries that its own damaged log has lost. */
+    private static boolean isAhead(ReplicaSummary replica, ReplicaSummary other) {
+        return replica.getAppliedIndex() > getHighestIndex(other)
+                || (other.getAppliedIndex() <= getHighestIndex(replica)
+                        && Positions.isAfter(
+                                replica.getReport().getLast(), other.getReport().getLast()));
+    }
+
+    private static long getHighestIndex(ReplicaSummary replica) {
+        return Math.max(replica.getAppliedIndex(), replica.getReport().getLast().getIndex());
+    }
+
+    private long countIntactVoters(MembershipRecord membership) {
+        return replicas.stream()
+                .filter(replica -> replica.getComplete()
+                        && !replica.getLogLost()
+                        && membership.getVotersList().contains(replica.getReplica()))
+                .count();
+    }
+
+    private List<MembershipRecord> listCurrentMemberships() {
+        return Memberships.listCurrent(
+                replicas.stream().map(ReplicaSummary::getReport).toList());
+    }
+}

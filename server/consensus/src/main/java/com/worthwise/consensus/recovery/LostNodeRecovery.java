@@ -1,0 +1,155 @@
+package com.worthwise.consensus.recovery;
+
+import com.google.protobuf.Empty;
+import com.worthwise.consensus.replica.ConsensusMethods;
+import com.worthwise.consensus.replica.HostContext;
+import com.worthwise.consensus.replica.ReplicaContext;
+import com.worthwise.protocol.message.RecoverLostNodeResponse;
+import com.worthwise.runtime.Futures;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Removes a lost node from every group. Each round surveys the cluster and takes the next step for each group that
+ * still has the node, so a failed step or an interrupted recovery is simply repeated. One round runs at a time.
+ *
+ * <p>A group with a majority of intact voters keeps its members: they skip the lost node in the restart rule, copy the
+ * best log and elect a leader. Any other group continues from its best replica alone.
+ */
+public final class LostNodeRecovery {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LostNodeRecovery.class);
+    private static final Duration ROUND_INTERVAL = Duration.ofMillis(250);
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+    private static final long TIMEOUT_MILLIS = 45_000;
+
+    /** A parent that has just recovered can still replay a split, which creates further replicas of the child. */
+    private static final int SETTLING_ROUND_COUNT = 4;
+
+    private final HostContext host;
+    private final String lostAddress;
+    private final Collection<String> logAddresses;
+    private final boolean dataLossAccepted;
+    private final long deadlineMillis;
+    private final Set<Long> affectedGroupIds = new TreeSet<>();
+    private final Set<Long> lossyGroupIds = new TreeSet<>();
+    private int settledRoundCount;
+
+    public LostNodeRecovery(
+            HostContext host, String lostAddress, Collection<String> logAddresses, boolean dataLossAccepted) {
+        this.host = host;
+        this.lostAddress = lostAddress;
+        this.logAddresses = logAddresses;
+        this.dataLossAccepted = dataLossAccepted;
+        this.deadlineMillis = host.getNowMillis() + TIMEOUT_MILLIS;
+    }
+
+    public CompletableFuture<RecoverLostNodeResponse> start() {
+        return host.environment
+                .getTransport()
+                .call(lostAddress, ConsensusMethods.LIST_REPLICAS, Empty.getDefaultInstance(), PROBE_TIMEOUT)
+                // A node that is starting, or that has no log role, answers UNAVAILABLE.
+                .handle((_, failure) ->
+                        failure == null || RpcException.fromFailure(failure).getStatus() == RpcStatus.UNAVAILABLE)
+                .thenCompose(running -> {
+                    if (running) {
+                        throw new RpcException(
+                                RpcStatus.REJECTED,
+                                "the node at " + lostAddress + " is running; to remove it, drain it");
+                    }
+                    return runRound();
+                });
+    }
+
+    private CompletableFuture<RecoverLostNodeResponse> runRound() {
+        return ClusterSurvey.surveyGroups(host.environment.getTransport(), logAddresses, Set.of(lostAddress))
+                .handle((groups, failure) -> {
+                    if (failure == null) {
+                        return advanceGroups(groups.stream()
+                                .filter(group -> group.findMember(lostAddress).isPresent())
+                                .toList());
+                    }
+                    return host.getNowMillis() < deadlineMillis
+                            ? scheduleRound()
+                            : CompletableFuture.<RecoverLostNodeResponse>failedFuture(failure);
+                })
+                .thenCompose(response -> response);
+    }
+
+    private CompletableFuture<RecoverLostNodeResponse> advanceGroups(List<GroupSummary> groups) {
+        groups.forEach(group -> affectedGroupIds.add(group.groupId()));
+        // No partition can finish the restart rule before the controller registers its nodes.
+        List<GroupSummary> nextGroups = groups.stream()
+                .filter(group -> group.groupId() == ReplicaContext.CONTROLLER_GROUP_ID && !hasQuorum(group))
+                .findFirst()
+                .map(List::of)
+                .orElse(groups);
+        settledRoundCount = nextGroups.stream().anyMatch(LostNodeRecovery::hasQuorum) ? 0 : settledRoundCount + 1;
+        boolean settled = settledRoundCount >= SETTLING_ROUND_COUNT;
+        if ((settled && nextGroups.stream().allMatch(this::isRefused)) || host.getNowMillis() >= deadlineMillis) {
+            return CompletableFuture.completedFuture(createResponse(groups));
+        }
+        List<CompletableFuture<Empty>> steps = new ArrayList<>();
+        for (GroupSummary group : nextGroups) {
+            GroupRecovery recovery = new GroupRecovery(host, group);
+            if (hasQuorum(group)) {
+                steps.add(recovery.releaseWaitingReplicas()
+                        .thenCompose(_ -> recovery.removeMember(
+                                group.findMember(lostAddress).orElseThrow())));
+            } else if (settled && !isRefused(group)) {
+                if (!group.hasAllCommittedEntries()) {
+                    lossyGroupIds.add(group.groupId());
+                }
+                steps.add(recovery.forceBestReplica());
+            }
+        }
+        if (settled) {
+            settledRoundCount = 0;
+        }
+        return Futures.collectResults(steps)
+                .exceptionally(failure -> {
+                    LOGGER.info(
+                            "a recovery step will be repeated: {}",
+                            Futures.unwrapFailure(failure).getMessage());
+                    return List.of();
+                })
+                .thenCompose(_ -> scheduleRound());
+    }
+
+    private CompletableFuture<RecoverLostNodeResponse> scheduleRound() {
+        return Futures.createDelay(host.environment.getTimer(), ROUND_INTERVAL).thenCompose(_ -> runRound());
+    }
+
+    private static boolean hasQuorum(GroupSummary group) {
+        return group.findLeader().isPresent() || group.hasIntactMajority();
+    }
+
+    private boolean isRefused(GroupSummary group) {
+        return !dataLossAccepted && !hasQuorum(group) && !group.hasAllCommittedEntries();
+    }
+
+    private RecoverLostNodeResponse createResponse(List<GroupSummary> remainingGroups) {
+        RecoverLostNodeResponse.Builder response =
+                RecoverLostNodeResponse.newBuilder().setAddress(lostAddress);
+        for (GroupSummary group : remainingGroups) {
+            affectedGroupIds.remove(group.groupId());
+            if (isRefused(group)) {
+                response.addRefusedGroupIds(group.groupId());
+            } else {
+                response.addPendingGroupIds(group.groupId());
+            }
+        }
+        affectedGroupIds.removeAll(lossyGroupIds);
+        return response.addAllRecoveredGroupIds(affectedGroupIds)
+                .addAllLossyGroupIds(lossyGroupIds)
+                .build();
+    }
+}

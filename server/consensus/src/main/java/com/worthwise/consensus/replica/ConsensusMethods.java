@@ -1,0 +1,48 @@
+package com.worthwise.consensus.replica;
+
+import com.google.protobuf.Empty;
+import com.worthwise.consensus.message.ConfirmTermRequest;
+import com.worthwise.consensus.message.FetchLogRequest;
+import com.worthwise.consensus.message.FetchLogResponse;
+import com.worthwise.consensus.message.FetchStateRequest;
+import com.worthwise.consensus.message.FetchStateResponse;
+import com.worthwise.consensus.message.Keepalive;
+import com.worthwise.consensus.message.RaftEnvelope;
+import com.worthwise.consensus.message.ReadRowsRequest;
+import com.worthwise.consensus.message.ReadRowsResponse;
+import com.worthwise.consensus.message.RecoveryStep;
+import com.worthwise.consensus.message.ReplicaReport;
+import com.worthwise.consensus.message.ReplicaSummaries;
+import com.worthwise.consensus.message.ReportRequest;
+import com.worthwise.runtime.rpc.RpcMethod;
+
+/** The remote procedures between Raft hosts. The first two are one-way. */
+public final class ConsensusMethods {
+    public static final RpcMethod<RaftEnvelope, Empty> RAFT_MESSAGE =
+            new RpcMethod<>(100, "raft_message", RaftEnvelope.parser(), Empty.parser());
+
+    public static final RpcMethod<Keepalive, Empty> KEEPALIVE =
+            new RpcMethod<>(1, "raft_keepalive", Keepalive.parser(), Empty.parser());
+
+    public static final RpcMethod<ConfirmTermRequest, Empty> CONFIRM_TERM =
+            new RpcMethod<>(604, "raft_confirm_term", ConfirmTermRequest.parser(), Empty.parser());
+
+    public static final RpcMethod<ReportRequest, ReplicaReport> GET_REPORT =
+            new RpcMethod<>(103, "raft_get_report", ReportRequest.parser(), ReplicaReport.parser());
+
+    public static final RpcMethod<FetchLogRequest, FetchLogResponse> FETCH_LOG =
+            new RpcMethod<>(104, "raft_fetch_log", FetchLogRequest.parser(), FetchLogResponse.parser());
+
+    public static final RpcMethod<FetchStateRequest, FetchStateResponse> FETCH_STATE =
+            new RpcMethod<>(105, "raft_fetch_state", FetchStateRequest.parser(), FetchStateResponse.parser());
+
+    public static final RpcMethod<Empty, ReplicaSummaries> LIST_REPLICAS =
+            new RpcMethod<>(120, "raft_list_replicas", Empty.parser(), ReplicaSummaries.parser());
+
+    public static final RpcMethod<RecoveryStep, Empty> RUN_RECOVERY_STEP =
+            new RpcMethod<>(121, "raft_run_recovery_step", RecoveryStep.parser(), Empty.parser());
+    public static final RpcMethod<ReadRowsRequest, ReadRowsResponse> READ_ROWS =
+            new RpcMethod<>(110, "raft_read_rows", ReadRowsRequest.parser(), ReadRowsResponse.parser());
+
+    private ConsensusMethods() {}
+}

@@ -1,0 +1,36 @@
+package com.worthwise.consensus.replica;
+
+import com.worthwise.runtime.settings.Setting;
+import java.time.Duration;
+import java.util.List;
+
+/** The settings of the Raft groups. */
+public final class ConsensusSettings {
+    public static final Setting<Duration> LEADER_TIMEOUT = Setting.ofDuration(
+            "raft.leader_timeout",
+            "400ms",
+            "Time without a message from the leader after which a follower campaigns. Use one value on all log nodes.");
+
+    public static final Setting<Long> MAX_RETAINED_BYTES = Setting.ofSize(
+            "raft.max_retained_bytes",
+            "128MiB",
+            "Heap that a node spends on applied entries for lagging replicas. A replica that is further behind copies"
+                    + " state instead.");
+
+    public static final Setting<Long> WAL_CHECKPOINT_BYTES = Setting.ofSize(
+            "raft.wal_checkpoint_bytes",
+            "256MiB",
+            "Amount of write-ahead log after which the groups flush their state so that it can be reclaimed. A restart"
+                    + " reads about this much into the heap.");
+
+    public static final Setting<Duration> SCRUB_INTERVAL = Setting.ofDuration(
+            "raft.scrub_interval",
+            "168h",
+            "Longest time between two passes that read every row of a log or controller replica, at 4 MiB/s for the node, to"
+                    + " find corruption. Small replicas are read more often.");
+
+    public static final List<Setting<?>> ALL =
+            List.of(LEADER_TIMEOUT, MAX_RETAINED_BYTES, WAL_CHECKPOINT_BYTES, SCRUB_INTERVAL);
+
+    private ConsensusSettings() {}
+}

@@ -1,0 +1,52 @@
+package com.worthwise.consensus.replica;
+
+import com.worthwise.consensus.wal.WriteAheadLog;
+import com.worthwise.protocol.ClusterSettings;
+import com.worthwise.runtime.NodeEnvironment;
+import com.worthwise.runtime.Throttle;
+import com.worthwise.runtime.disk.ScrubPass;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntSupplier;
+
+/** What the replicas of a node share. Thread-safe. */
+public final class HostContext {
+    public final NodeEnvironment environment;
+    public final WriteAheadLog wal;
+    public final NodeEpochs epochs;
+    public final SealFile seal;
+    public final ConsensusMetrics metrics;
+    public final IntSupplier replicaCount;
+    public final AtomicLong retainedBytes;
+    public final long maxRetainedBytes;
+    public final long leaderTimeoutMillis;
+    public final Throttle copyThrottle;
+    public final Throttle recoveryThrottle;
+    public final Throttle scrubThrottle;
+
+    public HostContext(
+            NodeEnvironment environment,
+            WriteAheadLog wal,
+            NodeEpochs epochs,
+            SealFile seal,
+            ConsensusMetrics metrics,
+            AtomicLong retainedBytes,
+            IntSupplier replicaCount) {
+        this.replicaCount = replicaCount;
+        this.environment = environment;
+        this.wal = wal;
+        this.epochs = epochs;
+        this.seal = seal;
+        this.metrics = metrics;
+        this.retainedBytes = retainedBytes;
+        this.maxRetainedBytes = environment.getSettings().get(ConsensusSettings.MAX_RETAINED_BYTES);
+        this.leaderTimeoutMillis =
+                environment.getSettings().get(ConsensusSettings.LEADER_TIMEOUT).toMillis();
+        this.copyThrottle = ClusterSettings.createCopyThrottle(environment);
+        this.recoveryThrottle = ClusterSettings.createRecoveryThrottle(environment);
+        this.scrubThrottle = new Throttle(environment.getClock(), ScrubPass.BYTES_PER_SECOND);
+    }
+
+    public long getNowMillis() {
+        return environment.getClock().getMonotonicMillis();
+    }
+}

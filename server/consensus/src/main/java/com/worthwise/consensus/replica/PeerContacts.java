@@ -1,0 +1,130 @@
+package com.worthwise.consensus.replica;
+
+import com.worthwise.consensus.message.Keepalive;
+import com.worthwise.consensus.message.Member;
+import com.worthwise.consensus.message.MembershipRecord;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica's role and when it last heard from its peers. Thread-safe, so that keepalives are sent and received while
+ * the replica's event loop is busy.
+ */
+public final class PeerContacts {
+    /**
+     * @param leaderAddress empty if no leader is known
+     * @param membership the latest, committed or not
+     */
+    public record Role(int term, boolean leader, String leaderAddress, MembershipRecord membership) {}
+
+    /** A leader waits longer than its followers, because stepping down helps nobody while they still follow it. */
+    private static final int QUORUM_TIMEOUT_FACTOR = 3;
+
+    /** After this long without progress on the event loop, keepalives stop and another replica takes over. */
+    private static final long MAX_LOOP_STALL_MILLIS = 5000;
+
+    private final ReplicaContext context;
+    private final long timeoutMillis;
+    private final AtomicLong leaderContactMillis = new AtomicLong();
+    private final Map<String, Long> followerContactMillis = new ConcurrentHashMap<>();
+    private volatile @Nullable Role role;
+    private volatile long replicatedIndex;
+    private volatile long loopProgressMillis;
+
+    public PeerContacts(ReplicaContext context) {
+        this.context = context;
+        this.timeoutMillis = context.host().leaderTimeoutMillis;
+    }
+
+    /** Returns null while the replica takes no part in Raft. */
+    public @Nullable Role getRole() {
+        return role;
+    }
+
+    public void publishRole(@Nullable Role newRole) {
+        Role previous = role;
+        if (newRole != null
+                && newRole.leader()
+                && (previous == null || previous.term() != newRole.term() || !previous.leader())) {
+            followerContactMillis.clear();
+            newRole.membership().getVotersList().forEach(voter -> recordFollowerContact(voter.getAddress()));
+        }
+        role = newRole;
+    }
+
+    /** Returns the index through which, by the leader's last word, no member needs entries any more. */
+    public long getReplicatedIndex() {
+        return replicatedIndex;
+    }
+
+    public void setReplicatedIndex(long index) {
+        replicatedIndex = index;
+    }
+
+    public void recordLoopProgress() {
+        loopProgressMillis = context.getNowMillis();
+    }
+
+    public boolean isLoopStalled() {
+        return context.getNowMillis() - loopProgressMillis > MAX_LOOP_STALL_MILLIS;
+    }
+
+    public void recordKeepalive(String senderAddress, Keepalive.Group keepalive) {
+        Role current = role;
+        if (current == null || current.term() != keepalive.getTerm()) {
+            return;
+        }
+        if (!keepalive.getFromLeader()) {
+            recordFollowerContact(senderAddress);
+        } else if (senderAddress.equals(current.leaderAddress())) {
+            leaderContactMillis.accumulateAndGet(context.getNowMillis() + keepalive.getGraceMillis(), Math::max);
+            replicatedIndex = keepalive.getReplicatedIndex();
+        }
+    }
+
+    public void recordLeaderContact() {
+        leaderContactMillis.set(context.getNowMillis());
+    }
+
+    public void recordFollowerContact(String address) {
+        followerContactMillis.put(address, context.getNowMillis());
+    }
+
+    public long getLeaderSilenceMillis() {
+        return context.getNowMillis() - leaderContactMillis.get();
+    }
+
+    public boolean isFollowerResponsive(String address) {
+        return isFollowerHeardWithin(address, timeoutMillis);
+    }
+
+    /** Returns true if a follower has not heard from its leader, or a leader from a majority, for too long. */
+    public boolean isTimeoutElapsed() {
+        Role current = role;
+        if (current == null) {
+            return false;
+        }
+        if (!current.leader()) {
+            return getLeaderSilenceMillis() >= timeoutMillis;
+        }
+        int heardCount = 0;
+        for (Member voter : current.membership().getVotersList()) {
+            if (voter.equals(context.self())
+                    || isFollowerHeardWithin(voter.getAddress(), QUORUM_TIMEOUT_FACTOR * timeoutMillis)) {
+                heardCount++;
+            }
+        }
+        return heardCount <= current.membership().getVotersCount() / 2;
+    }
+
+    public boolean isFollowerHeardSince(String address, long sinceMillis) {
+        Long contactMillis = followerContactMillis.get(address);
+        return contactMillis != null && contactMillis >= sinceMillis;
+    }
+
+    public boolean isFollowerHeardWithin(String address, long intervalMillis) {
+        return isFollowerHeardSince(address, context.getNowMillis() - intervalMillis + 1);
+    }
+}

@@ -1,0 +1,148 @@
+package com.worthwise.consensus.restart;
+
+import com.worthwise.consensus.message.Member;
+import com.worthwise.consensus.replica.HostContext;
+import com.worthwise.consensus.replica.Memberships;
+import com.worthwise.consensus.replica.ReplicaContext;
+import com.worthwise.runtime.timing.RetryPolicy;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The first steps of an untrusted start: it asks until every other voter has reported, and then adopts the highest term
+ * as already voted. The replica then copies the best log. Confined to the replica's event loop.
+ *
+ * <p>One silent voter is skipped if no quorum that this replica may have forgotten can consist of these two alone: the
+ * group is large enough, a seal proves that this replica has forgotten nothing, or a committed fence excludes the voter.
+ */
+public final class RestartRule {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RestartRule.class);
+    private static final RetryPolicy RETRY_POLICY = RetryPolicy.ofMillis(50, 400);
+
+    /** Safety does not depend on it. It makes a skip the exception, and so covers a second stale disk in most starts. */
+    private static final long SKIP_DELAY_MILLIS = 2000;
+
+    /** The time for members that joined after this disk was written, or after the seeds, to send their next message. */
+    private static final long DISCOVERY_DELAY_MILLIS = 1000;
+
+    /** With this many voters, every quorum has one that is neither the starting nor the skipped replica. */
+    private static final int MIN_VOTER_COUNT_TO_SKIP = 5;
+
+    private final ReplicaContext context;
+    private final List<Member> initialMembers;
+    private final Set<String> lostAddresses;
+    private final MemberReports reports;
+    private final MemberSurvey survey;
+    private final Consumer<MemberReports> resultListener;
+    private final long startMillis;
+    private boolean finished;
+
+    /**
+     * @param lostAddresses a live view of the nodes that an operator lets this incarnation skip
+     * @param resultListener runs once, when the reports show that the replica is not a member, or when all are in and the
+     *     term is adopted
+     */
+    public RestartRule(
+            ReplicaContext context,
+            MemberReports reports,
+            List<Member> initialMembers,
+            Set<String> lostAddresses,
+            Consumer<MemberReports> resultListener) {
+        this.context = context;
+        this.reports = reports;
+        this.startMillis = context.getNowMillis();
+        this.initialMembers = initialMembers;
+        this.lostAddresses = lostAddresses;
+        this.resultListener = resultListener;
+        this.survey = new MemberSurvey(context, reports, true, this::evaluateReports);
+    }
+
+    public void start() {
+        runRound(1);
+    }
+
+    public void cancelRule() {
+        finished = true;
+        survey.cancelSurvey();
+    }
+
+    public void addHints(List<String> addresses) {
+        reports.addHints(addresses);
+        survey.askNewAddresses();
+    }
+
+    public String describeWait() {
+        List<String> missingAddresses = reports.listMissingAddresses();
+        if (!missingAddresses.isEmpty()) {
+            return "waiting for the log position of " + String.join(", ", missingAddresses);
+        }
+        return awaitsRegistration()
+                ? "waiting for the controller to register this node"
+                : "no member knows this replica yet";
+    }
+
+    /** Nodes that have answered are asked again, since they may since have replaced a voter that is gone. */
+    private void runRound(long roundNumber) {
+        if (!finished) {
+            survey.startRound();
+            context.loop().schedule(RETRY_POLICY.getDelay(roundNumber), () -> runRound(roundNumber + 1));
+            evaluateReports();
+        }
+    }
+
+    private void evaluateReports() {
+        MemberReports.Standing standing = reports.getStanding();
+        if (standing == MemberReports.Standing.REMOVED || standing == MemberReports.Standing.NEVER_ADDED) {
+            finishRule();
+            return;
+        }
+        List<String> missingAddresses = reports.listMissingAddresses();
+        if (awaitsRegistration() || !maySkip(missingAddresses)) {
+            return;
+        }
+        boolean founding = !initialMembers.isEmpty()
+                && reports.getNewestCommittedMembership().getVotersCount() == 0;
+        boolean needsNoExistingMember = (founding && context.groupId() == ReplicaContext.CONTROLLER_GROUP_ID)
+                || Memberships.isSoleVoter(reports.getNewestCommittedMembership(), context.self());
+        if (needsNoExistingMember && context.getNowMillis() - startMillis < DISCOVERY_DELAY_MILLIS) {
+            return;
+        }
+        if (founding) {
+            context.log().installSnapshot(Memberships.createFirstSnapshot(initialMembers, 0));
+        }
+        if (founding || standing == MemberReports.Standing.MEMBER) {
+            if (!missingAddresses.isEmpty()) {
+                LOGGER.info("starting without a report of {}: {}", missingAddresses, context.describeReplica());
+            }
+            int term = Math.max(reports.getHighestTerm(), context.getContent().getTerm());
+            context.log().storeTerm(term, context.self().getReplicaId());
+            finishRule();
+        }
+    }
+
+    private boolean awaitsRegistration() {
+        return context.usesNodeEpochs() && !context.host().epochs.isRegistered();
+    }
+
+    private boolean maySkip(List<String> addresses) {
+        if (lostAddresses.containsAll(addresses)) {
+            return true;
+        }
+        if (addresses.size() > 1 || context.getNowMillis() - startMillis < SKIP_DELAY_MILLIS) {
+            return false;
+        }
+        String address = addresses.getFirst();
+        HostContext host = context.host();
+        return reports.getMinVoterCount(address) >= MIN_VOTER_COUNT_TO_SKIP
+                || host.seal.provesCurrent(context.log().getLogId())
+                || reports.getCommittedFenceEpoch(address) >= host.epochs.getPeerEpochBound(address);
+    }
+
+    private void finishRule() {
+        cancelRule();
+        resultListener.accept(reports);
+    }
+}
