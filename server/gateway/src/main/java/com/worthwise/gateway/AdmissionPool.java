@@ -1,94 +1,155 @@
 package com.worthwise.gateway;
 
+import com.worthwise.gateway.http.Admission;
 import com.worthwise.gateway.http.ApiException;
 import com.worthwise.gateway.http.ErrorCode;
 import com.worthwise.gateway.metrics.GatewayMetrics;
+import com.worthwise.runtime.memory.FairPool;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
-/** Bounds the requests of one kind that are in flight, by count and by the size of their bodies and responses. Thread-safe. */
+/**
+ * Admits the requests of one kind. All kinds share the gateway's memory, in which each pair of a kind and a workspace is
+ * a tenant, so a flood of puts keeps out neither other workspaces nor the deletes and searches of its own. Thread-safe.
+ */
 final class AdmissionPool {
+    /** Stands for the workspace of a request whose path names none. */
+    static final String NO_WORKSPACE = "";
+
+    /** The headers, futures and timers of a request, and a small response. */
+    private static final long REQUEST_OVERHEAD_BYTES = 4 << 10;
+
+    private static final long BULK_REQUEST_BYTES = 32 << 10;
+    private static final long BULK_WORKSPACE_BYTES = 4 << 20;
+
     private final String name;
-    private final int maxRequestCount;
-    private final long maxBodyBytes;
+    private final FairPool requests;
     private final CompletableFuture<@Nullable Void> drained = new CompletableFuture<>();
-    private int requestCount;
-    private long bodyBytes;
-    private boolean closed;
+    private final LongAdder reservedBytes = new LongAdder();
+    private volatile boolean closed;
 
-    AdmissionPool(String name, int maxRequestCount, long maxBodyBytes, GatewayMetrics metrics) {
+    private record Tenant(String poolName, String workspaceId) {}
+
+    AdmissionPool(String name, int maxRequestCount, GatewayMetrics metrics) {
         this.name = name;
-        this.maxRequestCount = maxRequestCount;
-        this.maxBodyBytes = maxBodyBytes;
-        metrics.registerInFlightGauges(name, this::getRequestCount, this::getBodyBytes);
+        requests = new FairPool(maxRequestCount);
+        metrics.registerInFlightGauges(name, this::getRequestCount, reservedBytes::sum);
     }
 
-    /** Throws the refusal that {@link #admitRequest} would throw now. An empty pool accepts a body of any size. */
-    synchronized void requireCapacity(long requestBytes) {
-        if (closed) {
-            throw new ApiException(ErrorCode.UNAVAILABLE, "the gateway is stopping");
-        }
-        if (requestCount >= maxRequestCount || (requestCount > 0 && bodyBytes + requestBytes > maxBodyBytes)) {
-            throw createOverloadError();
-        }
+    /** Charges a body that is still arriving to {@code workspaceId}, or throws a refusal. */
+    void assignWorkspace(FairPool.Lease memory, String workspaceId) {
+        requireMemory(memory.tryAssignTenant(new Tenant(name, workspaceId)));
     }
 
-    synchronized Permit admitRequest(long requestBytes) {
-        requireCapacity(requestBytes);
-        requestCount++;
-        bodyBytes += requestBytes;
-        return new Permit(requestBytes);
+    /** Throws a refusal, or returns a permit that the caller must release. A batch has no {@code workspaceId} yet. */
+    Permit admitRequest(@Nullable String workspaceId, FairPool.Lease memory) {
+        Permit permit = new Permit(memory);
+        try {
+            if (workspaceId != null) {
+                permit.assignWorkspace(workspaceId);
+            }
+            requireSlot(permit.slot.tryGrow(1));
+            if (closed) {
+                throw new ApiException(ErrorCode.UNAVAILABLE, "the gateway is stopping");
+            }
+            permit.reserveBytes(REQUEST_OVERHEAD_BYTES);
+            return permit;
+        } catch (ApiException e) {
+            permit.release();
+            throw e;
+        }
     }
 
     /** Refuses further requests, and returns a future that completes when the admitted ones have been released. */
-    synchronized CompletableFuture<@Nullable Void> closeAndDrain() {
+    CompletableFuture<@Nullable Void> closeAndDrain() {
         closed = true;
-        return requestCount == 0 ? CompletableFuture.completedFuture(null) : drained;
+        completeIfDrained();
+        return drained;
     }
 
-    synchronized int getRequestCount() {
-        return requestCount;
+    long getRequestCount() {
+        return requests.getUsedAmount();
     }
 
-    private synchronized long getBodyBytes() {
-        return bodyBytes;
+    boolean isLightWorkspace(String workspaceId) {
+        return requests.isLightTenant(workspaceId);
     }
 
-    private ApiException createOverloadError() {
-        return new ApiException(
-                ErrorCode.OVERLOADED,
-                "the gateway has too many " + name + " requests in flight: request_count=" + requestCount
-                        + " body_bytes=" + bodyBytes);
-    }
-
-    /** The share of the pool that one admitted request holds. */
-    final class Permit {
-        private long reservedBytes;
-
-        private Permit(long reservedBytes) {
-            this.reservedBytes = reservedBytes;
-        }
-
-        /** Adds {@code byteCount} to the share, or throws a refusal. The pool's only request is never refused. */
-        void reserveBytes(long byteCount) {
-            synchronized (AdmissionPool.this) {
-                if (requestCount > 1 && bodyBytes + byteCount > maxBodyBytes) {
-                    throw createOverloadError();
-                }
-                bodyBytes += byteCount;
-                reservedBytes += byteCount;
-            }
-        }
-
-        void release() {
-            synchronized (AdmissionPool.this) {
-                requestCount--;
-                bodyBytes -= reservedBytes;
-                if (!closed || requestCount > 0) {
-                    return;
-                }
-            }
+    private void completeIfDrained() {
+        if (closed && getRequestCount() == 0) {
             drained.complete(null);
+        }
+    }
+
+    private void requireSlot(boolean granted) {
+        if (!granted) {
+            throw new ApiException(
+                    ErrorCode.OVERLOADED,
+                    "the workspace has its share of the gateway's " + name + " requests in flight: request_count="
+                            + getRequestCount());
+        }
+    }
+
+    private void requireMemory(boolean granted) {
+        if (!granted) {
+            throw new ApiException(
+                    ErrorCode.OVERLOADED,
+                    "the workspace's " + name + " requests hold their share of gateway.max_in_flight_bytes");
+        }
+    }
+
+    /** The slot and the memory of one admitted request. */
+    final class Permit implements Admission {
+        private final FairPool.Lease slot = requests.openLease();
+        private final FairPool.Lease memory;
+        private volatile String workspaceId = NO_WORKSPACE;
+        /** This request's part of the gauge. */
+        private long countedBytes;
+
+        private boolean released;
+
+        private Permit(FairPool.Lease memory) {
+            this.memory = memory;
+            countBytes(memory.getAmount());
+        }
+
+        @Override
+        public synchronized void reserveBytes(long byteCount) {
+            requireMemory(!released && memory.tryGrow(byteCount));
+            countBytes(byteCount);
+        }
+
+        @Override
+        public void assignWorkspace(String newWorkspaceId) {
+            workspaceId = newWorkspaceId;
+            requireSlot(slot.tryAssignTenant(newWorkspaceId));
+            AdmissionPool.this.assignWorkspace(memory, newWorkspaceId);
+        }
+
+        @Override
+        public boolean isLightWorkspace() {
+            return AdmissionPool.this.isLightWorkspace(workspaceId);
+        }
+
+        @Override
+        public boolean isBulkRequest() {
+            return memory.getAmount() > BULK_REQUEST_BYTES && memory.getTenantAmount() > BULK_WORKSPACE_BYTES;
+        }
+
+        /** Frees the slot. The memory stays charged until its owner closes it. */
+        void release() {
+            synchronized (this) {
+                released = true;
+                countBytes(-countedBytes);
+            }
+            slot.close();
+            completeIfDrained();
+        }
+
+        private void countBytes(long byteCount) {
+            countedBytes += byteCount;
+            reservedBytes.add(byteCount);
         }
     }
 }

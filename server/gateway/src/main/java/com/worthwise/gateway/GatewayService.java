@@ -17,7 +17,8 @@ import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.http.HttpHandler;
 import com.worthwise.runtime.http.HttpRequest;
 import com.worthwise.runtime.http.HttpResponse;
-import io.netty.handler.codec.http.HttpHeaders;
+import com.worthwise.runtime.memory.FairPool;
+import com.worthwise.runtime.memory.HeapBudget;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -29,9 +30,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Serves the HTTP API: it authenticates, routes, authorizes and admits each request, in that order. Thread-safe. */
 public final class GatewayService implements RoleService, HttpHandler {
+    private static final Logger LOGGER = LoggerFactory.getLogger(GatewayService.class);
     private static final String API_PREFIX = "/v1/";
     private static final String OPENAPI_PATH = "/openapi.json";
 
@@ -49,6 +53,7 @@ public final class GatewayService implements RoleService, HttpHandler {
     private final GatewayMetrics metrics;
     private final DirectoryCache directory;
     private final RouteTable routes;
+    private final FairPool memoryPool;
     private final ConsoleFiles console = new ConsoleFiles();
     private volatile boolean stopping;
 
@@ -59,6 +64,7 @@ public final class GatewayService implements RoleService, HttpHandler {
         metrics = new GatewayMetrics(context.environment().getMeterRegistry());
         this.directory = directory;
         directory.setKeyListener(authenticator::replaceKeys);
+        memoryPool = new FairPool(context.environment().getMemoryPlan().getBytes(HeapBudget.REQUESTS));
         routes = new RouteTable(context, embedder, authenticator, metrics);
     }
 
@@ -81,17 +87,26 @@ public final class GatewayService implements RoleService, HttpHandler {
     }
 
     @Override
-    public @Nullable HttpResponse screenRequest(String method, String uri, HttpHeaders headers) {
+    public FairPool getMemoryPool() {
+        return memoryPool;
+    }
+
+    @Override
+    public @Nullable HttpResponse screenRequest(HttpRequest head) {
         Route route = null;
         try {
-            String[] path = splitApiPath(uri);
-            Permissions permissions = authenticator.authenticateRequest(headers);
-            route = routes.findRoute(method, path);
+            String[] path = splitApiPath(head.uri());
+            Permissions permissions = authenticator.authenticateRequest(head.headers());
+            route = routes.findRoute(head.method(), path);
             if (route == null) {
-                return refuseUnknownRoute(method, path);
+                return refuseUnknownRoute(head.method(), path);
             }
             permissions.requireScope(route.scope());
-            route.pool().requireCapacity(headers.getInt("content-length", 0));
+            String workspaceId = route.extractWorkspaceId(path);
+            if (!workspaceId.equals(AdmissionPool.NO_WORKSPACE)) {
+                permissions.requireWorkspace(workspaceId);
+                route.pool().assignWorkspace(Objects.requireNonNull(head.memory()), workspaceId);
+            }
             return null;
         } catch (ApiException e) {
             return createErrorResponse(route, e);
@@ -100,20 +115,37 @@ public final class GatewayService implements RoleService, HttpHandler {
 
     @Override
     public @Nullable HttpResponse shedRequest(String method, String uri) {
-        Route route = uri.startsWith(API_PREFIX) ? routes.findRoute(method, splitApiPath(uri)) : null;
-        if (route == null || !routes.isSheddable(route)) {
+        try {
+            String[] path = splitApiPath(uri);
+            Route route = routes.findRoute(method, path);
+            if (route == null || !routes.isSheddable(route, route.extractWorkspaceId(path))) {
+                return null;
+            }
+            countError(route, ErrorCode.OVERLOADED);
+            return NO_CPU_RESPONSE;
+        } catch (ApiException _) {
+            // It is not a request of the API, or handleRequest reports the error.
             return null;
         }
-        countError(route, ErrorCode.OVERLOADED);
-        return NO_CPU_RESPONSE;
     }
 
     @Override
     public CompletableFuture<HttpResponse> handleRequest(HttpRequest request) {
-        if (request.method().equals("GET") && request.uri().equals(OPENAPI_PATH)) {
+        if (request.memory() != null) {
+            return routeRequest(request, request.memory());
+        }
+        FairPool.Lease memory = memoryPool.openLease();
+        memory.setAmount(request.body().length);
+        return routeRequest(request, memory).whenComplete((_, _) -> memory.close());
+    }
+
+    private CompletableFuture<HttpResponse> routeRequest(HttpRequest request, FairPool.Lease memory) {
+        // The server omits the body of a response to HEAD.
+        String method = request.method().equals("HEAD") ? "GET" : request.method();
+        if (method.equals("GET") && request.uri().equals(OPENAPI_PATH)) {
             return CompletableFuture.completedFuture(HttpResponse.ofJson(200, readOpenApiDocument()));
         }
-        HttpResponse consoleFile = request.method().equals("GET") ? console.findFile(request.uri()) : null;
+        HttpResponse consoleFile = method.equals("GET") ? console.findFile(request.uri()) : null;
         if (consoleFile != null) {
             return CompletableFuture.completedFuture(consoleFile);
         }
@@ -121,7 +153,7 @@ public final class GatewayService implements RoleService, HttpHandler {
         try {
             String[] path = splitApiPath(request.uri());
             Permissions permissions = authenticator.authenticateRequest(request.headers());
-            route = routes.findRoute(request.method(), path);
+            route = routes.findRoute(method, path);
             if (route == null) {
                 return CompletableFuture.completedFuture(refuseUnknownRoute(request.method(), path));
             }
@@ -131,26 +163,39 @@ public final class GatewayService implements RoleService, HttpHandler {
             if (workspaceId != null) {
                 permissions.requireWorkspace(workspaceId);
             }
-            return runHandler(route, apiRequest, permissions, request.body().length);
+            return runHandler(route, apiRequest, permissions, route.pool().admitRequest(workspaceId, memory));
         } catch (ApiException e) {
             return CompletableFuture.completedFuture(createErrorResponse(route, e));
         }
     }
 
     private CompletableFuture<HttpResponse> runHandler(
-            Route route, ApiRequest request, Permissions permissions, int bodyBytes) {
-        AdmissionPool.Permit permit = route.pool().admitRequest(bodyBytes);
-        request.setByteReserver(permit::reserveBytes);
+            Route route, ApiRequest request, Permissions permissions, AdmissionPool.Permit permit) {
+        request.setAdmission(permit);
         long startNanos = clock.getMonotonicNanos();
-        Executor executor =
-                bodyBytes > MAX_INLINE_BODY_BYTES ? context.environment().getWorkerExecutor() : Runnable::run;
+        Executor executor = request.getBody().length > MAX_INLINE_BODY_BYTES
+                ? context.environment().getWorkerExecutor()
+                : Runnable::run;
+        String auditEntry = route.isAudited() ? formatAuditEntry(route, request, permissions) : null;
         return CompletableFuture.completedFuture(request)
                 .thenComposeAsync(admitted -> route.handler().handleRequest(admitted, permissions), executor)
-                .handle((response, failure) -> {
+                .handle((result, failure) -> {
                     permit.release();
                     route.timer().record(clock.getMonotonicNanos() - startNanos, TimeUnit.NANOSECONDS);
-                    return failure == null ? response : createErrorResponse(route, ApiException.fromFailure(failure));
+                    HttpResponse response =
+                            failure == null ? result : createErrorResponse(route, ApiException.fromFailure(failure));
+                    if (auditEntry != null) {
+                        LOGGER.info("audit: {} status={}", auditEntry, response.status());
+                    }
+                    return response;
                 });
+    }
+
+    private static String formatAuditEntry(Route route, ApiRequest request, Permissions permissions) {
+        String workspaceId = request.findParameter("workspace_id");
+        return route.method() + " " + request.getUri()
+                + (workspaceId == null ? "" : " workspace_id=\"" + workspaceId + "\"") + " key_id="
+                + permissions.keyId();
     }
 
     private HttpResponse refuseUnknownRoute(String method, String[] path) {

@@ -35,9 +35,8 @@ public final class GatewaySettings {
             "Searches and reads in flight, above which they get 429.");
     public static final Setting<Long> MAX_IN_FLIGHT_BYTES = Setting.ofSize(
             "gateway.max_in_flight_bytes",
-            "128MiB",
-            "Body bytes of puts and batches in flight, above which they get 429. Reads have a separate limit of this"
-                    + " size, which counts their responses too, and deletes and patches one of a quarter of it.");
+            "1GiB",
+            "Heap for the bodies, parsed values, intermediate results and unsent responses of all requests. The workspaces that hold the most get 429.");
 
     public static final List<Setting<?>> ALL = List.of(
             WRITE_LINGER,

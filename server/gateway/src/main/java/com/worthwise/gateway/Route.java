@@ -31,6 +31,18 @@ record Route(
         CompletableFuture<HttpResponse> handleRequest(ApiRequest request, Permissions permissions);
     }
 
+    /** Returns true if a request changes a whole workspace or the cluster. */
+    boolean isAudited() {
+        return !method.equals("GET")
+                && (scope == ApiKey.Scope.ADMIN || segments.getLast().equals("{workspace_id}"));
+    }
+
+    /** Returns the decoded workspace ID of a matching path, or {@link AdmissionPool#NO_WORKSPACE}. */
+    String extractWorkspaceId(String[] path) {
+        int index = segments.indexOf("{workspace_id}");
+        return index < 0 ? AdmissionPool.NO_WORKSPACE : ApiRequest.decodeComponent(path[index], "workspace_id");
+    }
+
     boolean matchesPath(String[] path) {
         if (path.length != segments.size()) {
             return false;

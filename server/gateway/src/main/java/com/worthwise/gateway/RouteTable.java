@@ -19,6 +19,7 @@ import com.worthwise.runtime.settings.Settings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +28,6 @@ final class RouteTable {
     private static final String WORKSPACE = "/v1/workspaces/{workspace_id}";
     private static final String DOCUMENT = WORKSPACE + "/documents/{document_id}";
     private static final int MAX_ADMIN_REQUEST_COUNT = 256;
-    private static final long MAX_ADMIN_BODY_BYTES = 4 << 20;
 
     /** With fewer requests in flight, the machine is slow for another reason, and refusals would not help. */
     private static final int MIN_SHEDDING_REQUEST_COUNT = 64;
@@ -45,17 +45,18 @@ final class RouteTable {
         this.metrics = metrics;
         Settings settings = context.environment().getSettings();
         int maxWriteCount = settings.get(GatewaySettings.MAX_CONCURRENT_WRITES);
-        long maxBytes = settings.get(GatewaySettings.MAX_IN_FLIGHT_BYTES);
-        putPool = new AdmissionPool("put", maxWriteCount, maxBytes, metrics);
-        updatePool = new AdmissionPool("update", maxWriteCount, maxBytes / 4, metrics);
-        readPool = new AdmissionPool("read", settings.get(GatewaySettings.MAX_CONCURRENT_READS), maxBytes, metrics);
-        adminPool = new AdmissionPool("admin", MAX_ADMIN_REQUEST_COUNT, MAX_ADMIN_BODY_BYTES, metrics);
+        putPool = new AdmissionPool("put", maxWriteCount, metrics);
+        updatePool = new AdmissionPool("update", maxWriteCount, metrics);
+        readPool = new AdmissionPool("read", settings.get(GatewaySettings.MAX_CONCURRENT_READS), metrics);
+        adminPool = new AdmissionPool("admin", MAX_ADMIN_REQUEST_COUNT, metrics);
 
-        addWriteRoutes(new LogWriter(
-                context,
-                metrics,
-                settings.get(GatewaySettings.WRITE_LINGER),
-                settings.get(GatewaySettings.WRITE_TIMEOUT)));
+        addWriteRoutes(
+                context.environment().getWorkerExecutor(),
+                new LogWriter(
+                        context,
+                        metrics,
+                        settings.get(GatewaySettings.WRITE_LINGER),
+                        settings.get(GatewaySettings.WRITE_TIMEOUT)));
         SearchApi search = new SearchApi(
                 context,
                 embedder,
@@ -77,9 +78,10 @@ final class RouteTable {
     }
 
     /** Returns true if a request may be refused to relieve a network thread. Deletes and patches never are. */
-    boolean isSheddable(Route route) {
+    boolean isSheddable(Route route, String workspaceId) {
         return (route.pool().equals(putPool) || route.pool().equals(readPool))
-                && putPool.getRequestCount() + readPool.getRequestCount() >= MIN_SHEDDING_REQUEST_COUNT;
+                && putPool.getRequestCount() + readPool.getRequestCount() >= MIN_SHEDDING_REQUEST_COUNT
+                && !route.pool().isLightWorkspace(workspaceId);
     }
 
     List<String> listMethods(String[] path) {
@@ -98,7 +100,7 @@ final class RouteTable {
                 .<@Nullable Void>thenApply(_ -> null);
     }
 
-    private void addWriteRoutes(LogWriter writer) {
+    private void addWriteRoutes(Executor workerExecutor, LogWriter writer) {
         WriteApi api = new WriteApi(writer);
         Group puts = new Group(ApiKey.Scope.WRITE, putPool);
         Group updates = new Group(ApiKey.Scope.WRITE, updatePool);
@@ -121,7 +123,8 @@ final class RouteTable {
                 "source_version");
         updates.addRoute("put_workspace", "PUT", WORKSPACE, api::putWorkspace, ApiRequest.IF_MATCH);
         updates.addRoute("delete_workspace", "DELETE", WORKSPACE, api::deleteWorkspace);
-        puts.addRouteWithPermissions("batch", "POST", "/v1/batch", new BatchApi(writer, metrics)::writeBatch);
+        puts.addRouteWithPermissions(
+                "batch", "POST", "/v1/batch", new BatchApi(writer, metrics, workerExecutor)::writeBatch);
     }
 
     private void addReadRoutes(SearchApi search, ReadApi api, ListingApi listings) {

@@ -13,6 +13,7 @@ import com.worthwise.log.state.PartitionReader;
 import com.worthwise.log.state.PartitionState;
 import com.worthwise.log.state.TextRepair;
 import com.worthwise.log.write.LogClock;
+import com.worthwise.protocol.HeapSizes;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.message.CheckVersionsRequest;
 import com.worthwise.protocol.message.CheckVersionsResponse;
@@ -103,7 +104,15 @@ final class PartitionReads {
 
     CompletableFuture<GetDocumentResponse> getDocument(GetDocumentRequest request) {
         ByteString key = request.getDocumentKey();
-        return readLinearizably(key, reader -> PartitionQueries.getDocument(reader, key));
+        return readLinearizably(key, reader -> {
+            GetDocumentResponse response = PartitionQueries.getDocument(reader, key);
+            long requiredBytes = HeapSizes.estimateBytes(response.getDocument());
+            return request.getMaxBytes() == 0 || requiredBytes <= request.getMaxBytes()
+                    ? response
+                    : GetDocumentResponse.newBuilder()
+                            .setRequiredBytes(requiredBytes)
+                            .build();
+        });
     }
 
     CompletableFuture<ListDocumentsResponse> listDocuments(ListDocumentsRequest request) {

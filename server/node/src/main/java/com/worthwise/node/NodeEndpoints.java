@@ -4,7 +4,7 @@ import com.worthwise.runtime.ProcessEnvironment;
 import com.worthwise.runtime.http.HttpHandler;
 import com.worthwise.runtime.http.HttpRequest;
 import com.worthwise.runtime.http.HttpResponse;
-import io.netty.handler.codec.http.HttpHeaders;
+import com.worthwise.runtime.memory.FairPool;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -53,9 +53,15 @@ final class NodeEndpoints implements HttpHandler {
     }
 
     @Override
-    public @Nullable HttpResponse screenRequest(String method, String uri, HttpHeaders headers) {
+    public @Nullable HttpResponse screenRequest(HttpRequest head) {
         HttpHandler gateway = node.getGateway();
-        return gateway == null ? NO_GATEWAY : gateway.screenRequest(method, uri, headers);
+        return gateway == null ? NO_GATEWAY : gateway.screenRequest(head);
+    }
+
+    @Override
+    public FairPool getMemoryPool() {
+        HttpHandler gateway = node.getGateway();
+        return gateway == null ? HttpHandler.super.getMemoryPool() : gateway.getMemoryPool();
     }
 
     private HttpResponse scrapeMetrics() {

@@ -1,6 +1,7 @@
 package com.worthwise.store;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.protocol.message.DocumentFilter;
 import com.worthwise.protocol.message.Freshness;
 import com.worthwise.protocol.message.KeyRange;
 
@@ -25,6 +26,11 @@ public interface ReadOperation<S extends Store, R> {
     /** Called on any thread. */
     default ReadCost estimateCost(S store) {
         return ReadCost.LOOKUP;
+    }
+
+    /** Returns the filter that the read holds in memory until it has run. */
+    default DocumentFilter getFilter() {
+        return DocumentFilter.getDefaultInstance();
     }
 
     /** Reads on a worker thread. {@code freshness} was read just before the call. */

@@ -9,7 +9,8 @@ import java.util.concurrent.Executor;
  * Orders the reads that wait for a thread. Thread-safe.
  *
  * <p>A short queue is served in order. A long one is served newest first, and the oldest reads expire without running.
- * In order, an overloaded store would spend all its time on reads whose callers are about to time out.
+ * In order, an overloaded store would spend all its time on reads whose callers are about to time out. The reads of
+ * light workspaces precede those of a workspace that fills the queue.
  */
 final class ReadQueue {
     private static final long MAX_IN_ORDER_WAIT_MILLIS = 100;
@@ -21,7 +22,8 @@ final class ReadQueue {
 
     private final Clock clock;
     private final Executor executor;
-    private final Deque<QueuedRead> reads = new ArrayDeque<>();
+    private final Deque<QueuedRead> lightReads = new ArrayDeque<>();
+    private final Deque<QueuedRead> otherReads = new ArrayDeque<>();
     private long overloadedUntilMillis = Long.MIN_VALUE;
 
     private record QueuedRead(long enqueuedMillis, long maxWaitMillis, Runnable onRun, Runnable onExpiry) {}
@@ -32,10 +34,10 @@ final class ReadQueue {
     }
 
     /** Calls either {@code onRun}, within {@code maxWaitMillis}, or {@code onExpiry}. */
-    void addRead(long maxWaitMillis, Runnable onRun, Runnable onExpiry) {
+    void addRead(boolean lightWorkspace, long maxWaitMillis, Runnable onRun, Runnable onExpiry) {
         QueuedRead read = new QueuedRead(clock.getMonotonicMillis(), maxWaitMillis, onRun, onExpiry);
         synchronized (this) {
-            reads.addLast(read);
+            (lightWorkspace ? lightReads : otherReads).addLast(read);
         }
         executor.execute(() -> takeAction().run());
     }
@@ -43,6 +45,8 @@ final class ReadQueue {
     /** Removes exactly one read, because the executor holds one task for each. */
     private synchronized Runnable takeAction() {
         long nowMillis = clock.getMonotonicMillis();
+        boolean otherExpired = !otherReads.isEmpty() && isExpired(otherReads.getFirst(), nowMillis);
+        Deque<QueuedRead> reads = lightReads.isEmpty() || otherExpired ? otherReads : lightReads;
         QueuedRead oldest = reads.getFirst();
         boolean takeOldest =
                 nowMillis - oldest.enqueuedMillis() <= MAX_IN_ORDER_WAIT_MILLIS || isExpired(oldest, nowMillis);

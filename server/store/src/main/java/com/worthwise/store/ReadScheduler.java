@@ -1,12 +1,17 @@
 package com.worthwise.store;
 
+import com.google.protobuf.ByteString;
+import com.worthwise.protocol.HeapSizes;
 import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.ReadTarget;
 import com.worthwise.protocol.message.StoreReplicaStatus.State;
 import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.disk.DiskException;
+import com.worthwise.runtime.memory.FairPool;
+import com.worthwise.runtime.memory.HeapBudget;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import java.time.Duration;
@@ -16,23 +21,26 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Admits the reads of one store on a node, and bounds their number. Thread-safe. */
+/** Admits the reads of one store on a node, and bounds their number and their filters for each workspace. Thread-safe. */
 final class ReadScheduler implements ReadAdmission {
     /** A gateway can learn of a cut-over just before the replica does, so even a read without a wait gets this long. */
     private static final long MIN_EPOCH_WAIT_MILLIS = 50;
 
     private static final long MAX_WAIT_MILLIS = 30_000;
 
+    /** The number of reads bounds the memory of smaller filters. */
+    private static final long MIN_CHARGED_FILTER_BYTES = 4 << 10;
+
     private final StoreContext context;
     private final ReplicaRegistry registry;
     private final int maxReadCount;
     private final Map<ReadCost, ReadQueue> queuesByCost = new EnumMap<>(ReadCost.class);
-    private final AtomicInteger readCount = new AtomicInteger();
+    private final FairPool slots;
+    private final FairPool filterMemory;
 
     /** A peer that catches up requests many thousands of rows at once, which must leave cores for searches. */
     private final Executor peerReadExecutor;
@@ -43,6 +51,9 @@ final class ReadScheduler implements ReadAdmission {
         NodeEnvironment environment = context.environment();
         peerReadExecutor = environment.createWorkerPool(0.375);
         maxReadCount = environment.getSettings().get(StoreSettings.MAX_QUEUED_READS);
+        slots = new FairPool(maxReadCount);
+        // The vector store and the metadata store share the budget.
+        filterMemory = new FairPool(environment.getMemoryPlan().getBytes(HeapBudget.SEARCH_FILTERS) / 2);
         for (ReadCost cost : ReadCost.values()) {
             Executor executor = switch (cost) {
                 case LOOKUP -> environment.getWorkerExecutor();
@@ -56,6 +67,7 @@ final class ReadScheduler implements ReadAdmission {
     @Override
     public <S extends Store, R> CompletableFuture<R> submitRead(
             Class<S> storeClass, ReadTarget target, ReadOperation<S, R> operation) {
+        CompletableFuture<R> result = new CompletableFuture<>();
         try {
             StoreReplica replica = registry.getReplica(target.getReplicaId());
             requireNotRetired(replica);
@@ -64,11 +76,20 @@ final class ReadScheduler implements ReadAdmission {
                 throw replica.createMovedFailure(
                         "range=" + KeyRanges.formatRange(replica.getRange()) + " does not hold the keys");
             }
-            acquireSlot();
+            ByteString firstKey = operation.getFirstKey();
+            ByteString workspaceKey = firstKey.isEmpty() ? firstKey : Keys.getWorkspaceKey(firstKey);
+            acquireSlot(workspaceKey, result);
+            long filterBytes = HeapSizes.estimateBytes(operation.getFilter());
+            if (filterBytes >= MIN_CHARGED_FILTER_BYTES
+                    && !tryAcquire(filterMemory, workspaceKey, filterBytes, result)) {
+                throw createRefusal("the workspace holds its share of the store's memory for filters");
+            }
             replica.countRead();
-            return new AdmittedRead<>(replica, store, target, operation).start();
+            return new AdmittedRead<>(replica, store, target, operation, slots.isLightTenant(workspaceKey), result)
+                    .start();
         } catch (RpcException e) {
-            return CompletableFuture.failedFuture(e);
+            result.completeExceptionally(e);
+            return result;
         }
     }
 
@@ -79,8 +100,8 @@ final class ReadScheduler implements ReadAdmission {
         try {
             StoreReplica replica = registry.getReplica(replicaId);
             S store = getStore(replica, storeClass);
-            acquireSlot();
-            peerReadExecutor.execute(() -> runRead(replica, () -> read.apply(store), result));
+            acquireSlot(ByteString.EMPTY, result);
+            peerReadExecutor.execute(() -> completeWithRead(replica, () -> read.apply(store), result));
         } catch (RpcException e) {
             result.completeExceptionally(e);
         }
@@ -128,25 +149,30 @@ final class ReadScheduler implements ReadAdmission {
         return storeClass.cast(store);
     }
 
-    private void acquireSlot() {
-        if (readCount.incrementAndGet() > maxReadCount) {
-            readCount.decrementAndGet();
-            context.metrics().refusedReads.increment();
-            throw new RpcException(
-                    RpcStatus.OVERLOADED,
-                    "the store holds " + StoreSettings.MAX_QUEUED_READS.key() + "=" + maxReadCount + " reads");
+    private void acquireSlot(ByteString workspaceKey, CompletableFuture<?> result) {
+        if (!tryAcquire(slots, workspaceKey, 1, result)) {
+            throw createRefusal(
+                    "the workspace holds its share of " + StoreSettings.MAX_QUEUED_READS.key() + "=" + maxReadCount);
         }
     }
 
-    /** Runs a read that holds a slot, and releases the slot. */
-    private <R> void runRead(StoreReplica replica, Supplier<R> read, CompletableFuture<R> result) {
-        completeWithRead(replica, read, result);
-        readCount.decrementAndGet();
+    /** Holds {@code amount} until {@code result} completes. */
+    private static boolean tryAcquire(
+            FairPool pool, ByteString workspaceKey, long amount, CompletableFuture<?> result) {
+        FairPool.Lease lease = pool.openLease();
+        result.whenComplete((_, _) -> lease.close());
+        return lease.tryAssignTenant(workspaceKey) && lease.tryGrow(amount);
+    }
+
+    private RpcException createRefusal(String message) {
+        context.metrics().refusedReads.increment();
+        return new RpcException(RpcStatus.OVERLOADED, message);
     }
 
     /** A read that holds a slot, from its epoch check until it runs or is refused. */
     private final class AdmittedRead<S extends Store, R> implements WaitingReads.Read {
-        private final CompletableFuture<R> result = new CompletableFuture<>();
+        private final CompletableFuture<R> result;
+        private final boolean lightWorkspace;
         private final AtomicBoolean decided = new AtomicBoolean();
         private final StoreReplica replica;
         private final S store;
@@ -155,7 +181,15 @@ final class ReadScheduler implements ReadAdmission {
         private volatile EventLoop.@Nullable ScheduledTask timeoutTask;
         private volatile boolean timedOut;
 
-        AdmittedRead(StoreReplica replica, S store, ReadTarget target, ReadOperation<S, R> operation) {
+        AdmittedRead(
+                StoreReplica replica,
+                S store,
+                ReadTarget target,
+                ReadOperation<S, R> operation,
+                boolean lightWorkspace,
+                CompletableFuture<R> result) {
+            this.lightWorkspace = lightWorkspace;
+            this.result = result;
             this.replica = replica;
             this.store = store;
             this.target = target;
@@ -191,13 +225,13 @@ final class ReadScheduler implements ReadAdmission {
                     long maxQueueMillis = Integer.toUnsignedLong(target.getMaxQueueMillis());
                     ReadQueue queue = Objects.requireNonNull(queuesByCost.get(operation.estimateCost(store)));
                     queue.addRead(
+                            lightWorkspace,
                             maxQueueMillis == 0 ? Long.MAX_VALUE : maxQueueMillis,
-                            () -> runRead(replica, this::readRows, result),
+                            () -> completeWithRead(replica, this::readRows, result),
                             this::refuseExpiredRead);
                 }
             } catch (RpcException e) {
                 if (claimDecision()) {
-                    readCount.decrementAndGet();
                     result.completeExceptionally(e);
                 }
             }
@@ -238,10 +272,8 @@ final class ReadScheduler implements ReadAdmission {
         }
 
         private void refuseExpiredRead() {
-            readCount.decrementAndGet();
-            context.metrics().refusedReads.increment();
-            result.completeExceptionally(new RpcException(
-                    RpcStatus.OVERLOADED, "replicaId=" + replica.getReplicaId() + " had no free thread in time"));
+            result.completeExceptionally(
+                    createRefusal("replicaId=" + replica.getReplicaId() + " had no free thread in time"));
         }
 
         private R readRows() {

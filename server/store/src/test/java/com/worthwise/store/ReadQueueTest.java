@@ -57,6 +57,17 @@ final class ReadQueueTest implements Clock {
         assertThat(expiredCount).isZero();
     }
 
+    @Test
+    void readOfLightWorkspaceRunsFirst() {
+        runFor(3000, READ_MILLIS / 3);
+        List<String> outcomes = new ArrayList<>();
+        queue.addRead(true, MAX_WAIT_MILLIS, () -> outcomes.add("ran"), () -> outcomes.add("expired"));
+
+        runFor(2 * READ_MILLIS, 1);
+
+        assertThat(outcomes).containsExactly("ran");
+    }
+
     private void runFor(long durationMillis, long arrivalIntervalMillis) {
         for (long elapsedMillis = 1; elapsedMillis <= durationMillis; elapsedMillis++) {
             nowMillis++;
@@ -75,6 +86,6 @@ final class ReadQueueTest implements Clock {
             waitsMillis.add(nowMillis - addedMillis);
             busyUntilMillis = nowMillis + READ_MILLIS;
         };
-        queue.addRead(MAX_WAIT_MILLIS, read, () -> expiredCount++);
+        queue.addRead(false, MAX_WAIT_MILLIS, read, () -> expiredCount++);
     }
 }

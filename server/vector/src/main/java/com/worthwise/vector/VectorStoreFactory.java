@@ -8,6 +8,7 @@ import com.worthwise.index.VectorCodec;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.StoreMethods;
+import com.worthwise.protocol.message.DocumentFilter;
 import com.worthwise.protocol.message.Freshness;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.Role;
@@ -204,6 +205,11 @@ public final class VectorStoreFactory implements StoreFactory {
         @Override
         public ByteString getFirstKey() {
             return request.getWorkspaceKey();
+        }
+
+        @Override
+        public DocumentFilter getFilter() {
+            return request.getFilter();
         }
 
         @Override

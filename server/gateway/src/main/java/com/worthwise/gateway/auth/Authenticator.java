@@ -73,7 +73,10 @@ public final class Authenticator {
             if (!key.getRevoked()) {
                 replacement.put(
                         ByteString.copyFrom(key.getKeyHash().toByteArray()),
-                        new Permissions(Set.copyOf(key.getScopesList()), Set.copyOf(key.getWorkspaceIdsList())));
+                        new Permissions(
+                                key.getKeyId(),
+                                Set.copyOf(key.getScopesList()),
+                                Set.copyOf(key.getWorkspaceIdsList())));
             }
         }
         permissionsByHash = replacement;

@@ -11,8 +11,8 @@ import java.util.Set;
  *
  * @param workspaceIds empty for all workspaces
  */
-public record Permissions(Set<ApiKey.Scope> scopes, Set<String> workspaceIds) {
-    static final Permissions ADMINISTRATOR = new Permissions(Set.of(ApiKey.Scope.ADMIN), Set.of());
+public record Permissions(String keyId, Set<ApiKey.Scope> scopes, Set<String> workspaceIds) {
+    static final Permissions ADMINISTRATOR = new Permissions("administrator", Set.of(ApiKey.Scope.ADMIN), Set.of());
 
     public void requireScope(ApiKey.Scope scope) {
         if (!scopes.contains(scope) && !scopes.contains(ApiKey.Scope.ADMIN)) {

@@ -1,10 +1,12 @@
 package com.worthwise.gateway.document;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonToken;
 import com.google.protobuf.ByteString;
 import com.worthwise.gateway.auth.Permissions;
 import com.worthwise.gateway.http.ApiException;
 import com.worthwise.gateway.http.ApiRequest;
+import com.worthwise.gateway.http.ErrorCode;
 import com.worthwise.gateway.http.JsonInput;
 import com.worthwise.gateway.http.JsonOutput;
 import com.worthwise.gateway.metrics.GatewayMetrics;
@@ -13,38 +15,72 @@ import com.worthwise.protocol.message.WriteOperation;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.http.HttpResponse;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
-/** {@code POST /v1/batch}. The whole body is parsed first, so a request that fails as a whole has written nothing. */
+/**
+ * {@code POST /v1/batch}. The syntax of the whole body is checked first, so a request that fails as a whole has written
+ * nothing. Parsed operations can take 25 times their JSON, so a large batch is parsed and written in slices.
+ */
 public final class BatchApi {
     private static final int MAX_OPERATION_COUNT = 10_000;
+    /** A batch up to this size is an edit and not an import. */
+    private static final int MAX_INTERACTIVE_OPERATION_COUNT = 16;
+
+    private static final long MAX_SLICE_HEAP_BYTES = 8 << 20;
+    /** The outcome of an operation, and its part of the response. */
+    private static final long RESULT_BYTES = 512;
 
     private final LogWriter writer;
     private final GatewayMetrics metrics;
+    private final Executor workerExecutor;
 
-    public BatchApi(LogWriter writer, GatewayMetrics metrics) {
+    /** An operation that is still a range of the body. */
+    private record UnparsedElement(int index, int startByte, int endByte) {}
+
+    /** The operations of one slice on one document, and their indexes in the request. */
+    private record Group(List<WriteOperation> operations, List<Integer> indexes) {}
+
+    public BatchApi(LogWriter writer, GatewayMetrics metrics, Executor workerExecutor) {
         this.writer = writer;
         this.metrics = metrics;
+        this.workerExecutor = workerExecutor;
     }
 
     public CompletableFuture<HttpResponse> writeBatch(ApiRequest request, Permissions permissions) {
-        Batch batch = new Batch(permissions);
+        Batch batch = new Batch(request.getBody(), permissions);
         request.parseBody(batch::readField);
         if (!batch.hasOperationsField) {
             throw ApiException.ofInvalidRequest("operations is required");
         }
-        return Futures.collectResults(writer.writeGroups(batch.operationsByKey.values()))
-                .thenApply(groupOutcomes -> JsonOutput.createResponse(
+        batch.findLargestWorkspace().ifPresent(request.getAdmission()::assignWorkspace);
+        request.getAdmission().reserveBytes(RESULT_BYTES * batch.outcomes.size());
+        if (batch.outcomes.size() <= MAX_INTERACTIVE_OPERATION_COUNT
+                && !request.getAdmission().isBulkRequest()) {
+            batch.groupsByKey
+                    .values()
+                    .forEach(group -> group.operations()
+                            .replaceAll(operation ->
+                                    operation.toBuilder().setBulk(false).build()));
+        }
+        return batch.writeSlices()
+                .thenApply(_ -> JsonOutput.createResponse(
                         200,
                         json -> JsonOutput.writeObjectsField(
-                                json, "results", batch.orderOutcomes(groupOutcomes), this::writeOutcome)));
+                                json, "results", batch.listOutcomes(), this::writeOutcome)));
     }
 
     private void writeOutcome(JsonGenerator json, WriteOutcome outcome) throws IOException {
@@ -64,15 +100,21 @@ public final class BatchApi {
         }
     }
 
-    /** The operations of one request, grouped by document. Both maps have the same key order. */
-    private static final class Batch {
+    /** One request. Each step runs after the previous one has completed, so no lock is needed. */
+    private final class Batch {
+        private final byte[] body;
         private final Permissions permissions;
-        private final Map<ByteString, List<WriteOperation>> operationsByKey = new LinkedHashMap<>();
-        private final Map<ByteString, List<Integer>> indexesByKey = new LinkedHashMap<>();
-        private final Map<Integer, WriteOutcome> outcomesByIndex = new TreeMap<>();
-        private boolean hasOperationsField;
+        private final List<@Nullable WriteOutcome> outcomes = new ArrayList<>();
+        private final Map<ByteString, Group> groupsByKey = new LinkedHashMap<>();
+        private final Queue<UnparsedElement> unparsedElements = new ArrayDeque<>();
+        /** Documents with an operation that may still apply, which a later one must not overtake. */
+        private final Set<ByteString> unsettledKeys = new HashSet<>();
 
-        Batch(Permissions permissions) {
+        private boolean hasOperationsField;
+        private long sliceHeapBytes;
+
+        Batch(byte[] body, Permissions permissions) {
+            this.body = body;
             this.permissions = permissions;
         }
 
@@ -87,77 +129,96 @@ public final class BatchApi {
                 if (index == MAX_OPERATION_COUNT) {
                     throw ApiException.ofExceededLimit(name, MAX_OPERATION_COUNT, "elements");
                 }
+                outcomes.add(null);
+                if (input.getHeapBytes() >= MAX_SLICE_HEAP_BYTES && input.getToken() == JsonToken.START_OBJECT) {
+                    int startByte = input.getByteOffset();
+                    input.skipToDepth(listDepth);
+                    unparsedElements.add(new UnparsedElement(index, startByte, input.getByteOffset() + 1));
+                    continue;
+                }
                 try {
-                    Element element = new Element();
+                    BatchElement element = new BatchElement();
                     input.readObject("an operation", element::readField);
-                    WriteOperation operation = element.buildOperation(permissions);
-                    operationsByKey
-                            .computeIfAbsent(operation.getKey(), _ -> new ArrayList<>(1))
-                            .add(operation);
-                    indexesByKey
-                            .computeIfAbsent(operation.getKey(), _ -> new ArrayList<>(1))
-                            .add(index);
+                    addOperation(index, element);
                 } catch (ApiException e) {
-                    outcomesByIndex.put(index, new WriteOutcome.Failed(e));
+                    if (e.getCode() == ErrorCode.OVERLOADED) {
+                        throw e;
+                    }
+                    outcomes.set(index, new WriteOutcome.Failed(e));
                     input.skipToDepth(listDepth);
                 }
             }
         }
 
-        /** Returns all outcomes in request order, given those of the groups in {@link #operationsByKey}. */
-        List<WriteOutcome> orderOutcomes(List<List<WriteOutcome>> groupOutcomes) {
-            Iterator<List<WriteOutcome>> groups = groupOutcomes.iterator();
-            for (List<Integer> indexes : indexesByKey.values()) {
-                Iterator<WriteOutcome> outcomes = groups.next().iterator();
-                indexes.forEach(index -> outcomesByIndex.put(index, outcomes.next()));
-            }
-            return List.copyOf(outcomesByIndex.values());
+        /** Returns the workspace with the most bytes in the current slice. */
+        Optional<String> findLargestWorkspace() {
+            Map<ByteString, Long> sizesByKey = new LinkedHashMap<>();
+            groupsByKey.forEach((key, group) -> group.operations()
+                    .forEach(operation -> sizesByKey.merge(
+                            Keys.getWorkspaceKey(key), (long) operation.getSerializedSize(), Long::sum)));
+            return sizesByKey.entrySet().stream()
+                    .max(Map.Entry.comparingByValue())
+                    .map(entry -> Keys.getWorkspaceId(entry.getKey()));
         }
-    }
 
-    /** The fields of one element of {@code operations}, which can come in any order. */
-    private static final class Element {
-        private final OperationFields fields = new OperationFields(true);
-        private final RecordJson record = new RecordJson();
-        private @Nullable String restoreFieldName;
-        private @Nullable String kind;
-        private @Nullable String workspaceId;
-        private @Nullable String documentId;
+        CompletableFuture<@Nullable Void> writeSlices() {
+            List<Group> groups = List.copyOf(groupsByKey.values());
+            groupsByKey.clear();
+            return Futures.collectResults(writer.writeGroups(
+                            groups.stream().map(Group::operations).toList()))
+                    .thenAccept(results -> recordOutcomes(groups, results))
+                    .thenCompose(_ -> unparsedElements.isEmpty()
+                            ? CompletableFuture.completedFuture(null)
+                            : CompletableFuture.runAsync(this::parseSlice, workerExecutor)
+                                    .thenCompose(_ -> writeSlices()));
+        }
 
-        void readField(JsonInput input, String name) throws IOException {
-            switch (name) {
-                case "op" -> kind = input.readString(name);
-                case "workspace_id" -> workspaceId = input.readIdentifier(name);
-                case "document_id" -> documentId = input.readIdentifier(name);
-                case "if_version" -> fields.setIfVersion(input.readInteger(name, 1, JsonInput.MAX_VERSION));
-                case WriteApi.IF_DELETED_VERSION ->
-                    fields.setIfDeletedVersion(input.readInteger(name, 0, JsonInput.MAX_VERSION));
-                case "deleted", "overwrite", "field_sources" -> {
-                    restoreFieldName = name;
-                    record.readField(input, name);
+        List<WriteOutcome> listOutcomes() {
+            return outcomes.stream().map(Objects::requireNonNull).toList();
+        }
+
+        /** The slice takes the memory that was reserved for the first one. */
+        private void parseSlice() {
+            sliceHeapBytes = 0;
+            while (sliceHeapBytes < MAX_SLICE_HEAP_BYTES && !unparsedElements.isEmpty()) {
+                UnparsedElement unparsed = unparsedElements.remove();
+                try {
+                    BatchElement element = new BatchElement();
+                    JsonInput.parseBody(
+                            Arrays.copyOfRange(body, unparsed.startByte(), unparsed.endByte()),
+                            byteCount -> sliceHeapBytes += byteCount,
+                            element::readField);
+                    addOperation(unparsed.index(), element);
+                } catch (ApiException e) {
+                    outcomes.set(unparsed.index(), new WriteOutcome.Failed(e));
                 }
-                default -> fields.readField(input, name);
             }
         }
 
-        WriteOperation buildOperation(Permissions permissions) {
-            String operationKind = JsonInput.requireField(kind, "op");
-            String workspace = JsonInput.requireField(workspaceId, "workspace_id");
-            permissions.requireWorkspace(workspace);
-            ByteString key = Keys.createDocumentKey(
-                    Keys.createWorkspaceKey(workspace), JsonInput.requireField(documentId, "document_id"));
-            if (restoreFieldName != null && !operationKind.equals("restore")) {
-                throw JsonInput.createUnknownFieldError(restoreFieldName);
+        private void addOperation(int index, BatchElement element) {
+            WriteOperation operation = element.buildOperation(permissions);
+            if (unsettledKeys.contains(operation.getKey())) {
+                throw new ApiException(
+                        ErrorCode.UNAVAILABLE, "an earlier operation on the document has an unknown outcome");
             }
-            return switch (operationKind) {
-                case "put" -> fields.buildPut(key);
-                case "patch" -> fields.buildPatch(key);
-                case "delete" -> fields.buildDelete(key);
-                case "restore" -> fields.buildRestore(key, record);
-                default ->
-                    throw ApiException.ofInvalidRequest("op must be put, patch, delete or restore, but is "
-                            + ApiException.quoteInput(operationKind));
-            };
+            Group group = groupsByKey.computeIfAbsent(
+                    operation.getKey(), _ -> new Group(new ArrayList<>(1), new ArrayList<>(1)));
+            group.operations().add(operation);
+            group.indexes().add(index);
+        }
+
+        private void recordOutcomes(List<Group> groups, List<List<WriteOutcome>> results) {
+            for (int groupIndex = 0; groupIndex < groups.size(); groupIndex++) {
+                Group group = groups.get(groupIndex);
+                Iterator<Integer> indexes = group.indexes().iterator();
+                for (WriteOutcome outcome : results.get(groupIndex)) {
+                    outcomes.set(indexes.next(), outcome);
+                    if (outcome instanceof WriteOutcome.Failed failed
+                            && failed.error().getCode() == ErrorCode.OUTCOME_UNKNOWN) {
+                        unsettledKeys.add(group.operations().getFirst().getKey());
+                    }
+                }
+            }
         }
     }
 }

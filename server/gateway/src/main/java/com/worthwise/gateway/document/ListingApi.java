@@ -5,11 +5,11 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.gateway.auth.Permissions;
+import com.worthwise.gateway.http.Admission;
 import com.worthwise.gateway.http.ApiException;
 import com.worthwise.gateway.http.ApiRequest;
 import com.worthwise.gateway.http.JsonOutput;
 import com.worthwise.gateway.partition.PartitionReader;
-import com.worthwise.protocol.DocumentText;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.LogMethods;
 import com.worthwise.protocol.message.ListDocumentsRequest;
@@ -36,6 +36,11 @@ public final class ListingApi {
     /** Bounds the work for one response, if most rows are tombstones or most partitions are empty. */
     private static final int MAX_READS_PER_RESPONSE = 64;
 
+    /** A key with two IDs of the maximum length, and one of them as JSON. */
+    private static final long MAX_ENTRY_BYTES = 1024;
+    /** The log returns 1 MiB of records and one more, of any size. */
+    private static final long MAX_RECORDS_BYTES = 7 << 20;
+
     private static final ByteString WORKSPACE_CURSOR_PREFIX = ByteString.copyFromUtf8("ws:");
 
     private final PartitionReader reader;
@@ -53,8 +58,8 @@ public final class ListingApi {
             throw createCursorError();
         }
         return permissions.workspaceIds().isEmpty()
-                ? scanWorkspaces(startKey, parseLimit(request), new ArrayList<>(), MAX_READS_PER_RESPONSE)
-                : readWorkspaces(permissions.workspaceIds(), startKey, parseLimit(request));
+                ? scanWorkspaces(startKey, reserveEntries(request), new ArrayList<>(), MAX_READS_PER_RESPONSE)
+                : readWorkspaces(permissions.workspaceIds(), startKey, reserveEntries(request));
     }
 
     public CompletableFuture<HttpResponse> listDocuments(ApiRequest request) {
@@ -62,24 +67,23 @@ public final class ListingApi {
     }
 
     public CompletableFuture<HttpResponse> listRecords(ApiRequest request) {
+        Admission admission = request.getAdmission();
+        admission.reserveBytes(MAX_RECORDS_BYTES);
         return readListing(LogMethods.LIST_RECORDS, parseDocumentListing(request))
-                .thenCompose(response -> {
-                    ReadApi.requireLive(response.getWorkspace());
-                    if (response.getLostDocumentKeysCount() > 0) {
-                        throw ReadApi.createDamagedException(response.getLostDocumentKeys(0));
-                    }
-                    request.reserveResponseBytes(response.getSerializedSize()
-                            + response.getRecordsList().stream()
-                                    .mapToLong(record -> DocumentText.getMaxTextBytes(record.getDocument()))
-                                    .sum());
-                    return CompletableFuture.supplyAsync(
-                            () -> createResponse(
+                .thenApplyAsync(
+                        response -> {
+                            ReadApi.requireLive(response.getWorkspace());
+                            if (response.getLostDocumentKeysCount() > 0) {
+                                throw ReadApi.createDamagedException(response.getLostDocumentKeys(0));
+                            }
+                            return createResponse(
+                                    admission,
                                     "records",
                                     response.getRecordsList(),
                                     RecordJson::writeRecord,
-                                    response.hasNextAfterKey() ? response.getNextAfterKey() : null),
-                            workerExecutor);
-                });
+                                    response.hasNextAfterKey() ? response.getNextAfterKey() : null);
+                        },
+                        workerExecutor);
     }
 
     /** Reads one partition after another, up to the first workspace beyond {@code limit}, whose key is the cursor. */
@@ -140,6 +144,7 @@ public final class ListingApi {
                 return scanDocuments(next, entries, remainingReadCount - 1);
             }
             return CompletableFuture.completedFuture(createResponse(
+                    null,
                     "documents",
                     entries,
                     ListingApi::writeDocument,
@@ -163,14 +168,17 @@ public final class ListingApi {
         ByteString workspaceKey = request.createWorkspaceKey();
         return ListDocumentsRequest.newBuilder()
                 .setWorkspaceKey(workspaceKey)
-                .setLimit(parseLimit(request))
+                .setLimit(reserveEntries(request))
                 .setAfterKey(parseCursor(request, workspaceKey))
                 .build();
     }
 
-    private static int parseLimit(ApiRequest request) {
+    /** Returns the {@code limit} of {@code request}, after reserving the memory for as many entries. */
+    private static int reserveEntries(ApiRequest request) {
         Long limit = request.findIntegerParameter("limit", 1, MAX_LIMIT);
-        return limit == null ? DEFAULT_LIMIT : limit.intValue();
+        int entryCount = limit == null ? DEFAULT_LIMIT : limit.intValue();
+        request.getAdmission().reserveBytes(MAX_ENTRY_BYTES * entryCount);
+        return entryCount;
     }
 
     /** Returns the decoded cursor, which must start with {@code prefix}, or {@code prefix} without a cursor. */
@@ -197,6 +205,7 @@ public final class ListingApi {
     private static HttpResponse createWorkspacesResponse(
             List<ListWorkspacesResponse.Entry> entries, ByteString nextKey) {
         return createResponse(
+                null,
                 "workspaces",
                 entries,
                 ListingApi::writeWorkspace,
@@ -204,15 +213,19 @@ public final class ListingApi {
     }
 
     private static <T> HttpResponse createResponse(
-            String fieldName, List<T> entries, JsonOutput.ElementWriter<T> writer, @Nullable ByteString cursor) {
-        return JsonOutput.createResponse(200, json -> {
+            @Nullable Admission admission,
+            String fieldName,
+            List<T> entries,
+            JsonOutput.ElementWriter<T> writer,
+            @Nullable ByteString cursor) {
+        return HttpResponse.ofJson(200, JsonOutput.encodeObject(admission, json -> {
             JsonOutput.writeObjectsField(json, fieldName, entries, writer);
             json.writeStringField(
                     "next_cursor",
                     cursor == null
                             ? null
                             : Base64.getUrlEncoder().withoutPadding().encodeToString(cursor.toByteArray()));
-        });
+        }));
     }
 
     private static void writeWorkspace(JsonGenerator json, ListWorkspacesResponse.Entry entry) throws IOException {

@@ -33,7 +33,8 @@ final class OperationFields {
     private static final StringList DEFAULT_READERS =
             StringList.newBuilder().addValues("*").build();
 
-    private final boolean bulk;
+    private final boolean batchElement;
+    private boolean bulk;
     private byte @Nullable [] text;
     private @Nullable ByteString title;
     private @Nullable StringList readers;
@@ -42,8 +43,12 @@ final class OperationFields {
     private @Nullable Long ifVersion;
     private @Nullable Long ifDeletedVersion;
 
-    /** {@code bulk} is true for an element of a batch. */
-    OperationFields(boolean bulk) {
+    OperationFields(boolean batchElement) {
+        this.batchElement = batchElement;
+        bulk = batchElement;
+    }
+
+    void setBulk(boolean bulk) {
         this.bulk = bulk;
     }
 
@@ -53,7 +58,7 @@ final class OperationFields {
             case "title" -> title = UnsafeByteOperations.unsafeWrap(input.readUtf8(name, MAX_TITLE_BYTES));
             case "readers" ->
                 readers = StringList.newBuilder()
-                        .addAllValues(input.readStrings(name, MAX_READER_COUNT))
+                        .addAllValues(input.readPrincipals(name, MAX_READER_COUNT))
                         .build();
             case "attributes" -> attributes = AttributeJson.readAttributes(input);
             case "source_version" -> sourceVersion = input.readInteger(name, 0, JsonInput.MAX_VERSION);
@@ -79,7 +84,7 @@ final class OperationFields {
                 createHeader().setChunkList(Chunker.splitText(utf8).toBytes());
         PutDocument.Builder put = PutDocument.newBuilder().setHeader(header);
         // Only the leader can make a delta. A batch is usually an import, which has no base pages.
-        if (bulk || ChunkList.countChunks(header.getChunkList()) < TextDeltas.MIN_CHUNK_COUNT) {
+        if (batchElement || ChunkList.countChunks(header.getChunkList()) < TextDeltas.MIN_CHUNK_COUNT) {
             put.setPageText(PageText.compressText(utf8));
         } else {
             put.setPlainText(UnsafeByteOperations.unsafeWrap(utf8));

@@ -42,6 +42,7 @@ final class PartitionWriteQueue {
     private static final int MAX_REQUEST_OPERATION_COUNT = 1024;
     private static final int MAX_IN_FLIGHT_REQUEST_COUNT = 16;
     private static final int MAX_IN_FLIGHT_BULK_REQUEST_COUNT = 8;
+    private static final int MAX_IN_FLIGHT_BULK_BYTES = MAX_IN_FLIGHT_BULK_REQUEST_COUNT * MAX_REQUEST_BYTES;
     private static final Duration DEFERRAL = Duration.ofMillis(100);
     /** A put with less time left is refused instead of deferred. */
     private static final long MIN_DEFERRED_REMAINING_MILLIS = 1000;
@@ -68,9 +69,11 @@ final class PartitionWriteQueue {
     /** The highest version that the partition has returned. */
     private final AtomicLong committedVersion = new AtomicLong();
 
+    private volatile long lastResponseMillis = Long.MIN_VALUE;
     private long queuedBytes;
     private int inFlightRequestCount;
     private int inFlightBulkRequestCount;
+    private long inFlightBulkBytes;
     private boolean holding;
     private @Nullable CompletableFuture<?> leaderProbe;
 
@@ -132,12 +135,18 @@ final class PartitionWriteQueue {
 
     private void flushQueue() {
         for (PendingWrite write = pollExpiredWrite(); write != null; write = pollExpiredWrite()) {
-            write.completeWithFailure(new RpcException(
-                    RpcStatus.UNAVAILABLE, "log partition " + route.getPartitionId() + " has no responsive leader"));
+            write.completeWithFailure(createExpiryFailure(write));
         }
         for (List<PendingWrite> writes = takeWrites(); !writes.isEmpty(); writes = takeWrites()) {
             sendWrites(writes);
         }
+    }
+
+    private RpcException createExpiryFailure(PendingWrite write) {
+        String partition = "log partition " + route.getPartitionId();
+        return write.isBulk() && lastResponseMillis > getNowMillis() - timeout.toMillis() / 2
+                ? new RpcException(RpcStatus.OVERLOADED, partition + " has more writes than it can take in time")
+                : new RpcException(RpcStatus.UNAVAILABLE, partition + " has no responsive leader");
     }
 
     private synchronized @Nullable PendingWrite pollExpiredWrite() {
@@ -155,18 +164,17 @@ final class PartitionWriteQueue {
         return write;
     }
 
-    /** Returns the writes of the next request, the single ones first. */
+    /** Returns the writes of the next request, which are all single or all bulk, because the leader refuses a request as a whole. */
     private synchronized List<PendingWrite> takeWrites() {
-        if (findNextQueue() == null || holding || inFlightRequestCount >= MAX_IN_FLIGHT_REQUEST_COUNT) {
+        Deque<PendingWrite> queue = findNextQueue();
+        if (queue == null || holding || inFlightRequestCount >= MAX_IN_FLIGHT_REQUEST_COUNT) {
             return List.of();
         }
         inFlightRequestCount++;
         List<PendingWrite> writes = new ArrayList<>();
         int sizeBytes = 0;
         int operationCount = 0;
-        for (Deque<PendingWrite> queue = findNextQueue();
-                queue != null && sizeBytes < MAX_REQUEST_BYTES && operationCount < MAX_REQUEST_OPERATION_COUNT;
-                queue = findNextQueue()) {
+        while (!queue.isEmpty() && sizeBytes < MAX_REQUEST_BYTES && operationCount < MAX_REQUEST_OPERATION_COUNT) {
             PendingWrite write = removeWrite(queue);
             writes.add(write);
             sizeBytes += write.getSizeBytes();
@@ -174,6 +182,7 @@ final class PartitionWriteQueue {
         }
         if (writes.getLast().isBulk()) {
             inFlightBulkRequestCount++;
+            inFlightBulkBytes += sizeBytes;
         }
         return writes;
     }
@@ -182,7 +191,11 @@ final class PartitionWriteQueue {
         if (!singleWrites.isEmpty()) {
             return singleWrites;
         }
-        return bulkWrites.isEmpty() || inFlightBulkRequestCount >= MAX_IN_FLIGHT_BULK_REQUEST_COUNT ? null : bulkWrites;
+        return bulkWrites.isEmpty()
+                        || inFlightBulkRequestCount >= MAX_IN_FLIGHT_BULK_REQUEST_COUNT
+                        || inFlightBulkBytes >= MAX_IN_FLIGHT_BULK_BYTES
+                ? null
+                : bulkWrites;
     }
 
     private void sendWrites(List<PendingWrite> writes) {
@@ -199,20 +212,43 @@ final class PartitionWriteQueue {
             stallCheck.cancel();
             synchronized (this) {
                 inFlightRequestCount--;
-                inFlightBulkRequestCount -= writes.getLast().isBulk() ? 1 : 0;
+                if (writes.getLast().isBulk()) {
+                    inFlightBulkRequestCount--;
+                    inFlightBulkBytes -= writes.stream()
+                            .mapToLong(PendingWrite::getSizeBytes)
+                            .sum();
+                }
                 holding &= failure != null;
             }
             int singleCount = countSingleWrites(writes);
             if (failure == null) {
                 throttle.recordAnsweredWrites(singleCount, writes.getFirst().getEnqueuedMillis());
+                lastResponseMillis = getNowMillis();
                 handleResponse(writes, response);
             } else {
                 throttle.recordFailedWrites(singleCount);
                 context.router().learnFromFailure(failure);
-                writes.forEach(write -> onFailure.accept(write, RpcException.fromFailure(failure)));
+                handleFailure(writes, RpcException.fromFailure(failure));
             }
             requestFlush();
         });
+    }
+
+    /** Bulk writes wait for a full log, so that the gateway's admission, which knows the heaviest workspace, refuses. */
+    private void handleFailure(List<PendingWrite> writes, RpcException failure) {
+        List<PendingWrite> deferred = new ArrayList<>();
+        for (PendingWrite write : writes) {
+            if (failure.getStatus() == RpcStatus.OVERLOADED
+                    && write.isBulk()
+                    && !write.isExpired(getNowMillis() + MIN_DEFERRED_REMAINING_MILLIS)) {
+                deferred.add(write);
+            } else {
+                onFailure.accept(write, failure);
+            }
+        }
+        if (!deferred.isEmpty()) {
+            timer.schedule(DEFERRAL, () -> resumeWrites(deferred));
+        }
     }
 
     private void handleResponse(List<PendingWrite> writes, WriteResponse response) {

@@ -3,6 +3,7 @@ package com.worthwise.gateway.document;
 import com.google.protobuf.ByteString;
 import com.worthwise.gateway.http.ApiException;
 import com.worthwise.gateway.http.ErrorCode;
+import com.worthwise.protocol.HeapSizes;
 import com.worthwise.protocol.PageText;
 import com.worthwise.protocol.message.WriteOperation;
 import com.worthwise.protocol.message.WriteResult;
@@ -33,7 +34,7 @@ final class PendingWrite {
         this.deadlineMillis = deadlineMillis;
         int totalBytes = 0;
         for (WriteOperation operation : operations) {
-            totalBytes += operation.getSerializedSize();
+            totalBytes += (int) HeapSizes.estimateBytes(operation);
         }
         sizeBytes = totalBytes;
     }

@@ -2,6 +2,7 @@ package com.worthwise.gateway.document;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.protobuf.ByteString;
+import com.worthwise.gateway.http.Admission;
 import com.worthwise.gateway.http.ApiException;
 import com.worthwise.gateway.http.ApiRequest;
 import com.worthwise.gateway.http.AttributeJson;
@@ -26,6 +27,7 @@ import java.util.concurrent.Executor;
 
 /** The linearizable reads of documents and workspaces. */
 public final class ReadApi {
+    private static final int TYPICAL_DOCUMENT_BYTES = 32 << 10;
     private static final int MAX_INLINE_RESPONSE_BYTES = 128 << 10;
 
     private final PartitionReader reader;
@@ -42,32 +44,25 @@ public final class ReadApi {
         request.requireEmptyBody();
         ByteString key = request.createDocumentKey();
         String documentId = request.getPathParameter("document_id");
-        return reader.readFromLeader(
-                        key,
-                        LogMethods.GET_DOCUMENT,
-                        PartitionReader.DEFAULT_TIMEOUT_MILLIS,
-                        route -> GetDocumentRequest.newBuilder()
-                                .setPartitionId(route.getPartitionId())
-                                .setDocumentKey(key)
-                                .build())
-                .thenCompose(response -> {
-                    requireNotDeleted(response.getWorkspace());
-                    if (response.getLost()) {
-                        throw createDamagedException(key);
-                    }
-                    if (!response.hasDocument()) {
-                        throw new ApiException(
-                                ErrorCode.NOT_FOUND,
-                                "document " + ApiException.quoteInput(documentId) + " does not exist");
-                    }
-                    Change document = response.getDocument();
-                    long responseBytes = estimateResponseBytes(document);
-                    request.reserveResponseBytes(responseBytes);
-                    return CompletableFuture.supplyAsync(
-                            () -> JsonOutput.createVersionedResponse(
-                                    document.getVersion(), json -> writeDocument(json, documentId, response)),
-                            responseBytes > MAX_INLINE_RESPONSE_BYTES ? workerExecutor : Runnable::run);
-                });
+        Admission admission = request.getAdmission();
+        return readDocument(key, admission, TYPICAL_DOCUMENT_BYTES).thenCompose(response -> {
+            requireNotDeleted(response.getWorkspace());
+            if (response.getLost()) {
+                throw createDamagedException(key);
+            }
+            if (!response.hasDocument()) {
+                throw new ApiException(
+                        ErrorCode.NOT_FOUND, "document " + ApiException.quoteInput(documentId) + " does not exist");
+            }
+            Change document = response.getDocument();
+            long responseBytes = estimateResponseBytes(document);
+            admission.reserveBytes(DocumentText.getMaxTextBytes(document));
+            return CompletableFuture.supplyAsync(
+                    () -> JsonOutput.createVersionedResponse(
+                            document.getVersion(),
+                            JsonOutput.encodeObject(admission, json -> writeDocument(json, documentId, response))),
+                    responseBytes > MAX_INLINE_RESPONSE_BYTES ? workerExecutor : Runnable::run);
+        });
     }
 
     public CompletableFuture<HttpResponse> getWorkspace(ApiRequest request) {
@@ -85,6 +80,23 @@ public final class ReadApi {
                                 freshness.writeField(json);
                             }));
                 });
+    }
+
+    /** Reserves the memory before the document arrives, and asks again if the document is larger. */
+    private CompletableFuture<GetDocumentResponse> readDocument(ByteString key, Admission admission, long maxBytes) {
+        admission.reserveBytes(maxBytes);
+        return reader.readFromLeader(
+                        key,
+                        LogMethods.GET_DOCUMENT,
+                        PartitionReader.DEFAULT_TIMEOUT_MILLIS,
+                        route -> GetDocumentRequest.newBuilder()
+                                .setPartitionId(route.getPartitionId())
+                                .setDocumentKey(key)
+                                .setMaxBytes(maxBytes)
+                                .build())
+                .thenCompose(response -> response.getRequiredBytes() == 0
+                        ? CompletableFuture.completedFuture(response)
+                        : readDocument(key, admission, response.getRequiredBytes() * 5 / 4));
     }
 
     /** The response holds the text twice: whole and in chunks. */

@@ -24,7 +24,9 @@ public final class WriteApi {
 
     public CompletableFuture<HttpResponse> putDocument(ApiRequest request) {
         ByteString key = request.createDocumentKey();
-        writer.requirePutCapacity(key);
+        if (!request.getAdmission().isLightWorkspace()) {
+            writer.requirePutCapacity(key);
+        }
         WriteOperation operation = parseFields(request).buildPut(key);
         int chunkCount = ChunkList.countChunks(operation.getPut().getHeader().getChunkList());
         return writer.writeOperation(operation)
@@ -76,6 +78,7 @@ public final class WriteApi {
     private static OperationFields parseFields(ApiRequest request) {
         OperationFields fields = parseConditions(request);
         request.parseBody(fields::readField);
+        fields.setBulk(request.getAdmission().isBulkRequest());
         return fields;
     }
 

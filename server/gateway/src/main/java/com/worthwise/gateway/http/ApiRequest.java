@@ -13,7 +13,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +30,7 @@ public final class ApiRequest {
 
     private final HttpRequest request;
     private final Map<String, String> parameters = new HashMap<>();
-    private LongConsumer byteReserver = _ -> {};
+    private @Nullable Admission admission;
 
     /**
      * @param encodedPathParameters the percent-encoded IDs in the path, by name
@@ -52,14 +51,20 @@ public final class ApiRequest {
         }
     }
 
-    /** Sets the function that charges memory to the pool which admitted this request. */
-    public void setByteReserver(LongConsumer byteReserver) {
-        this.byteReserver = byteReserver;
+    public void setAdmission(Admission admission) {
+        this.admission = admission;
     }
 
-    /** Reserves memory for a response of about {@code byteCount}, or throws a refusal. */
-    public void reserveResponseBytes(long byteCount) {
-        byteReserver.accept(byteCount);
+    public Admission getAdmission() {
+        return Objects.requireNonNull(admission, "admission");
+    }
+
+    public String getUri() {
+        return request.uri();
+    }
+
+    public byte[] getBody() {
+        return request.body();
     }
 
     public String getPathParameter(String name) {
@@ -97,8 +102,9 @@ public final class ApiRequest {
                 value.substring(1, value.length() - 1), "the version in If-Match", 1, JsonInput.MAX_VERSION);
     }
 
+    /** Charges the values as {@code reader} consumes them. */
     public void parseBody(JsonInput.FieldReader reader) {
-        JsonInput.parseBody(request.body(), reader);
+        JsonInput.parseBody(request.body(), getAdmission()::reserveBytes, reader);
     }
 
     /** Accepts no body, or an object without fields. */
@@ -137,7 +143,7 @@ public final class ApiRequest {
     }
 
     /** Unlike the library decoders, this one refuses malformed UTF-8 instead of substituting U+FFFD. */
-    private static String decodeComponent(String encoded, String name) {
+    public static String decodeComponent(String encoded, String name) {
         // The server maps each byte of the request line to one char.
         byte[] bytes = encoded.getBytes(StandardCharsets.ISO_8859_1);
         if (encoded.indexOf('%') < 0 && JsonStrings.isAscii(bytes)) {

@@ -8,7 +8,6 @@ import com.fasterxml.jackson.core.io.IOContext;
 import com.fasterxml.jackson.core.json.UTF8StreamJsonParser;
 import com.fasterxml.jackson.core.sym.ByteQuadsCanonicalizer;
 import com.worthwise.runtime.http.HttpHandler;
-import org.jspecify.annotations.Nullable;
 
 /** Jackson's parser for a whole body of well-formed UTF-8, which can also return a string without decoding it. */
 final class BodyParser extends UTF8StreamJsonParser {
@@ -43,15 +42,8 @@ final class BodyParser extends UTF8StreamJsonParser {
         return FACTORY.createBodyParser(body);
     }
 
-    /**
-     * Consumes the current token, a string, and returns its UTF-8. Returns null and consumes nothing if the string is
-     * malformed or has a lone surrogate, so that {@link #getText} finds the error, or if it was read already.
-     */
-    byte @Nullable [] tryReadUtf8() {
-        int length = _tokenIncomplete ? measureString() : -1;
-        if (length < 0) {
-            return null;
-        }
+    /** Consumes the current token, a valid string for which {@link #measureString} returned {@code length}. */
+    byte[] readUtf8(int length) {
         byte[] json = _inputBuffer;
         byte[] utf8 = new byte[length];
         int start = _inputPtr;
@@ -71,7 +63,7 @@ final class BodyParser extends UTF8StreamJsonParser {
     }
 
     /** Returns the UTF-8 length of the string that starts at the input position, or -1 if it is invalid. */
-    private int measureString() {
+    int measureString() {
         byte[] json = _inputBuffer;
         int start = _inputPtr;
         int length = 0;
@@ -88,5 +80,14 @@ final class BodyParser extends UTF8StreamJsonParser {
             length += JsonStrings.getUtf8Length(codePoint);
             start = offset + JsonStrings.getEscapeLength(json, offset, codePoint);
         }
+    }
+
+    /** Returns the bytes of the body up to the end of the current string, which may be invalid. */
+    int measureToken() {
+        int offset = _inputPtr;
+        while (offset < _inputEnd && _inputBuffer[offset] != '"') {
+            offset += _inputBuffer[offset] == '\\' ? 2 : 1;
+        }
+        return offset - _inputPtr;
     }
 }

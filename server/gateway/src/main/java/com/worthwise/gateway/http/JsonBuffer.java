@@ -3,16 +3,25 @@ package com.worthwise.gateway.http;
 import com.fasterxml.jackson.core.util.BufferRecycler;
 import com.google.protobuf.ByteString;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** The output of one thread's JSON generators. It is reused, because writing to new memory misses the CPU's caches. */
+/**
+ * The output of one thread's JSON generators. Its first segment is reused, because writing to new memory misses the CPU's
+ * caches. Further segments are charged to the request before they are allocated.
+ */
 final class JsonBuffer extends OutputStream implements BufferRecycler.Gettable {
-    private static final int MAX_REUSED_BYTES = 256 << 10;
-    private static final byte[] EMPTY = {};
+    private static final int SEGMENT_BYTES = 128 << 10;
+    private static final int UNESCAPED_BYTES = 16 << 10;
 
     private final BufferRecycler recycler = new BufferRecycler();
-    private byte[] bytes = EMPTY;
-    private byte[] unescaped = EMPTY;
+    private final byte[] bytes = new byte[SEGMENT_BYTES];
+    private final byte[] unescaped = new byte[UNESCAPED_BYTES];
+    private final List<byte[]> fullSegments = new ArrayList<>();
+    private @Nullable Admission admission;
     private int length;
 
     @Override
@@ -22,52 +31,77 @@ final class JsonBuffer extends OutputStream implements BufferRecycler.Gettable {
 
     @Override
     public void write(int value) {
-        reserveBytes(1);
+        ensureSpace(1);
         bytes[length++] = (byte) value;
     }
 
     @Override
     public void write(byte[] source, int offset, int count) {
-        reserveBytes(count);
-        System.arraycopy(source, offset, bytes, length, count);
-        length += count;
+        for (int copied = 0; copied < count; ) {
+            ensureSpace(1);
+            int partBytes = Math.min(count - copied, SEGMENT_BYTES - length);
+            System.arraycopy(source, offset + copied, bytes, length, partBytes);
+            length += partBytes;
+            copied += partBytes;
+        }
+    }
+
+    /** Sets the request that is charged until {@link #clear}. Without one, the output cannot be refused. */
+    void setAdmission(@Nullable Admission admission) {
+        this.admission = admission;
     }
 
     /** Appends {@code utf8} as a JSON string, with its quotes. */
     void appendString(ByteString utf8) {
-        int end = utf8.size();
-        if (unescaped.length < end) {
-            unescaped = new byte[Math.max(end, 2 * unescaped.length)];
-        }
-        utf8.copyTo(unescaped, 0);
         write('"');
-        for (int start = 0; start < end; ) {
-            int offset = JsonStrings.findSpecialByte(unescaped, start, end);
-            write(unescaped, start, offset - start);
-            if (offset < end) {
-                reserveBytes(JsonStrings.UNICODE_ESCAPE_BYTES);
-                length = JsonStrings.encodeEscape(unescaped[offset], bytes, length);
-            }
-            start = offset + 1;
+        for (int start = 0; start < utf8.size(); start += UNESCAPED_BYTES) {
+            appendEscaped(
+                    utf8.size() <= UNESCAPED_BYTES
+                            ? utf8
+                            : utf8.substring(start, Math.min(utf8.size(), start + UNESCAPED_BYTES)));
         }
         write('"');
     }
 
     byte[] copyBytes() {
-        return Arrays.copyOf(bytes, length);
+        if (fullSegments.isEmpty()) {
+            return Arrays.copyOf(bytes, length);
+        }
+        ByteBuffer result = ByteBuffer.allocate(length
+                + fullSegments.stream().mapToInt(segment -> segment.length).sum());
+        fullSegments.forEach(result::put);
+        return result.put(bytes, 0, length).array();
     }
 
     void clear() {
         length = 0;
-        if (bytes.length > MAX_REUSED_BYTES) {
-            bytes = EMPTY;
-            unescaped = EMPTY;
+        admission = null;
+        fullSegments.clear();
+    }
+
+    private void appendEscaped(ByteString utf8) {
+        int end = utf8.size();
+        utf8.copyTo(unescaped, 0);
+        for (int start = 0; start < end; ) {
+            int offset = JsonStrings.findSpecialByte(unescaped, start, end);
+            write(unescaped, start, offset - start);
+            if (offset < end) {
+                ensureSpace(JsonStrings.UNICODE_ESCAPE_BYTES);
+                length = JsonStrings.encodeEscape(unescaped[offset], bytes, length);
+            }
+            start = offset + 1;
         }
     }
 
-    private void reserveBytes(int count) {
-        if (length + count > bytes.length) {
-            bytes = Arrays.copyOf(bytes, Math.max(length + count, 2 * bytes.length));
+    private void ensureSpace(int byteCount) {
+        if (length + byteCount > SEGMENT_BYTES) {
+            int segmentBytes = length;
+            length = 0;
+            if (admission != null) {
+                // The segment, and its copy in the response.
+                admission.reserveBytes(2L * segmentBytes);
+            }
+            fullSegments.add(Arrays.copyOf(bytes, segmentBytes));
         }
     }
 }

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +29,19 @@ public final class JsonInput {
     /** The largest version and source version, 2^53 - 1. */
     public static final long MAX_VERSION = (1L << 53) - 1;
 
+    private static final int MAX_PRINCIPAL_BYTES = 1 << 10;
+    /** No attribute is longer, so no longer value of a filter could match. */
+    private static final int MAX_STRING_BYTES = 16 << 10;
+
+    /** The objects that hold one name or value: a string, a message and an entry of a list or table. */
+    private static final int VALUE_OVERHEAD_BYTES = 96;
+
+    private static final int RESERVATION_STEP_BYTES = 256 << 10;
+
     private final BodyParser parser;
+    private final LongConsumer byteReserver;
+    private long heapBytes;
+    private long reservedBytes;
 
     /** Consumes the value of the field {@code name}. */
     @FunctionalInterface
@@ -36,16 +49,19 @@ public final class JsonInput {
         void readField(JsonInput input, String name) throws IOException;
     }
 
-    private JsonInput(BodyParser parser) {
+    private JsonInput(BodyParser parser, LongConsumer byteReserver) {
+        this.byteReserver = byteReserver;
         this.parser = parser;
     }
 
-    /** Passes each field of the object in {@code body} to {@code reader}. */
-    public static void parseBody(byte[] body, FieldReader reader) {
+    /** Passes each field of the object in {@code body} to {@code reader}, and the heap of its values to {@code byteReserver}. */
+    public static void parseBody(byte[] body, LongConsumer byteReserver, FieldReader reader) {
         requireUtf8(body, "the request body");
         try (BodyParser parser = BodyParser.createParser(body)) {
             parser.nextToken();
-            new JsonInput(parser).readObject("the request body", reader);
+            JsonInput input = new JsonInput(parser, byteReserver);
+            input.readObject("the request body", reader);
+            input.reserveHeap();
             if (parser.nextToken() != null) {
                 throw ApiException.ofInvalidRequest("the request body has content after its JSON object");
             }
@@ -97,6 +113,7 @@ public final class JsonInput {
         requireType(getToken() == JsonToken.START_OBJECT, name, "an object");
         Set<String> fieldNames = new HashSet<>();
         for (String fieldName = parser.nextFieldName(); fieldName != null; fieldName = parser.nextFieldName()) {
+            countValue(fieldName.length());
             requirePairedSurrogates(fieldName, "a field name");
             if (!fieldNames.add(fieldName)) {
                 throw ApiException.ofInvalidRequest(
@@ -128,22 +145,28 @@ public final class JsonInput {
         }
     }
 
+    /** Returns the approximate heap of the names and values that have been read. */
+    public long getHeapBytes() {
+        return heapBytes;
+    }
+
+    /** Returns the offset of the current token in the body. */
+    public int getByteOffset() {
+        return (int) parser.currentTokenLocation().getByteOffset();
+    }
+
     public String readString(String name) throws IOException {
-        requireType(getToken() == JsonToken.VALUE_STRING, name, "a string");
-        String value = parser.getText();
-        requirePairedSurrogates(value, name);
-        return value;
+        return readString(name, MAX_STRING_BYTES);
+    }
+
+    public String readString(String name, int maxBytes) throws IOException {
+        measureString(name, maxBytes);
+        return decodeString(name);
     }
 
     public byte[] readUtf8(String name, int maxBytes) throws IOException {
-        byte[] bytes = getToken() == JsonToken.VALUE_STRING ? parser.tryReadUtf8() : null;
-        if (bytes == null) {
-            bytes = readString(name).getBytes(UTF_8);
-        }
-        if (bytes.length > maxBytes) {
-            throw ApiException.ofExceededLimit(name, maxBytes, "bytes");
-        }
-        return bytes;
+        int length = measureString(name, maxBytes);
+        return length < 0 ? decodeString(name).getBytes(UTF_8) : parser.readUtf8(length);
     }
 
     public String readIdentifier(String name) throws IOException {
@@ -151,6 +174,15 @@ public final class JsonInput {
     }
 
     public List<String> readStrings(String name, int maxCount) throws IOException {
+        return readStrings(name, maxCount, MAX_STRING_BYTES);
+    }
+
+    /** Reads a list of readers or principals. */
+    public List<String> readPrincipals(String name, int maxCount) throws IOException {
+        return readStrings(name, maxCount, MAX_PRINCIPAL_BYTES);
+    }
+
+    private List<String> readStrings(String name, int maxCount, int maxElementBytes) throws IOException {
         enterList(name);
         String elementName = "an element of " + name;
         List<String> values = new ArrayList<>();
@@ -158,7 +190,7 @@ public final class JsonInput {
             if (values.size() == maxCount) {
                 throw ApiException.ofExceededLimit(name, maxCount, "elements");
             }
-            values.add(readString(elementName));
+            values.add(readString(elementName, maxElementBytes));
         }
         return values;
     }
@@ -185,6 +217,7 @@ public final class JsonInput {
     /** Returns a number as it was written. */
     public String readNumberLiteral(String name) throws IOException {
         String literal = parser.getText();
+        countValue(literal.length());
         // A negative exponent can underflow to zero as a double and still overflow the scale of a BigDecimal.
         if (readDouble(name) == 0 && !hasSupportedScale(literal)) {
             throw ApiException.ofInvalidRequest(name + " is outside the range of a 64-bit float");
@@ -214,6 +247,37 @@ public final class JsonInput {
     static ApiException createRangeError(String name, String value, long min, long max) {
         return ApiException.ofInvalidRequest(
                 name + " must be an integer from " + min + " to " + max + ", but is " + ApiException.quoteInput(value));
+    }
+
+    /** Checks and charges a string before it is copied. Returns its length in UTF-8, or -1 if it is malformed. */
+    private int measureString(String name, int maxBytes) {
+        requireType(getToken() == JsonToken.VALUE_STRING, name, "a string");
+        int length = parser.measureString();
+        int minLength = length < 0 ? parser.measureToken() / JsonStrings.UNICODE_ESCAPE_BYTES : length;
+        if (minLength > maxBytes) {
+            throw ApiException.ofExceededLimit(name, maxBytes, "bytes");
+        }
+        // Jackson finds the cause of an error, for which it makes two copies in UTF-16.
+        countValue(length < 0 ? 4L * parser.measureToken() : length);
+        return length;
+    }
+
+    private String decodeString(String name) throws IOException {
+        String value = parser.getText();
+        requirePairedSurrogates(value, name);
+        return value;
+    }
+
+    private void countValue(long contentBytes) {
+        heapBytes += VALUE_OVERHEAD_BYTES + contentBytes;
+        if (heapBytes - reservedBytes >= RESERVATION_STEP_BYTES) {
+            reserveHeap();
+        }
+    }
+
+    private void reserveHeap() {
+        byteReserver.accept(heapBytes - reservedBytes);
+        reservedBytes = heapBytes;
     }
 
     private void requireType(boolean matches, String name, String expected) {

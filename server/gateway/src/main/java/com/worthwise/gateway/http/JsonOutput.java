@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Writes JSON responses directly from protocol messages, without decoding their UTF-8 text. */
 public final class JsonOutput {
@@ -38,17 +39,21 @@ public final class JsonOutput {
     }
 
     /** Returns a 200 response with {@code version} as its ETag. */
-    public static HttpResponse createVersionedResponse(long version, FieldWriter writer) {
-        return createVersionedResponse(version, encodeObject(writer));
-    }
-
     public static HttpResponse createVersionedResponse(long version, byte[] body) {
         return new HttpResponse(200, Map.of("content-type", "application/json", "etag", "\"" + version + "\""), body);
     }
 
-    /** {@code writer} must not call this method, because a thread has one buffer. */
     public static byte[] encodeObject(FieldWriter writer) {
+        return encodeObject(null, writer);
+    }
+
+    /**
+     * Charges a large result to {@code admission} as it grows, or throws the refusal. {@code writer} must not call this
+     * method, because a thread has one buffer.
+     */
+    public static byte[] encodeObject(@Nullable Admission admission, FieldWriter writer) {
         JsonBuffer output = BUFFERS.get();
+        output.setAdmission(admission);
         try (JsonGenerator json = FACTORY.createGenerator(output)) {
             json.writeStartObject();
             writer.writeFields(json);

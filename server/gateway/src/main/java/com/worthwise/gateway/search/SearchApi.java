@@ -3,11 +3,13 @@ package com.worthwise.gateway.search;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.embedder.Embedder;
+import com.worthwise.gateway.http.Admission;
 import com.worthwise.gateway.http.ApiException;
 import com.worthwise.gateway.http.ApiRequest;
 import com.worthwise.gateway.http.ErrorCode;
 import com.worthwise.gateway.metrics.GatewayMetrics;
 import com.worthwise.gateway.partition.PartitionReader;
+import com.worthwise.protocol.HeapSizes;
 import com.worthwise.protocol.message.SearchVectorsRequest;
 import com.worthwise.routing.NodeContext;
 import com.worthwise.runtime.Futures;
@@ -26,7 +28,6 @@ public final class SearchApi {
     private static final Duration MIN_VERSION_POLL_INTERVAL = Duration.ofMillis(50);
 
     private static final int MAX_INLINE_HIT_COUNT = 100;
-    private static final long TYPICAL_HIT_BYTES = 1024;
 
     private final SearchContext context;
     private final QueryEmbedder queryEmbedder;
@@ -53,19 +54,21 @@ public final class SearchApi {
 
     public CompletableFuture<HttpResponse> searchWorkspace(ApiRequest request) {
         SearchQuery query = SearchQuery.parseRequest(request, dimensions);
-        request.reserveResponseBytes(TYPICAL_HIT_BYTES * query.getTopK());
         long deadlineMillis = context.getNowMillis() + query.getTimeoutMillis();
         SearchVectorsRequest.Builder template = SearchVectorsRequest.newBuilder()
                 .setWorkspaceKey(request.createWorkspaceKey())
                 .setFilter(query.buildFilter())
                 .setModel(model)
                 .setExact(query.isExact());
-        throttle.admitSearch(context.getNowMillis());
+        Admission admission = request.getAdmission();
+        // Parsing has charged the filter, but not its matcher.
+        admission.reserveBytes(HeapSizes.estimateBytes(template.getFilter()) / 2 + 2L * Float.BYTES * dimensions);
+        throttle.admitSearch(admission.isLightWorkspace(), context.getNowMillis());
         return resolveVector(query, deadlineMillis)
                 .thenCompose(vector -> executeAndRecordSearch(
                         query, template.setQueryVector(encodeVector(vector)).build(), deadlineMillis))
                 .whenComplete((_, _) -> throttle.releaseSearch())
-                .thenCompose(this::createResponse);
+                .thenCompose(result -> createResponse(result, admission));
     }
 
     private CompletableFuture<SearchResult> executeAndRecordSearch(
@@ -114,15 +117,16 @@ public final class SearchApi {
                 });
     }
 
-    private CompletableFuture<HttpResponse> createResponse(SearchResult result) {
+    private CompletableFuture<HttpResponse> createResponse(SearchResult result, Admission admission) {
         context.metrics().recordSearchLag(result.freshness().lagMillis());
         if (result.partial()) {
             context.metrics().countEvent(GatewayMetrics.Event.PARTIAL_SEARCH);
         }
         return result.hits().size() <= MAX_INLINE_HIT_COUNT
-                ? CompletableFuture.completedFuture(result.toResponse())
+                ? CompletableFuture.completedFuture(result.toResponse(admission))
                 : CompletableFuture.supplyAsync(
-                        result::toResponse, context.environment().getWorkerExecutor());
+                        () -> result.toResponse(admission),
+                        context.environment().getWorkerExecutor());
     }
 
     private static ApiException createNotSearchableError(SearchQuery query, SearchResult result) {

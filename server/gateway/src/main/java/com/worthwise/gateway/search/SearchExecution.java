@@ -57,6 +57,7 @@ final class SearchExecution {
     }
 
     CompletableFuture<SearchResult> start() {
+        query.getMemory().startExecution();
         int candidateCount = template.getExact()
                 ? CandidateCounts.computeFullCount(query.getTopK())
                 : CandidateCounts.computeFirstCount(query.getTopK(), vectorShards.size());
@@ -100,6 +101,7 @@ final class SearchExecution {
                 .setCandidateCount(candidateCount)
                 .setTimeoutMillis((int) Math.max(1, getRemainingMillis()))
                 .build();
+        query.getMemory().reserveCandidates(candidateCount, plan.workspaceKey());
         plan.notifyStandbys(shard);
         return plan.readShard(shard, ShardRequest.forVectors(request), query.getMinVersion(), scanDeadlineMillis);
     }
@@ -148,6 +150,7 @@ final class SearchExecution {
             return refillFromShard(open);
         }
         joinCount++;
+        query.getMemory().reserveChunks(candidates.size());
         return join.joinCandidates(candidates).thenCompose(_ -> continueSearch());
     }
 

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** The validated body of a search request. It has either a text or a vector. */
 final class SearchQuery {
     private static final int MAX_QUERY_BYTES = 8 << 10;
+    private static final int MAX_FILTER_BYTES = 8 << 20;
     private static final int MAX_TOP_K = 1000;
     private static final int MAX_PRINCIPAL_COUNT = 10_000;
     private static final int MAX_TIMEOUT_MILLIS = 60_000;
@@ -25,6 +26,7 @@ final class SearchQuery {
     private static final int MAX_FILTER_VALUE_COUNT = 100_000;
 
     private final int dimensions;
+    private final SearchMemory memory;
     private final DocumentFilter.Builder filter = DocumentFilter.newBuilder().addPrincipals("*");
     private @Nullable ByteString text;
     private float @Nullable [] vector;
@@ -34,12 +36,13 @@ final class SearchQuery {
     private long timeoutMillis = 2000;
     private int filterValueCount;
 
-    private SearchQuery(int dimensions) {
+    private SearchQuery(int dimensions, SearchMemory memory) {
+        this.memory = memory;
         this.dimensions = dimensions;
     }
 
     static SearchQuery parseRequest(ApiRequest request, int dimensions) {
-        SearchQuery query = new SearchQuery(dimensions);
+        SearchQuery query = new SearchQuery(dimensions, new SearchMemory(request.getAdmission()));
         request.parseBody(query::readField);
         if ((query.text == null) == (query.vector == null)) {
             throw ApiException.ofInvalidRequest("exactly one of query and vector is required");
@@ -59,6 +62,10 @@ final class SearchQuery {
 
     DocumentFilter buildFilter() {
         return filter.build();
+    }
+
+    SearchMemory getMemory() {
+        return memory;
     }
 
     int getTopK() {
@@ -88,8 +95,14 @@ final class SearchQuery {
             case "vector" -> vector = readVector(input);
             case "top_k" -> topK = (int) input.readInteger(name, 1, MAX_TOP_K);
             case "principals" ->
-                filter.clearPrincipals().addAllPrincipals(input.readStrings(name, MAX_PRINCIPAL_COUNT));
-            case "filter" -> input.readObject(name, this::readCondition);
+                filter.clearPrincipals().addAllPrincipals(input.readPrincipals(name, MAX_PRINCIPAL_COUNT));
+            case "filter" -> {
+                int startByte = input.getByteOffset();
+                input.readObject(name, this::readCondition);
+                if (input.getByteOffset() - startByte >= MAX_FILTER_BYTES) {
+                    throw ApiException.ofExceededLimit(name, MAX_FILTER_BYTES, "bytes");
+                }
+            }
             case "min_version" -> minVersion = input.readInteger(name, 0, JsonInput.MAX_VERSION);
             case "exact" -> exact = input.readBoolean(name);
             case "timeout_ms" -> timeoutMillis = input.readInteger(name, 1, MAX_TIMEOUT_MILLIS);

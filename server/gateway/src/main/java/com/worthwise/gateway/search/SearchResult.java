@@ -1,16 +1,17 @@
 package com.worthwise.gateway.search;
 
+import com.worthwise.gateway.http.Admission;
 import com.worthwise.gateway.http.JsonOutput;
 import com.worthwise.runtime.http.HttpResponse;
 import java.util.List;
 
 /** The body of a search response. */
 record SearchResult(List<Hit> hits, FreshnessReport freshness, boolean partial) {
-    HttpResponse toResponse() {
-        return JsonOutput.createResponse(200, json -> {
+    HttpResponse toResponse(Admission admission) {
+        return HttpResponse.ofJson(200, JsonOutput.encodeObject(admission, json -> {
             JsonOutput.writeObjectsField(json, "hits", hits, Hit::writeFields);
             freshness.writeField(json);
             json.writeBooleanField("partial", partial);
-        });
+        }));
     }
 }

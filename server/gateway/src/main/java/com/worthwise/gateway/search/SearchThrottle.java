@@ -18,8 +18,8 @@ final class SearchThrottle {
     private int inFlightCount;
 
     /** Throws a refusal, or else the caller must call {@link #releaseSearch}. */
-    synchronized void admitSearch(long nowMillis) {
-        if (!window.admitWork(inFlightCount, WINDOW_MILLIS, nowMillis)) {
+    synchronized void admitSearch(boolean lightWorkspace, long nowMillis) {
+        if (!lightWorkspace && !window.admitWork(inFlightCount, WINDOW_MILLIS, nowMillis)) {
             throw new ApiException(
                     ErrorCode.OVERLOADED, "searches arrive faster than they complete: request_count=" + inFlightCount);
         }

@@ -84,6 +84,7 @@ final class JsonStringsTest {
         try {
             JsonInput.parseBody(
                     body.getBytes(UTF_8),
+                    _ -> {},
                     (input, name) -> results.add(
                             asBytes
                                     ? ByteString.copyFrom(input.readUtf8(name, 1000))

@@ -38,7 +38,7 @@ class SearchThrottleTest {
     private int countAdmitted(long nowMillis) {
         for (int count = 0; count < 2000; count++) {
             try {
-                throttle.admitSearch(nowMillis);
+                throttle.admitSearch(false, nowMillis);
             } catch (ApiException _) {
                 return count;
             }

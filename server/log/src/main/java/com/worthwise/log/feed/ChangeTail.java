@@ -1,5 +1,6 @@
 package com.worthwise.log.feed;
 
+import com.worthwise.protocol.HeapSizes;
 import com.worthwise.protocol.message.Change;
 import java.util.Collection;
 import java.util.List;
@@ -10,9 +11,6 @@ import java.util.concurrent.ConcurrentSkipListMap;
 /** Every change of the latest commands, superseded ones included. The group's event loop writes, any thread reads. */
 public final class ChangeTail {
     private static final long MAX_AGE_MILLIS = 10_000;
-    /** The heap that the messages of one change take beyond their serialized size. */
-    private static final int CHANGE_OVERHEAD_BYTES = 400;
-
     private final ConcurrentNavigableMap<Long, Segment> segmentsByThroughVersion = new ConcurrentSkipListMap<>();
     private long sizeBytes;
 
@@ -25,8 +23,7 @@ public final class ChangeTail {
         long segmentBytes = commandBytes;
         for (Change change : changes) {
             // A patch's header and kept readers come from the stored row, not from the command.
-            segmentBytes += CHANGE_OVERHEAD_BYTES
-                    + change.getSerializedSize()
+            segmentBytes += HeapSizes.estimateBytes(change)
                     - change.getPageText().size()
                     - change.getDelta().getLiterals().size();
         }

@@ -8,6 +8,7 @@ import com.worthwise.log.state.Changes;
 import com.worthwise.log.state.PartitionQueries;
 import com.worthwise.log.state.PartitionReader;
 import com.worthwise.log.state.PartitionState;
+import com.worthwise.protocol.HeapSizes;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.Change;
@@ -135,7 +136,7 @@ public final class FeedBatch {
 
     private FetchChangesResponse.Builder addChange(Change change) {
         Change selected = change.getKind() == Change.Kind.DOCUMENT ? selectFields(change) : change;
-        remainingBytes -= selected.getSerializedSize();
+        remainingBytes -= HeapSizes.estimateBytes(selected);
         return response.addChanges(selected);
     }
 

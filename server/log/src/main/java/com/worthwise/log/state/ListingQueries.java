@@ -5,6 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.log.message.DocumentRow;
 import com.worthwise.log.message.WorkspaceRow;
 import com.worthwise.protocol.DocumentText;
+import com.worthwise.protocol.HeapSizes;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.Change;
@@ -91,7 +92,9 @@ public final class ListingQueries {
                             record.setReaders(row.getReaders());
                         }
                         response.addRecords(record);
-                        return row.getSerializedSize() + DocumentText.getMaxTextBytes(record.getDocument());
+                        return row.getSerializedSize()
+                                + HeapSizes.estimateBytes(record.getDocument())
+                                + DocumentText.getMaxTextBytes(record.getDocument());
                     })
                     .ifPresent(response::setNextAfterKey);
         }

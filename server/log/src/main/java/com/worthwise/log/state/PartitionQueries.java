@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.log.message.DocumentRow;
 import com.worthwise.log.message.WorkspaceRow;
+import com.worthwise.protocol.HeapSizes;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.CheckVersionsRequest;
@@ -73,7 +74,7 @@ public final class PartitionQueries {
             if (row.hasHeader()) {
                 Change change = reader.readChange(key, row, true);
                 response.addDocuments(change);
-                remainingBytes -= change.getSerializedSize();
+                remainingBytes -= HeapSizes.estimateBytes(change);
             }
         }
         return response.setProcessedCount(processedCount).build();
@@ -109,7 +110,7 @@ public final class PartitionQueries {
                 }
                 if (change != null) {
                     response.addChanges(change);
-                    remainingBytes -= change.getSerializedSize();
+                    remainingBytes -= HeapSizes.estimateBytes(change);
                 }
             }
         }

@@ -1,5 +1,6 @@
 package com.worthwise.log.write;
 
+import com.worthwise.protocol.HeapSizes;
 import com.worthwise.protocol.message.WriteRequest;
 import com.worthwise.protocol.message.WriteResponse;
 import com.worthwise.runtime.rpc.RpcException;
@@ -17,9 +18,6 @@ import org.jspecify.annotations.Nullable;
 /** The write requests that have not been proposed, bounded in bytes and in age. Thread-safe. */
 @SuppressWarnings("UndefinedEquals") // A CompletableFuture is equal only to itself.
 final class WriteQueue {
-    /** The heap that a parsed operation takes beyond its serialized size. */
-    private static final int OPERATION_OVERHEAD_BYTES = 400;
-
     private static final long MAX_AGE_MILLIS = 2000;
     private static final int MAX_ENTRY_BYTES = 1 << 20;
 
@@ -114,9 +112,13 @@ final class WriteQueue {
             throw closeReason;
         }
         long queuedBytes = sizeBytes + reservedBytes;
-        if ((queuedBytes > 0 && queuedBytes >= maxBytes)
-                || isOverdue(writes, nowMillis)
-                || isOverdue(reservedWrites.sequencedValues(), nowMillis)) {
+        // Bulk writes are refused first, so that they leave capacity for the others.
+        boolean bulk =
+                request.getOperationsCount() > 0 && request.getOperations(0).getBulk();
+        long oldestMillis = nowMillis - (bulk ? MAX_AGE_MILLIS / 4 : MAX_AGE_MILLIS);
+        if ((queuedBytes > 0 && queuedBytes >= (bulk ? maxBytes / 2 : maxBytes))
+                || isOverdue(writes, oldestMillis)
+                || isOverdue(reservedWrites.sequencedValues(), oldestMillis)) {
             throw new RpcException(
                     RpcStatus.OVERLOADED,
                     "the write queue of partitionId=" + request.getPartitionId() + " is full: queuedBytes="
@@ -124,11 +126,15 @@ final class WriteQueue {
         }
     }
 
-    private static boolean isOverdue(SequencedCollection<QueuedWrite> queue, long nowMillis) {
-        return !queue.isEmpty() && nowMillis - queue.getFirst().enqueuedMillis() > MAX_AGE_MILLIS;
+    private static boolean isOverdue(SequencedCollection<QueuedWrite> queue, long oldestMillis) {
+        return !queue.isEmpty() && queue.getFirst().enqueuedMillis() < oldestMillis;
     }
 
     private static long estimateHeapBytes(WriteRequest request) {
-        return request.getSerializedSize() + (long) OPERATION_OVERHEAD_BYTES * request.getOperationsCount();
+        long heapBytes = 0;
+        for (int index = 0; index < request.getOperationsCount(); index++) {
+            heapBytes += HeapSizes.estimateBytes(request.getOperations(index));
+        }
+        return heapBytes;
     }
 }

@@ -3,23 +3,39 @@ package com.worthwise.runtime.http;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 
-/** Collects the parts of one body in an array, with a single copy if the length is known. */
+/** Collects the parts of one body in an array, which grows with what has arrived and not with what was declared. */
 final class BodyBuffer {
-    private byte[] bytes;
+    private static final byte[] EMPTY = {};
+
+    private final int declaredLength;
+    private byte[] bytes = EMPTY;
     private int length;
 
-    BodyBuffer(int expectedLength) {
-        bytes = new byte[expectedLength];
+    /** {@code declaredLength} is 0 if it is unknown. */
+    BodyBuffer(int declaredLength) {
+        this.declaredLength = declaredLength;
     }
 
     int getLength() {
         return length;
     }
 
+    /** Returns by how many bytes the array grows if {@code byteCount} are appended. */
+    int computeGrowth(int byteCount) {
+        int neededLength = length + byteCount;
+        int maxLength = declaredLength > 0 ? declaredLength : Integer.MAX_VALUE;
+        if (neededLength <= HttpHandler.MAX_BODY_BYTES) {
+            maxLength = Math.min(maxLength, HttpHandler.MAX_BODY_BYTES);
+        }
+        return neededLength <= bytes.length
+                ? 0
+                : Math.max(neededLength, Math.min(maxLength, 2 * neededLength)) - bytes.length;
+    }
+
     void appendContent(ByteBuf content) {
         int count = content.readableBytes();
         if (length + count > bytes.length) {
-            bytes = Arrays.copyOf(bytes, Math.max(length + count, 2 * bytes.length));
+            bytes = Arrays.copyOf(bytes, bytes.length + computeGrowth(count));
         }
         content.readBytes(bytes, length, count);
         length += count;

@@ -1,6 +1,10 @@
 package com.worthwise.runtime.http;
 
-import io.netty.handler.codec.http.HttpHeaders;
+import com.worthwise.runtime.memory.FairPool;
+import com.worthwise.runtime.memory.HeapBudget;
+import com.worthwise.runtime.memory.MemoryPlan;
+import com.worthwise.runtime.settings.Settings;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -12,11 +16,16 @@ public interface HttpHandler {
 
     CompletableFuture<HttpResponse> handleRequest(HttpRequest request);
 
+    /** Returns the pool that bounds the bodies of requests and responses. The server calls this once. */
+    default FairPool getMemoryPool() {
+        return new FairPool(MemoryPlan.forProcess(Settings.DEFAULTS, Set.of()).getBytes(HeapBudget.REQUESTS));
+    }
+
     /**
      * Returns a response that refuses a request before its body is read into memory, or null to accept it. The server
-     * calls this only for a large body or one of unknown length.
+     * calls this, with an empty body in {@code head}, unless a small body arrives at once.
      */
-    default @Nullable HttpResponse screenRequest(String method, String uri, HttpHeaders headers) {
+    default @Nullable HttpResponse screenRequest(HttpRequest head) {
         return null;
     }
 

@@ -1,14 +1,16 @@
 package com.worthwise.runtime.http;
 
+import com.worthwise.runtime.memory.FairPool;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.handler.codec.compression.DecompressionException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
@@ -19,6 +21,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,83 +35,86 @@ import org.slf4j.LoggerFactory;
 final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject> {
     private static final Logger LOGGER = LoggerFactory.getLogger(HttpServerConnection.class);
     private static final int SCREENED_BODY_BYTES = 64 << 10;
-    /** A smaller response fits the socket's send buffer or the channel's write limit. */
-    private static final int TRACKED_RESPONSE_BYTES = 64 << 10;
-
     private static final int MAX_PIPELINED_REQUEST_COUNT = 16;
-    private static final HttpResponse MALFORMED = HttpResponse.ofProblem(
-            400,
-            "invalid_request",
-            "the HTTP request is malformed, or its request line or headers exceed 32 KiB",
-            false);
-    private static final HttpResponse TOO_LARGE =
-            HttpResponse.ofProblem(413, "too_large", "the request body exceeds the limit of 32 MiB", false);
-    private static final HttpResponse OVERLOADED =
-            HttpResponse.ofProblem(429, "overloaded", "too many request bodies are in memory", true);
-    private static final HttpResponse TOO_MANY_CONNECTIONS =
-            HttpResponse.ofProblem(429, "overloaded", "too many connections are open", true);
-    private static final HttpResponse FAILED =
-            HttpResponse.ofProblem(504, "outcome_unknown", "the server failed while it handled the request", false);
+    private static final Pattern ORIGIN = Pattern.compile("^https?://[^/?]*/?", Pattern.CASE_INSENSITIVE);
 
     private final HttpServerConnections server;
+    private final RequestDecompressor decompressor;
     private final ThreadLoad load;
     private final boolean admitted;
     private final Queue<Exchange> queuedExchanges = new ArrayDeque<>();
     private @Nullable Exchange receivingExchange;
+    /** Runs until the end of a body that did not arrive with its head, also if the body is discarded. */
+    private @Nullable TransferDeadline bodyDeadline;
+
+    private boolean insideBody;
+    private long receivedBodyBytes;
     private boolean responding;
+    private boolean inputClosed;
 
     private static final class Exchange {
-        final String method;
-        final String uri;
         final io.netty.handler.codec.http.HttpRequest head;
+        final String uri;
+        final FairPool.Lease memory;
         BodyBuffer body = new BodyBuffer(0);
-        long reservedBytes;
+        boolean screened;
         boolean keepAlive;
 
         @Nullable
         HttpResponse refusal;
 
-        Exchange(io.netty.handler.codec.http.HttpRequest head) {
+        Exchange(io.netty.handler.codec.http.HttpRequest head, FairPool.Lease memory) {
             this.head = head;
-            method = head.method().name();
-            uri = head.uri();
+            this.memory = memory;
+            uri = head.uri().startsWith("/")
+                    ? head.uri()
+                    : ORIGIN.matcher(head.uri()).replaceFirst("/");
             keepAlive = HttpUtil.isKeepAlive(head);
+        }
+
+        HttpRequest createRequest(byte[] content) {
+            return new HttpRequest(head.method().name(), uri, head.headers(), content, memory);
         }
     }
 
     /** A connection that is not {@code admitted} answers its first request with 429 and closes. */
-    HttpServerConnection(HttpServerConnections server, ThreadLoad load, boolean admitted) {
+    HttpServerConnection(
+            HttpServerConnections server, RequestDecompressor decompressor, ThreadLoad load, boolean admitted) {
+        this.server = server;
+        this.decompressor = decompressor;
         this.load = load;
         this.admitted = admitted;
-        this.server = server;
     }
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
+        trackBody(message);
         if (message instanceof io.netty.handler.codec.http.HttpRequest head) {
-            receivingExchange = new Exchange(head);
+            receivingExchange = new Exchange(head, server.getMemoryPool().openLease());
         }
         Exchange exchange = receivingExchange;
         if (exchange == null) {
             return;
         }
+        HttpResponse refusal;
         if (message.decoderResult().isFailure()) {
             exchange.keepAlive = false;
-            exchange.refusal = MALFORMED;
-        } else if (message instanceof HttpContent content) {
-            exchange.refusal = reserveBody(
-                    exchange,
-                    exchange.body.getLength() + (long) content.content().readableBytes());
-            if (exchange.refusal == null) {
-                exchange.body.appendContent(content.content());
-            }
+            refusal = HttpRefusals.MALFORMED;
         } else {
-            beginRequest(context, exchange);
+            refusal = message instanceof HttpContent content
+                    ? receiveContent(exchange, content)
+                    : beginRequest(context, exchange);
         }
-        if (exchange.refusal != null || message instanceof LastHttpContent) {
-            receivingExchange = null;
-            queuedExchanges.add(exchange);
-            serveNextRequest(context);
+        if (refusal != null || message instanceof LastHttpContent) {
+            finishRequest(context, exchange, refusal);
+        }
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        if (insideBody && bodyDeadline == null) {
+            bodyDeadline = new TransferDeadline(
+                    context.executor(), () -> receivedBodyBytes, () -> abortRequest(context, HttpRefusals.TOO_SLOW));
         }
     }
 
@@ -119,11 +125,12 @@ final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject>
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
+        trackBody(LastHttpContent.EMPTY_LAST_CONTENT);
         if (receivingExchange != null) {
-            server.releaseBytes(receivingExchange.reservedBytes);
+            receivingExchange.memory.close();
             receivingExchange = null;
         }
-        queuedExchanges.forEach(exchange -> server.releaseBytes(exchange.reservedBytes));
+        queuedExchanges.forEach(exchange -> exchange.memory.close());
         queuedExchanges.clear();
     }
 
@@ -131,42 +138,112 @@ final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject>
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof IdleStateEvent && !responding) {
             context.close();
+        } else if (event instanceof ChannelInputShutdownEvent) {
+            inputClosed = true;
+            serveNextRequest(context);
         }
     }
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        context.close();
+        if (cause instanceof DecompressionException) {
+            abortRequest(context, HttpRefusals.MALFORMED_ENCODING);
+        } else {
+            context.close();
+        }
     }
 
-    private void beginRequest(ChannelHandlerContext context, Exchange exchange) {
+    private void trackBody(HttpObject message) {
+        receivedBodyBytes = message instanceof HttpContent content
+                ? receivedBodyBytes + content.content().readableBytes()
+                : 0;
+        insideBody = !(message instanceof LastHttpContent);
+        if (!insideBody && bodyDeadline != null) {
+            bodyDeadline.cancel();
+            bodyDeadline = null;
+        }
+    }
+
+    private @Nullable HttpResponse beginRequest(ChannelHandlerContext context, Exchange exchange) {
         if (!admitted) {
-            exchange.refusal = TOO_MANY_CONNECTIONS;
             exchange.keepAlive = false;
-            return;
+            return HttpRefusals.TOO_MANY_CONNECTIONS;
         }
         long contentLength = HttpUtil.getContentLength(exchange.head, 0L);
-        if (isExcessRequest(context)) {
-            exchange.refusal = server.getHandler().shedRequest(exchange.method, exchange.uri);
-        }
-        if (exchange.refusal == null
+        HttpResponse refusal = isExcessRequest(context)
+                ? server.getHandler().shedRequest(exchange.head.method().name(), exchange.uri)
+                : null;
+        if (refusal == null
                 && (contentLength > SCREENED_BODY_BYTES || HttpUtil.isTransferEncodingChunked(exchange.head))) {
-            exchange.refusal =
-                    server.getHandler().screenRequest(exchange.method, exchange.uri, exchange.head.headers());
+            refusal = screenRequest(exchange, contentLength);
         }
-        if (exchange.refusal == null) {
-            exchange.refusal = reserveBody(exchange, contentLength);
+        String encoding = exchange.head.headers().get(HttpHeaderNames.CONTENT_ENCODING);
+        if (refusal == null && encoding != null && !HttpHeaderValues.IDENTITY.contentEqualsIgnoreCase(encoding)) {
+            refusal = HttpRefusals.UNSUPPORTED_ENCODING;
         }
         boolean expectsContinue = HttpUtil.is100ContinueExpected(exchange.head);
-        if (exchange.refusal != null) {
+        if (refusal != null) {
             // Such a client may or may not send the body, so the start of its next request would be ambiguous.
             exchange.keepAlive &= !expectsContinue;
-            return;
+            return refusal;
         }
         exchange.body = new BodyBuffer((int) contentLength);
         if (expectsContinue) {
             context.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
         }
+        return null;
+    }
+
+    private @Nullable HttpResponse screenRequest(Exchange exchange, long contentLength) {
+        exchange.screened = true;
+        HttpResponse refusal = server.getHandler().screenRequest(exchange.createRequest(new byte[0]));
+        if (refusal != null && (refusal.status() != 429 || contentLength <= HttpHandler.MAX_BODY_BYTES)) {
+            return refusal;
+        }
+        if (contentLength > HttpHandler.MAX_BODY_BYTES) {
+            return HttpRefusals.TOO_LARGE;
+        }
+        return exchange.memory.canGrow(contentLength) ? null : HttpRefusals.OVERLOADED;
+    }
+
+    private @Nullable HttpResponse receiveContent(Exchange exchange, HttpContent content) {
+        int byteCount = content.content().readableBytes();
+        HttpResponse refusal =
+                exchange.screened || content instanceof LastHttpContent ? null : screenRequest(exchange, 0);
+        if (refusal != null || byteCount == 0) {
+            return refusal;
+        }
+        if (receivedBodyBytes > HttpHandler.MAX_BODY_BYTES) {
+            return HttpRefusals.TOO_LARGE;
+        }
+        int growthBytes = exchange.body.computeGrowth(byteCount);
+        if (growthBytes > 0 && !exchange.memory.tryGrow(growthBytes)) {
+            return HttpRefusals.OVERLOADED;
+        }
+        exchange.body.appendContent(content.content());
+        return null;
+    }
+
+    private void abortRequest(ChannelHandlerContext context, HttpResponse refusal) {
+        if (receivingExchange != null) {
+            receivingExchange.keepAlive = false;
+            finishRequest(context, receivingExchange, refusal);
+        } else {
+            inputClosed = true;
+            serveNextRequest(context);
+        }
+    }
+
+    private void finishRequest(ChannelHandlerContext context, Exchange exchange, @Nullable HttpResponse refusal) {
+        if (refusal != null) {
+            exchange.refusal = refusal;
+            exchange.body = new BodyBuffer(0);
+            exchange.memory.close();
+            decompressor.skipRemainingBody();
+        }
+        receivingExchange = null;
+        queuedExchanges.add(exchange);
+        serveNextRequest(context);
     }
 
     private boolean isExcessRequest(ChannelHandlerContext context) {
@@ -181,28 +258,19 @@ final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject>
         return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
     }
 
-    /** Raises the reservation of {@code exchange} to {@code bodyBytes}, or returns the refusal. */
-    private @Nullable HttpResponse reserveBody(Exchange exchange, long bodyBytes) {
-        if (bodyBytes > HttpHandler.MAX_BODY_BYTES) {
-            return TOO_LARGE;
-        }
-        if (bodyBytes > exchange.reservedBytes) {
-            if (!server.tryReserveBytes(bodyBytes - exchange.reservedBytes)) {
-                return OVERLOADED;
-            }
-            exchange.reservedBytes = bodyBytes;
-        }
-        return null;
-    }
-
     private void serveNextRequest(ChannelHandlerContext context) {
         context.channel().config().setAutoRead(queuedExchanges.size() < MAX_PIPELINED_REQUEST_COUNT);
+        if (inputClosed && !responding && queuedExchanges.isEmpty()) {
+            context.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+        }
         if (responding || queuedExchanges.isEmpty() || !context.channel().isWritable()) {
             return;
         }
         responding = true;
         Exchange exchange = queuedExchanges.remove();
-        long reservedBytes = exchange.reservedBytes;
+        // The callback must not keep the body reachable.
+        FairPool.Lease memory = exchange.memory;
+        HttpVersion version = exchange.head.protocolVersion();
         boolean keepAlive = exchange.keepAlive;
         callHandler(exchange)
                 .whenCompleteAsync(
@@ -210,9 +278,17 @@ final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject>
                             if (failure != null) {
                                 LOGGER.error("the HTTP handler failed", failure);
                             }
-                            server.releaseBytes(reservedBytes);
-                            writeResponse(
-                                    context, failure == null ? response : FAILED, keepAlive && !server.isDraining());
+                            boolean staysOpen = keepAlive && !server.isDraining();
+                            ResponseWriter.writeResponse(
+                                    context,
+                                    failure == null ? response : HttpRefusals.FAILED,
+                                    version,
+                                    staysOpen,
+                                    memory);
+                            if (staysOpen) {
+                                responding = false;
+                                serveNextRequest(context);
+                            }
                         },
                         context.executor());
     }
@@ -222,33 +298,9 @@ final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject>
             return CompletableFuture.completedFuture(exchange.refusal);
         }
         try {
-            return server.getHandler()
-                    .handleRequest(new HttpRequest(
-                            exchange.method, exchange.uri, exchange.head.headers(), exchange.body.toArray()));
+            return server.getHandler().handleRequest(exchange.createRequest(exchange.body.toArray()));
         } catch (RuntimeException e) {
             return CompletableFuture.failedFuture(e);
-        }
-    }
-
-    private void writeResponse(ChannelHandlerContext context, HttpResponse response, boolean keepAlive) {
-        FullHttpResponse message = new DefaultFullHttpResponse(
-                HttpVersion.HTTP_1_1,
-                HttpResponseStatus.valueOf(response.status()),
-                Unpooled.wrappedBuffer(response.body()));
-        response.headers().forEach(message.headers()::add);
-        message.headers().setInt(HttpHeaderNames.CONTENT_LENGTH, response.body().length);
-        HttpUtil.setKeepAlive(message, keepAlive);
-        boolean tracked = response.body().length > TRACKED_RESPONSE_BYTES;
-        ChannelFuture write =
-                context.writeAndFlush(message, keepAlive && !tracked ? context.voidPromise() : context.newPromise());
-        if (tracked) {
-            server.getUnsentResponses().trackWrite(write, response.body().length);
-        }
-        if (keepAlive) {
-            responding = false;
-            serveNextRequest(context);
-        } else {
-            write.addListener(ChannelFutureListener.CLOSE);
         }
     }
 }

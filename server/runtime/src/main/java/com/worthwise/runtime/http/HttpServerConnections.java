@@ -1,6 +1,8 @@
 package com.worthwise.runtime.http;
 
 import com.worthwise.runtime.ProcessResources;
+import com.worthwise.runtime.memory.FairPool;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
@@ -14,7 +16,6 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** What the HTTP connections of one server share: the handler, the memory budgets and the load of threads. */
@@ -25,11 +26,8 @@ public final class HttpServerConnections {
     private final HttpHandler handler;
     private final @Nullable EventExecutorGroup searchThreads;
     private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
-    private final long maxBufferedBytes =
-            Math.max(2L * HttpHandler.MAX_BODY_BYTES, Runtime.getRuntime().maxMemory() / 8);
+    private final FairPool memoryPool;
     private final int maxConnectionCount = ProcessResources.getMaxConnectionCount();
-    private final AtomicLong bufferedBytes = new AtomicLong();
-    private final UnsentResponses unsentResponses = new UnsentResponses(2 * maxBufferedBytes);
     private final Map<EventExecutor, ThreadLoad> loadsByThread = new ConcurrentHashMap<>();
     private volatile boolean draining;
 
@@ -37,19 +35,26 @@ public final class HttpServerConnections {
     public HttpServerConnections(HttpHandler handler, @Nullable EventExecutorGroup searchThreads) {
         this.searchThreads = searchThreads;
         this.handler = handler;
+        memoryPool = handler.getMemoryPool();
     }
 
     /** Makes {@code pipeline} serve an inbound HTTP connection. */
     public void addServerHandlers(ChannelPipeline pipeline) {
         channels.add(pipeline.channel());
+        // A client may close its side after its last request, and still read the responses.
+        pipeline.channel().config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+        RequestDecompressor decompressor = new RequestDecompressor();
         pipeline.addLast(
-                new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS),
                 new HttpServerCodec(new HttpDecoderConfig()
                         .setMaxInitialLineLength(MAX_HEAD_BYTES)
                         .setMaxHeaderSize(MAX_HEAD_BYTES)
                         .setMaxChunkSize(HttpHandler.MAX_BODY_BYTES)),
+                // After the codec, so that the bytes of an unfinished head are no activity.
+                new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS),
+                decompressor,
                 new HttpServerConnection(
                         this,
+                        decompressor,
                         loadsByThread.computeIfAbsent(pipeline.channel().eventLoop(), _ -> new ThreadLoad()),
                         channels.size() <= maxConnectionCount));
     }
@@ -82,23 +87,11 @@ public final class HttpServerConnections {
         return handler;
     }
 
-    UnsentResponses getUnsentResponses() {
-        return unsentResponses;
+    FairPool getMemoryPool() {
+        return memoryPool;
     }
 
     boolean isDraining() {
         return draining;
-    }
-
-    boolean tryReserveBytes(long byteCount) {
-        if (bufferedBytes.addAndGet(byteCount) > maxBufferedBytes) {
-            releaseBytes(byteCount);
-            return false;
-        }
-        return true;
-    }
-
-    void releaseBytes(long byteCount) {
-        bufferedBytes.addAndGet(-byteCount);
     }
 }

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ClientConnection {
     private static final long MAX_QUEUED_BYTES = 32 << 20;
+    private static final int SMALL_MESSAGE_BYTES = 64 << 10;
     private static final long RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private final NettyTransport transport;
@@ -50,7 +51,8 @@ final class ClientConnection {
     /** Sends a request, or a one-way message if {@code timeout} is null. */
     <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> sendMessage(
             RpcMethod<Q, R> method, Q message, @Nullable Duration timeout) {
-        if (queuedBytes.get() > MAX_QUEUED_BYTES) {
+        // Large messages are refused first, so that they cannot keep out the small ones of other workspaces.
+        if (queuedBytes.get() > (message.getSerializedSize() > SMALL_MESSAGE_BYTES ? 1 : 3) * MAX_QUEUED_BYTES) {
             return CompletableFuture.failedFuture(
                     new RpcException(RpcStatus.OVERLOADED, "the send queue for " + address + " is full"));
         }

@@ -187,6 +187,18 @@ class NodeServerTest {
         }
     }
 
+    @Test
+    void answersClientThatHasClosedItsSide() throws IOException {
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort())) {
+            String body = "x".repeat(8 << 20);
+            socket.getOutputStream()
+                    .write(("POST / HTTP/1.1\r\ncontent-length: " + body.length() + "\r\n\r\n" + body).getBytes(UTF_8));
+            socket.shutdownOutput();
+
+            assertThat(socket.getInputStream().readAllBytes().length).isGreaterThan(body.length());
+        }
+    }
+
     private NettyTransport createTransport(String clusterName) {
         return new NettyTransport("self:1", threads, secret.deriveNodeSecret(clusterName), null);
     }

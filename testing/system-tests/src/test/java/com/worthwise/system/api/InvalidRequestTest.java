@@ -2,14 +2,19 @@ package com.worthwise.system.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.worthwise.client.Json;
 import com.worthwise.launcher.ClusterFile;
 import com.worthwise.system.ClusterExtension;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -188,6 +193,45 @@ class InvalidRequestTest {
                 count -> workspace.searchDocuments(
                         Map.of("query", "a", "principals", Collections.nCopies(count, "p"), "timeout_ms", 60_000)));
         checkLimit("body", 32 << 20, size -> workspace.putDocument("a", "{'text':''}" + " ".repeat(size - 11)));
+    }
+
+    @Test
+    void limitsReadersPrincipalsAndFilterValues() {
+        checkLimit(
+                "readers",
+                1024,
+                size -> workspace.putDocument("d", Map.of("text", "", "readers", List.of(createText(size)))));
+        checkLimit(
+                "principals",
+                1024,
+                size -> workspace.searchDocuments(Map.of("query", "a", "principals", List.of(createText(size)))));
+        checkLimit(
+                "filter",
+                16 << 10,
+                size -> workspace.searchDocuments(Map.of("query", "a", "filter", Map.of("a", createText(size)))));
+        workspace
+                .searchDocuments(
+                        Map.of("query", "a", "filter", Map.of("a", Collections.nCopies(1000, createText(9000)))))
+                .requireProblem(413, "too_large", "filter");
+    }
+
+    @Test
+    void largeBatchKeepsItsOrderAndWritesNothingIfItsEndIsMalformed() {
+        List<Map<String, Object>> operations = IntStream.range(0, 6000)
+                .mapToObj(index -> workspace.createOperation(
+                        "put", "d" + index % 7, "text", index == 5000 ? index : "t" + index, "title", createText(4000)))
+                .toList();
+        byte[] body = Json.encodeValue(Map.of("operations", operations));
+        client.sendRequest("POST", "/v1/batch", Arrays.copyOf(body, body.length - 3))
+                .requireInvalid("not valid JSON");
+        workspace.getWorkspace().requireProblem(404, "not_found");
+
+        List<JsonNode> results = new ArrayList<>(client.writeBatch(operations));
+
+        assertThat(results.remove(5000).path("detail").asText()).contains("text must be a string");
+        assertThat(results).hasSize(5999).allMatch(result -> result.has("version"));
+        assertThat(workspace.getDocument("d0").requireSuccess().path("text").asText())
+                .isEqualTo("t5999");
     }
 
     private static void checkLimit(String name, int limit, IntFunction<Reply> sendRequest) {

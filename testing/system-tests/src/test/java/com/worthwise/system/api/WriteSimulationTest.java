@@ -185,19 +185,20 @@ class WriteSimulationTest {
                 api.client.startRequest("PATCH", workspace.getDocumentPath("page"), "{'title': 't'}");
         CompletableFuture<Reply> delete = api.client.startRequest("DELETE", workspace.getDocumentPath("absent"), "");
 
+        api.client.createWorkspace().putText("page", "One workspace gets three quarters of the pool.");
         api.client.waitForReply(patch).requireSuccess();
         api.client.waitForReply(delete).requireSuccess();
         List<Reply> replies = puts.stream().map(api.client::waitForReply).toList();
         assertThat(replies)
                 .filteredOn(reply -> reply.status() != 200)
-                .hasSize(40)
+                .hasSize(45)
                 .allSatisfy(reply -> reply.requireProblem(429, "overloaded"));
         assertThat(workspace
                         .getWorkspace()
                         .requireSuccess()
                         .path("document_count")
                         .asInt())
-                .isEqualTo(21);
+                .isEqualTo(16);
         assertThat(api.readCounter("write.batches") - batchCountBefore).isLessThanOrEqualTo(2);
     }
 

@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.worthwise.client.WorthwiseClient;
 import com.worthwise.client.WorthwiseException;
+import com.worthwise.client.model.ApiKey;
 import com.worthwise.client.model.BatchResult;
 import com.worthwise.client.model.DocumentWrite;
 import com.worthwise.client.model.SearchRequest;
 import com.worthwise.client.model.WriteOperation;
+import com.worthwise.launcher.ClusterFile;
 import com.worthwise.launcher.FakeEmbedderControl;
 import com.worthwise.launcher.LocalCluster;
 import com.worthwise.launcher.Polling;
@@ -207,6 +209,22 @@ final class ClientCommandsTest {
         assertThat(CommandResult.runOnCluster(cluster, "key", "list").requireOutput())
                 .containsPattern(key.get("key_id").asText() + " +reader +read +revoked")
                 .doesNotContain(key.get("key").asText());
+    }
+
+    @Test
+    void logNamesTheWorkspaceAndTheKeyOfADeletion() throws IOException {
+        ApiKey key = client.getAdmin().createKey("feed", List.of("write"), List.of());
+        ClusterFile file = cluster.readClusterFile();
+        try (WorthwiseClient writer = file.createClientBuilder()
+                .setGateways(file.gateways().subList(0, 1))
+                .setApiKey(key.key())
+                .build()) {
+            writer.deleteWorkspace(workspaceId);
+        }
+
+        assertThat(Files.readString(cluster.getLogFile("gateway-1")))
+                .containsPattern("DELETE .*" + workspaceId + ".* key_id=" + key.keyId() + " status=200")
+                .doesNotContain(key.key());
     }
 
     @Test

@@ -1,0 +1,68 @@
+package com.worthwise.runtime.http;
+
+import com.worthwise.runtime.memory.FairPool;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.HttpChunkedInput;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.stream.ChunkedStream;
+import io.netty.handler.stream.ChunkedWriteHandler;
+import java.io.ByteArrayInputStream;
+import java.util.function.LongSupplier;
+
+/** Writes a response, whose body stays charged until the socket has taken it. */
+final class ResponseWriter {
+    /** A larger body is copied to native memory in parts of this size, as the client reads it. */
+    private static final int PART_BYTES = 128 << 10;
+
+    private ResponseWriter() {}
+
+    /** Closes {@code memory} when the write has ended, and unless {@code keepAlive} the connection too. */
+    static void writeResponse(
+            ChannelHandlerContext context,
+            HttpResponse response,
+            HttpVersion requestVersion,
+            boolean keepAlive,
+            FairPool.Lease memory) {
+        byte[] body = response.body();
+        HttpResponseStatus status = HttpResponseStatus.valueOf(response.status());
+        DefaultHttpResponse message = body.length <= PART_BYTES
+                ? new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(body))
+                : new DefaultHttpResponse(HttpVersion.HTTP_1_1, status);
+        response.headers().forEach(message.headers()::add);
+        message.headers().setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
+        // A client of HTTP/1.0 waits for the connection to close unless the response says otherwise.
+        HttpUtil.setKeepAlive(message.headers(), keepAlive ? requestVersion : HttpVersion.HTTP_1_1, keepAlive);
+        ChannelFuture write;
+        LongSupplier sentBytes = () -> body.length;
+        if (body.length <= PART_BYTES) {
+            write = context.writeAndFlush(message);
+        } else {
+            if (context.pipeline().get(ChunkedWriteHandler.class) == null && !context.isRemoved()) {
+                context.pipeline().addBefore(context.name(), null, new ChunkedWriteHandler());
+            }
+            ChunkedStream parts = new ChunkedStream(new ByteArrayInputStream(body), PART_BYTES);
+            sentBytes = parts::transferredBytes;
+            context.write(message);
+            write = context.writeAndFlush(new HttpChunkedInput(parts));
+        }
+        if (write.isDone()) {
+            memory.close();
+        } else {
+            memory.setAmount(body.length);
+            TransferDeadline deadline = new TransferDeadline(context.executor(), sentBytes, context::close);
+            write.addListener(_ -> {
+                deadline.cancel();
+                memory.close();
+            });
+        }
+        write.addListener(keepAlive ? ChannelFutureListener.CLOSE_ON_FAILURE : ChannelFutureListener.CLOSE);
+    }
+}

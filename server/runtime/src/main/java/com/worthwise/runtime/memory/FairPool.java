@@ -1,0 +1,165 @@
+package com.worthwise.runtime.memory;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Shares a capacity, such as bytes or requests, among tenants, and refuses the heaviest first. Thread-safe.
+ *
+ * <p>A tenant may hold three times the unused capacity. So the limit falls as the pool fills, and some capacity always
+ * remains for a newcomer. The last eighth is for small tenants alone. One lease at a time may exceed the limit, if the
+ * others leave half of the pool unused, so that every valid request can succeed.
+ */
+public final class FairPool {
+    private static final int UNUSED_CAPACITY_FACTOR = 3;
+    private static final int RESERVE_DIVISOR = 8;
+    private static final int SMALL_TENANT_DIVISOR = 128;
+    private static final int UNASSIGNED_LEASE_DIVISOR = 8;
+    private static final int LIGHT_TENANT_DIVISOR = 4;
+
+    private final long capacity;
+    private final Map<Object, Account> accountsByTenant = new HashMap<>();
+    private long usedAmount;
+    /** The sum of the squares of the accounts' amounts. */
+    private double squareSum;
+
+    private @Nullable Lease oversizedLease;
+
+    private static final class Account {
+        final @Nullable Object tenant;
+        long amount;
+        int leaseCount;
+
+        Account(@Nullable Object tenant) {
+            this.tenant = tenant;
+        }
+    }
+
+    public FairPool(long capacity) {
+        this.capacity = capacity;
+    }
+
+    /** Returns an empty lease. Until {@link Lease#tryAssignTenant}, a tiny one is a tenant of its own, and larger ones are one tenant. */
+    public Lease openLease() {
+        return new Lease();
+    }
+
+    public synchronized long getUsedAmount() {
+        return usedAmount;
+    }
+
+    /** Returns true if most of what is used belongs to tenants that hold several times as much as {@code tenant}. */
+    public synchronized boolean isLightTenant(Object tenant) {
+        Account account = accountsByTenant.get(tenant);
+        long amount = Math.max(1, account == null ? 0 : account.amount);
+        return usedAmount > 0 && LIGHT_TENANT_DIVISOR * amount <= squareSum / (double) usedAmount;
+    }
+
+    private void changeAmount(Account account, long delta) {
+        squareSum += (double) delta * (double) (2 * account.amount + delta);
+        account.amount += delta;
+        usedAmount += delta;
+    }
+
+    /** What one request holds. */
+    public final class Lease implements AutoCloseable {
+        private Account account = new Account(null);
+        private long amount;
+        private boolean closed;
+
+        private Lease() {}
+
+        public long getAmount() {
+            synchronized (FairPool.this) {
+                return amount;
+            }
+        }
+
+        public long getTenantAmount() {
+            synchronized (FairPool.this) {
+                return account.amount;
+            }
+        }
+
+        /** Charges the lease to {@code tenant} from now on, and returns false if that puts the tenant above its limit. */
+        public boolean tryAssignTenant(Object tenant) {
+            synchronized (FairPool.this) {
+                if (closed || tenant.equals(account.tenant)) {
+                    return !closed;
+                }
+                leaveAccount();
+                account = accountsByTenant.computeIfAbsent(tenant, Account::new);
+                account.leaseCount++;
+                changeAmount(account, amount);
+                return canGrow(0);
+            }
+        }
+
+        public boolean canGrow(long delta) {
+            synchronized (FairPool.this) {
+                return !closed && (isWithinLimit(delta) || mayExceedLimit());
+            }
+        }
+
+        public boolean tryGrow(long delta) {
+            synchronized (FairPool.this) {
+                if (account.tenant == null
+                        && amount + delta > capacity / SMALL_TENANT_DIVISOR / UNASSIGNED_LEASE_DIVISOR) {
+                    tryAssignTenant(FairPool.this);
+                }
+                if (!canGrow(delta)) {
+                    return false;
+                }
+                if (!isWithinLimit(delta)) {
+                    oversizedLease = this;
+                }
+                setAmount(amount + delta);
+                return true;
+            }
+        }
+
+        /** Records what the request holds now, whatever the limit. */
+        public void setAmount(long newAmount) {
+            synchronized (FairPool.this) {
+                if (!closed) {
+                    changeAmount(account, newAmount - amount);
+                    amount = newAmount;
+                }
+            }
+        }
+
+        @Override
+        public void close() {
+            synchronized (FairPool.this) {
+                if (!closed) {
+                    closed = true;
+                    leaveAccount();
+                    oversizedLease = equals(oversizedLease) ? null : oversizedLease;
+                }
+            }
+        }
+
+        private boolean isWithinLimit(long delta) {
+            long tenantAmount = account.amount + delta;
+            long unusedAmount = capacity - usedAmount - delta;
+            if (tenantAmount > capacity / SMALL_TENANT_DIVISOR) {
+                return unusedAmount >= capacity / RESERVE_DIVISOR
+                        && tenantAmount <= UNUSED_CAPACITY_FACTOR * unusedAmount;
+            }
+            long excessAmount = oversizedLease == null ? 0 : Math.max(0, oversizedLease.amount - capacity / 4);
+            return tenantAmount <= UNUSED_CAPACITY_FACTOR * (unusedAmount + excessAmount);
+        }
+
+        private boolean mayExceedLimit() {
+            return oversizedLease == null ? usedAmount - amount <= capacity / 2 : equals(oversizedLease);
+        }
+
+        private void leaveAccount() {
+            changeAmount(account, -amount);
+            if (account.tenant != null && --account.leaseCount == 0) {
+                accountsByTenant.remove(account.tenant);
+            }
+        }
+    }
+}
