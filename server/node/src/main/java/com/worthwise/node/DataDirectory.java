@@ -4,16 +4,19 @@ import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.DurableFiles;
 import com.worthwise.runtime.disk.LocalDisk;
 import com.worthwise.runtime.format.StoredFormat;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Ties a data directory to one process, one cluster and one advertised address. The lines of its identity record are the
@@ -66,6 +69,9 @@ final class DataDirectory {
         }
         if (!identity.isEmpty()) {
             checkOwner(identity, directory, clusterId, address);
+            if (identity.size() == 2) {
+                checkNoPrereleaseData(directory.toFile());
+            }
             disk.deleteTemporaryFiles();
         }
         List<String> currentIdentity = new ArrayList<>(List.of(clusterId, address));
@@ -87,6 +93,23 @@ final class DataDirectory {
         }
         throw new IllegalArgumentException("data directory " + directory + " has the format " + line
                 + ", which this release does not know: run the release that wrote it");
+    }
+
+    /** Earlier builds have the identity record of release 0.1.0, but stored text in the blob files of RocksDB. */
+    private static void checkNoPrereleaseData(File file) {
+        try {
+            if (file.getName().startsWith("OPTIONS-")
+                    && Files.readString(file.toPath(), StandardCharsets.ISO_8859_1)
+                            .contains("enable_blob_files=true")) {
+                throw new IllegalArgumentException("database " + file.getParent()
+                        + " has a format from before release 0.1.0: export its documents with the build that wrote it");
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot read " + file + ": " + e, e);
+        }
+        for (File child : Objects.requireNonNullElse(file.listFiles(), new File[0])) {
+            checkNoPrereleaseData(child);
+        }
     }
 
     private static void checkOwner(List<String> identity, Path directory, String clusterId, String address) {

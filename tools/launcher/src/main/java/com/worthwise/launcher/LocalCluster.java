@@ -38,7 +38,7 @@ public final class LocalCluster {
     private final Path directory;
     private final ProcessTable processes;
 
-    private LocalCluster(Path directory, boolean detached) {
+    LocalCluster(Path directory, boolean detached) {
         try {
             this.directory = directory.toRealPath();
         } catch (IOException e) {

@@ -47,7 +47,7 @@ public final class PortRange implements AutoCloseable {
         int offset = ThreadLocalRandom.current().nextInt(1 << 16);
         for (int index = 0; index < rangeCount; index++) {
             int basePort = firstPort + (offset + index) % rangeCount * SIZE;
-            Optional<PortRange> range = bindPort(basePort + SIZE - 1).map(PortRange::new);
+            Optional<PortRange> range = tryReserveRange(basePort);
             if (range.isPresent()) {
                 if (IntStream.range(basePort, basePort + SIZE - 1).allMatch(PortRange::isPortFree)) {
                     return range.get();
@@ -56,6 +56,11 @@ public final class PortRange implements AutoCloseable {
             }
         }
         throw new LaunchException("no " + SIZE + " consecutive free ports in " + searchRange);
+    }
+
+    /** Reserves the ports from {@code basePort}, or returns empty if another reservation holds them. */
+    static Optional<PortRange> tryReserveRange(int basePort) {
+        return bindPort(basePort + SIZE - 1).map(PortRange::new);
     }
 
     public int getBasePort() {

@@ -3,6 +3,9 @@ package com.worthwise.launcher;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 
 /** A local cluster on free ports, whose processes and files are removed on {@link #close} or when this JVM exits. */
 public final class TemporaryCluster implements AutoCloseable {
@@ -40,6 +43,20 @@ public final class TemporaryCluster implements AutoCloseable {
             ports.close();
             throw new LaunchException("cannot create a cluster in " + parentDirectory, e);
         }
+    }
+
+    /** Takes ownership of the stopped cluster in {@code directory}, as soon as no other temporary cluster has its ports. */
+    public static TemporaryCluster openCluster(Path directory, Duration portTimeout) {
+        LocalCluster cluster = new LocalCluster(directory, false);
+        List<PortRange> reserved = new ArrayList<>();
+        if (!Polling.waitUntil(
+                portTimeout,
+                () -> PortRange.tryReserveRange(cluster.getBasePort())
+                        .map(reserved::add)
+                        .isPresent())) {
+            throw new LaunchException("the ports from " + cluster.getBasePort() + " are in use");
+        }
+        return new TemporaryCluster(reserved.getFirst(), cluster);
     }
 
     public LocalCluster getCluster() {

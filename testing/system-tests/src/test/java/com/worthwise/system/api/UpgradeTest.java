@@ -1,0 +1,214 @@
+package com.worthwise.system.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.NullNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.worthwise.launcher.FakeEmbedderControl;
+import com.worthwise.launcher.LocalCluster;
+import com.worthwise.launcher.TemporaryCluster;
+import com.worthwise.system.cli.CommandResult;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Starts this build on the data of a release, which {@code create-upgrade-fixture} wrote. */
+class UpgradeTest {
+    private static final Path FIXTURE_DIRECTORY =
+            Path.of("src/test/resources/upgrade").toAbsolutePath();
+
+    /** A document of the fixture, and what a read returns for it after the upgrade. */
+    private record Document(JsonNode expected, Reply actual) {
+        static Document readDocument(ApiClient api, JsonNode expected) {
+            return new Document(expected, api.sendRequest("GET", formatUri(expected)));
+        }
+
+        static String formatUri(JsonNode expected) {
+            return "/v1/workspaces/" + expected.required("workspace_id").asText() + "/documents/"
+                    + expected.required("document_id").asText();
+        }
+
+        /** Returns the fields of a put, or a null node if the document is absent. */
+        JsonNode getState() {
+            return actual.status() == 404
+                    ? NullNode.getInstance()
+                    : actual.requireSuccess().<ObjectNode>deepCopy().retain("text", "title", "readers", "attributes");
+        }
+
+        List<JsonNode> listChunks(boolean embedded) {
+            Predicate<JsonNode> isEmbedded = chunk ->
+                    expected.required("embedded_hashes").valueStream().anyMatch(chunk.required("chunk_hash")::equals);
+            return actual.body()
+                    .path("chunks")
+                    .valueStream()
+                    .filter(embedded ? isEmbedded : isEmbedded.negate())
+                    .toList();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"0.1.0-stopped", "0.1.0-killed"})
+    void losesNothingAndEmbedsNothingAgain(String fixtureName, @TempDir Path directory) throws Exception {
+        String archive = FIXTURE_DIRECTORY.resolve(fixtureName + ".tar.xz").toString();
+        assertThat(CommandResult.runProcess(directory, Map.of(), "tar", "-xJf", archive)
+                        .exitCode())
+                .isZero();
+        JsonNode expected = ApiClient.parseJson(Files.readAllBytes(directory.resolve("expected.json")));
+        try (TemporaryCluster temporary = TemporaryCluster.openCluster(directory, Duration.ofMinutes(10))) {
+            LocalCluster cluster = temporary.getCluster();
+            // On a slow machine, a replica would otherwise embed the backlog too while its owner starts.
+            cluster.updateSettings(Map.of("vector.owner_timeout", "60s", "cluster.failure_timeout", "20s"));
+            cluster.startNode(LocalCluster.EMBEDDER_NAME);
+            try (FakeEmbedderControl embedder =
+                    new FakeEmbedderControl(cluster.readClusterFile().embedder())) {
+                embedder.setDocumentRate(0);
+                cluster.startCluster();
+                ApiClient api = ApiClient.connectToGateway(cluster.readClusterFile(), 0);
+                List<Document> documents = readDocuments(api, expected);
+                documents.forEach(document -> checkDocument(api, document));
+                documents.forEach(document -> checkChunksAreHits(api, document, true));
+                checkClusterState(api, expected);
+
+                embedder.setDocumentRate(null);
+                documents.forEach(document -> checkChunksAreHits(api, document, false));
+                assertThat(embedder.getDocumentInputCount())
+                        .isPositive()
+                        .isEqualTo(documents.stream()
+                                .mapToLong(
+                                        document -> document.listChunks(false).size())
+                                .sum());
+                verifyStores(api);
+                checkNoReplicaWasRebuilt(cluster);
+
+                documents.forEach(document -> editDocument(api, document));
+                api.waitForOperation(api.sendRequest("POST", "/v1/admin/compactions", "{}"));
+                List<Document> editedDocuments = readDocuments(api, expected);
+                cluster.killCluster();
+                cluster.startCluster();
+                for (Document document : editedDocuments) {
+                    assertThat(Document.readDocument(api, document.expected).getState())
+                            .isEqualTo(document.getState());
+                    checkChunksAreHits(api, document, false);
+                    checkChunksAreHits(api, document, true);
+                }
+                verifyStores(api);
+            } finally {
+                for (var node : cluster.readClusterFile().nodes()) {
+                    if (Files.exists(cluster.getLogFile(node.name()))) {
+                        System.out.println(Files.readString(cluster.getLogFile(node.name())));
+                    }
+                }
+            }
+        }
+    }
+
+    private static List<Document> readDocuments(ApiClient api, JsonNode expected) {
+        return expected.required("documents")
+                .valueStream()
+                .map(document -> Document.readDocument(api, document))
+                .toList();
+    }
+
+    private static void checkDocument(ApiClient api, Document document) {
+        String uri = Document.formatUri(document.expected);
+        JsonNode states = document.expected.required("states");
+        assertThat(states).as(uri).contains(document.getState());
+        if (states.size() == 1 && !document.getState().isNull()) {
+            assertThat(document.actual.getVersion())
+                    .as(uri)
+                    .isEqualTo(document.expected.required("version").asLong());
+        }
+        long sourceVersion = document.expected.required("source_version").asLong();
+        if (sourceVersion > 0) {
+            api.sendRequest("PUT", uri, Map.of("text", "stale", "source_version", sourceVersion - 1))
+                    .requireProblem(409, "stale_source_version");
+        }
+    }
+
+    private static void checkChunksAreHits(ApiClient api, Document document, boolean embedded) {
+        for (JsonNode chunk : document.listChunks(embedded)) {
+            JsonNode fields = document.actual.body();
+            ObjectNode search = (ObjectNode) ApiClient.parseJson(Map.of(
+                    "query", chunk.required("text"),
+                    "principals", fields.required("readers"),
+                    "filter", Map.of("name", document.expected.required("document_id")),
+                    "timeout_ms", 60_000));
+            if (!embedded) {
+                search.set("min_version", fields.required("version"));
+            }
+            JsonNode hit = api.sendRequest(
+                            "POST",
+                            "/v1/workspaces/"
+                                    + document.expected.required("workspace_id").asText() + "/search",
+                            search)
+                    .requireSuccess()
+                    .required("hits")
+                    .path(0);
+            assertThat(hit.path("text"))
+                    .as(Document.formatUri(document.expected))
+                    .isEqualTo(chunk.required("text"));
+            assertThat(hit.path("score").asDouble()).isGreaterThan(0.99);
+            for (String field : List.of("document_id", "version", "title", "attributes")) {
+                assertThat(hit.path(field)).isEqualTo(fields.required(field));
+            }
+        }
+    }
+
+    private static void checkClusterState(ApiClient api, JsonNode expected) {
+        expected.required("deleted_versions").forEachEntry((workspaceId, version) -> {
+            String uri = "/v1/workspaces/" + workspaceId;
+            assertThat(api.sendRequest("GET", uri)
+                            .requireProblem(410, "workspace_deleted")
+                            .path("deleted_version"))
+                    .isEqualTo(version);
+            assertThat(api.sendRequest("POST", uri + "/search", "{'query': 'w1'}")
+                            .listHitValues("text"))
+                    .isEmpty();
+        });
+        api.sendRequest("GET", "/v1/workspaces/reopened/documents/removed").requireStatus(404);
+        ApiClient reader =
+                api.withAuthorization("Bearer " + expected.required("key").asText());
+        reader.sendRequest("GET", "/v1/workspaces/notes").requireSuccess();
+        reader.sendRequest("GET", "/v1/workspaces/split").requireStatus(403);
+        api.withAuthorization("Bearer " + expected.required("revoked_key").asText())
+                .sendRequest("GET", "/v1/workspaces/notes")
+                .requireStatus(401);
+        assertThat(api.sendRequest("GET", "/v1/admin/cluster?workspace_id=split")
+                        .requireSuccess()
+                        .required("shards"))
+                .hasSize(expected.required("split_shard_count").asInt());
+    }
+
+    /** An edit of a long page is a delta on the base text that the release stored. */
+    private static void editDocument(ApiClient api, Document document) {
+        if (document.getState() instanceof ObjectNode state) {
+            state.put("text", state.required("text").asText() + " upgraded");
+            api.sendRequest("PUT", Document.formatUri(document.expected), state).requireSuccess();
+            assertThat(Document.readDocument(api, document.expected).getState()).isEqualTo(state);
+        }
+    }
+
+    private static void verifyStores(ApiClient api) {
+        JsonNode result = api.waitForOperation(api.sendRequest("POST", "/v1/admin/verifications", "{}"))
+                .required("result");
+        assertThat(result.required("checked_document_count").asLong()).isPositive();
+        for (String field : List.of("missing_count", "orphaned_count", "mismatched_count")) {
+            assertThat(result.required(field).asLong()).as(field).isZero();
+        }
+    }
+
+    /** A store that is rebuilt from the log would hide a migration that damages it. */
+    private static void checkNoReplicaWasRebuilt(LocalCluster cluster) throws Exception {
+        for (var node : cluster.readClusterFile().nodes()) {
+            assertThat(Files.readAllLines(cluster.getLogFile(node.name())))
+                    .noneMatch(line -> line.matches("(?i).*(rebuild|corrupt|damaged).*"));
+        }
+    }
+}
