@@ -19,6 +19,7 @@ import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.Table;
 import com.worthwise.runtime.format.RowFormat;
+import com.worthwise.runtime.format.RowMigration;
 import com.worthwise.runtime.format.StoredFormat;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
@@ -115,7 +116,7 @@ public final class VectorStoreFactory implements StoreFactory {
 
     @Override
     public RowFormat getRowFormat() {
-        return new RowFormat(StoredFormat.VECTOR_ROWS, Map.of());
+        return new RowFormat(StoredFormat.VECTOR_ROWS, Map.of(1, RowMigration.COMPATIBLE));
     }
 
     @Override

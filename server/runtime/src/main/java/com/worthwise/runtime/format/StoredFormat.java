@@ -25,13 +25,13 @@ public enum StoredFormat {
     LOG_ROWS(1, 2),
 
     /** The rows of a text replica. */
-    TEXT_ROWS(1, 1),
+    TEXT_ROWS(1, 2),
 
     /** The rows of a metadata replica. */
-    METADATA_ROWS(1, 1),
+    METADATA_ROWS(1, 2),
 
     /** The rows of a vector replica. */
-    VECTOR_ROWS(1, 1);
+    VECTOR_ROWS(1, 2);
 
     private final int oldestReadableVersion;
     private final int currentVersion;

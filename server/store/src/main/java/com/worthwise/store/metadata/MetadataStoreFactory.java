@@ -9,6 +9,7 @@ import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.runtime.disk.Table;
 import com.worthwise.runtime.format.RowFormat;
+import com.worthwise.runtime.format.RowMigration;
 import com.worthwise.runtime.format.StoredFormat;
 import com.worthwise.runtime.rpc.Transport;
 import com.worthwise.store.ReadAdmission;
@@ -28,7 +29,7 @@ public final class MetadataStoreFactory implements StoreFactory {
 
     @Override
     public RowFormat getRowFormat() {
-        return new RowFormat(StoredFormat.METADATA_ROWS, Map.of());
+        return new RowFormat(StoredFormat.METADATA_ROWS, Map.of(1, RowMigration.COMPATIBLE));
     }
 
     @Override

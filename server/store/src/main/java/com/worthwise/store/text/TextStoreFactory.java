@@ -11,6 +11,7 @@ import com.worthwise.protocol.message.Role;
 import com.worthwise.runtime.disk.Table;
 import com.worthwise.runtime.disk.ValueCache;
 import com.worthwise.runtime.format.RowFormat;
+import com.worthwise.runtime.format.RowMigration;
 import com.worthwise.runtime.format.StoredFormat;
 import com.worthwise.runtime.rpc.Transport;
 import com.worthwise.store.ReadAdmission;
@@ -37,7 +38,7 @@ public final class TextStoreFactory implements StoreFactory {
 
     @Override
     public RowFormat getRowFormat() {
-        return new RowFormat(StoredFormat.TEXT_ROWS, Map.of());
+        return new RowFormat(StoredFormat.TEXT_ROWS, Map.of(1, RowMigration.COMPATIBLE));
     }
 
     @Override
