@@ -212,6 +212,7 @@ public final class BenchCommand implements ToolCommand {
                     saved != null ? saved : benchmark.loadCorpus(runs.createWorker(), runs.loadConcurrency);
             List<RunMeasurements> measurements = new ArrayList<>();
             BenchmarkResults results = saveProgress(setup, loaded, measurements);
+            runs.receiveStartTime(getCommandLine().getOut());
             for (RunPlan plan : plans) {
                 Instant startTime = runs.computeStartTime(measurements.size());
                 if (runs.stateFile != null) {

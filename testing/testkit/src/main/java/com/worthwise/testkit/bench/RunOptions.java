@@ -1,6 +1,7 @@
 package com.worthwise.testkit.bench;
 
 import com.worthwise.testkit.workload.Worker;
+import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -71,6 +72,12 @@ final class RunOptions {
     private @Nullable Long startEpochSeconds;
 
     @Option(
+            names = "--read-start-time",
+            description =
+                    "When the pages are loaded, print \"ready\" and read the value of --start-time from standard input.")
+    private boolean readsStartTime;
+
+    @Option(
             names = "--run-gap",
             paramLabel = "DURATION",
             defaultValue = "2m",
@@ -85,13 +92,26 @@ final class RunOptions {
         if (loadOnly) {
             return List.of();
         }
-        if (workerCount > 1 && startEpochSeconds == null) {
+        if (workerCount > 1 && startEpochSeconds == null && !readsStartTime) {
             throw new IllegalArgumentException("--worker-count=" + workerCount + " needs --start-time or --load-only");
         }
         return editRates.stream()
                 .map(rate -> new RunPlan(
                         rate, rate * searchesPerEdit, warmup.toMillis(), duration.toMillis(), recallSampleCount))
                 .toList();
+    }
+
+    /** Blocks if the start time comes from standard input. */
+    void receiveStartTime(PrintWriter output) {
+        if (readsStartTime) {
+            output.println("ready");
+            output.flush();
+            String line = String.valueOf(IO.readln()).strip();
+            if (!line.matches("\\d{1,12}")) {
+                throw new IllegalArgumentException("--read-start-time expects a Unix time in seconds, but got " + line);
+            }
+            startEpochSeconds = Long.parseLong(line);
+        }
     }
 
     /** Returns null without {@code --start-time}, and fails if the run's start has passed. */
