@@ -128,7 +128,14 @@ export interface ClusterStatus {
     start_key: string;
     end_key: string | null;
     leader: string | null;
-    replicas: { node: string; state: string; applied_version: number; log_term: number; log_index: number; fenced: boolean }[];
+    replicas: {
+      node: string;
+      state: string;
+      applied_version: number;
+      log_term: number;
+      log_index: number;
+      fenced: boolean;
+    }[];
   }[];
 }
 
