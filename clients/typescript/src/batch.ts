@@ -2,8 +2,7 @@ import { describeFailedResend, type Effect, type GatewayPool, isOutcomeUnknown, 
 import type { BatchResult, WriteOperation } from "./types.js";
 
 const MAX_OPERATION_COUNT = 1000;
-// In UTF-16 code units, each of which takes at most 3 bytes of the 32 MiB that a request may have.
-const MAX_BATCH_LENGTH = 4 << 20;
+const MIN_BATCH_LENGTH = 64 << 10;
 
 interface Entry {
   operation: WriteOperation;
@@ -28,20 +27,25 @@ export async function writeOperations(
   let batchLength = 0;
   for (const operation of operations) {
     const json = JSON.stringify(operation);
-    if (batch.length === MAX_OPERATION_COUNT || batchLength + json.length > MAX_BATCH_LENGTH) {
-      results.push(...(await sendWithRetries(gateways, batch)));
+    if (batch.length === MAX_OPERATION_COUNT || batchLength + json.length > gateways.maxBatchLength) {
+      results.push(...(await sendBatch(gateways, batch)));
       batch = [];
       batchLength = 0;
     }
     batch.push({ operation, json });
     batchLength += json.length;
   }
-  return results.concat(await sendWithRetries(gateways, batch));
+  return results.concat(await sendBatch(gateways, batch));
 }
 
-async function sendWithRetries(gateways: GatewayPool, batch: Entry[]): Promise<BatchResult[]> {
-  const backoff = gateways.createBackoff();
+async function sendBatch(gateways: GatewayPool, batch: Entry[]): Promise<BatchResult[]> {
   addDeletionConditions(gateways, batch);
+  await sendWithRetries(gateways, batch);
+  return batch.map((entry) => entry.result as BatchResult);
+}
+
+async function sendWithRetries(gateways: GatewayPool, batch: Entry[]): Promise<void> {
+  const backoff = gateways.createBackoff();
   for (let pending = batch; pending.length > 0;) {
     const body = `{"operations":[${pending.map(encodeEntry).join(",")}]}`;
     const attempt = await gateways.sendOnce<{ results: BatchResult[] }>({
@@ -51,11 +55,15 @@ async function sendWithRetries(gateways: GatewayPool, batch: Entry[]): Promise<B
       body,
     });
     const failure = "problem" in attempt ? attempt : undefined;
+    if (failure?.problem.status === 413 && pending.length > 1) {
+      gateways.maxBatchLength = Math.min(gateways.maxBatchLength, Math.max(MIN_BATCH_LENGTH, body.length / 2));
+      await sendWithRetries(gateways, pending.slice(0, pending.length >> 1));
+      return sendWithRetries(gateways, pending.slice(pending.length >> 1));
+    }
     pending = recordResults(pending, "value" in attempt ? attempt.value.results : pending.map(() => attempt.problem));
     if (correctDeletionConditions(gateways, pending)) continue;
     if (pending.length === 0 || failure?.permanent || !(await backoff.sleepBeforeRetry(failure?.retryAfterMs))) break;
   }
-  return batch.map((entry) => entry.result as BatchResult);
 }
 
 function encodeEntry({ json, ifDeletedVersion }: Entry): string {

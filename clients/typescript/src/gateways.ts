@@ -96,6 +96,8 @@ export class Backoff {
 /** Sends requests to the gateways in turn, avoids those that failed recently, and applies the retry rules. */
 export class GatewayPool {
   readonly deletedVersions = new DeletedVersions();
+  /** In UTF-16 code units, each of which takes at most 3 bytes. It falls when a proxy refuses a request as too large. */
+  maxBatchLength = 4 << 20;
   readonly #options: ClientOptions;
   readonly #urls: string[];
   readonly #avoidedUntilMs = new Map<string, number>();

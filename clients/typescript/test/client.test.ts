@@ -113,3 +113,14 @@ test("resends a refused operation unless a later one on its document finished", 
   );
   assert.deepEqual(JSON.parse(requests[1]?.body ?? "").operations, [createPut("b")]);
 });
+
+test("divides a batch that is refused as too large", async (context) => {
+  const tooLarge = { status: 413, body: createProblem(413) };
+  const acknowledged = { status: 200, body: { results: [{ status: 200, version: 1 }] } };
+  const { client } = await startGateway(context, [tooLarge, tooLarge, acknowledged]);
+  const results = await client.writeBatch([createPut("a"), createPut("b")]);
+  assert.deepEqual(
+    results.map((result) => result.status),
+    [413, 200],
+  );
+});

@@ -187,7 +187,8 @@ final class GatewayPool implements AutoCloseable {
             return new Attempt<>(null, Json.MAPPER.readValue(response.body(), Problem.class), retryAfter, null);
         }
         // A proxy can answer 503 after it forwarded the request, so only a gateway's own 503 is a refusal.
-        String detail = url + " answered " + status + " without a problem document";
+        String detail = url + " answered " + status
+                + (status == 413 ? "; raise the limit of its proxy on request bodies" : " without a problem document");
         Problem problem = status >= 500
                 ? describeLostResponse(request, detail)
                 : new Problem(status, "unexpected_response", detail, status == 429, null);

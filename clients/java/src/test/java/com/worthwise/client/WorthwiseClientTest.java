@@ -171,6 +171,25 @@ final class WorthwiseClientTest {
         assertThat(requests).hasSize(3);
     }
 
+    @Test
+    void dividesBatchThatAProxyRefusesAndRemembersItsLimit() {
+        Reply tooLarge = new Reply(413, "text/html", "from a proxy", 0);
+        replies.addAll(List.of(
+                tooLarge,
+                createBatchAck(2),
+                tooLarge,
+                tooLarge,
+                createBatchAck(1),
+                createBatchAck(1),
+                createBatchAck(1)));
+        WriteOperation put = WriteOperation.put("w", "d", DocumentWrite.ofText("x".repeat(500_000)));
+
+        assertThat(client.writeBatch(Collections.nCopies(4, put)))
+                .extracting(BatchResult::status)
+                .containsExactly(200, 200, 413, 200);
+        assertThat(client.writeBatch(List.of(put, put))).allMatch(BatchResult::isAcknowledged);
+    }
+
     private void handleRequest(HttpExchange exchange) throws IOException {
         try (exchange) {
             requests.add(new Request(

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import org.apache.commons.compress.archivers.zip.ZipArchiveInputStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -20,14 +21,15 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "import",
-        description = "Import a directory of .md and .txt files, or a JSON Lines file. Exits with 1 if any failed.")
+        description =
+                "Import a directory or zip archive of .md and .txt files, or a JSON Lines file. Exits with 1 if any failed.")
 public final class ImportCommand extends ClientCommand {
     private static final int MAX_CONCURRENCY = 64;
 
     @Parameters(
             paramLabel = "PATH",
             description =
-                    "A directory, one .md or .txt file, a JSON Lines file, or - for JSON Lines on standard input.")
+                    "A directory, a zip archive, one .md or .txt file, a JSON Lines file, or - for JSON Lines on standard input.")
     private Path path = Path.of("");
 
     @Option(
@@ -95,14 +97,23 @@ public final class ImportCommand extends ClientCommand {
         if (path.toString().isEmpty()) {
             throw createUsageError("PATH is empty");
         }
-        boolean pages = Files.isDirectory(path) || (DirectorySource.isPageName(path) && !startsWithJsonObject());
-        if (!pages) {
+        boolean pages =
+                Files.isDirectory(path) || (PageFiles.hasPageExtension(path.toString()) && !startsWithJsonObject());
+        boolean archive = Files.isRegularFile(path) && startsWithZipSignature();
+        if (!pages && !archive) {
             return new JsonLinesSource(path, encoding, workspaceId);
         }
         if (workspaceId == null) {
             throw createUsageError("give --workspace ID to import " + path);
         }
-        return new DirectorySource(path, encoding, workspaceId);
+        return archive ? new ZipSource(path, encoding, workspaceId) : new DirectorySource(path, encoding, workspaceId);
+    }
+
+    private boolean startsWithZipSignature() throws IOException {
+        try (InputStream input = Files.newInputStream(path)) {
+            byte[] signature = input.readNBytes(4);
+            return ZipArchiveInputStream.matches(signature, signature.length);
+        }
     }
 
     /** Editors on Windows append {@code .txt} to the name of a JSON Lines file. */

@@ -66,6 +66,12 @@ final class JsonLinesSource implements ImportSource {
                                     + (line.contains("[") ? ".[]" : ".") + "'");
                     return;
                 }
+                if (firstRecord && line.indexOf(0) >= 0) {
+                    report.recordFailure(
+                            location,
+                            "the file is not text: expected JSON Lines or a zip archive; unpack it, or give --encoding UTF-16LE");
+                    return;
+                }
                 firstRecord = false;
                 try {
                     uploader.accept(parseLine(location, line));

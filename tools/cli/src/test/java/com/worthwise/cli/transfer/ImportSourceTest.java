@@ -1,10 +1,12 @@
 package com.worthwise.cli.transfer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.worthwise.cli.terminal.ProgressBar;
 import com.worthwise.client.model.DocumentRecord;
 import com.worthwise.client.model.DocumentWrite;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -12,11 +14,16 @@ import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class ImportSourceTest {
     private static final String TEXT = "# Café 𐀀\r\n\r\nMenu\0\n";
@@ -107,6 +114,90 @@ final class ImportSourceTest {
         readSource(new JsonLinesSource(
                 Files.writeString(directory.resolve("in.json"), "[\n  {\n  }\n]"), StandardCharsets.UTF_8, "w"));
         assertThat(errors.toString()).hasLineCount(1).contains("jq -c '.[]'");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            ---;title: Plan;---;# Heading                     | Plan
+            --- ;Title: "A \\"b\\": c" # note;...;            | A "b": c
+            ---;title: >;  two;  lines;---                    | two lines
+            ---;title: 2027-01-08;---;                        | 2027-01-08
+            ---;title: Plan: 2027;---;                        | Plan: 2027
+            ---;tags: [a;title: 'Plan';---;                   | Plan
+            ---;title:;book:;  title: Other;---;;# Heading    | Heading
+            ---;tags: a;---;text;---;# Later                  | Café
+            ---;---;# Heading                                 | Heading
+            Heading;=======;text                              | Heading
+            text;title: No;# Later                            | Café
+            """)
+    void findsTitle(String lines, String expectedTitle) {
+        for (String lineEnding : List.of("\n", "\r\n")) {
+            assertThat(PageTitles.findTitle(lines.replace(";", lineEnding), "Cafe\u0301 " + "0a".repeat(16) + ".md"))
+                    .isEqualTo(expectedTitle);
+        }
+    }
+
+    @Test
+    void givesLongPathsDistinctValidIds() throws IOException {
+        for (String name : List.of("a", "b")) {
+            Path parent = Files.createDirectories(
+                    directory.resolve("語".repeat(60)).resolve(name).resolve("😀".repeat(40)));
+            Files.writeString(parent.resolve("page.md"), name);
+        }
+        Files.writeString(directory.resolve("line\nbreak.md"), "");
+
+        readSource(new DirectorySource(directory, StandardCharsets.UTF_8, "w"));
+
+        assertThat(documents.keySet())
+                .hasSize(3)
+                .allMatch(id -> id.getBytes(UTF_8).length <= 256 && id.matches("[^\\n\uFFFD]+\\.md"));
+    }
+
+    @Test
+    void readsNestedArchivesOfMacOsAndWindows() throws IOException {
+        byte[] text = TEXT.getBytes(UTF_8);
+        String undeclaredUtf8 = new String("mac/café.md".getBytes(UTF_8), StandardCharsets.ISO_8859_1);
+        byte[] archive = createArchive(
+                UTF_8,
+                Map.of(
+                        "Part-1.zip",
+                                createArchive(
+                                        StandardCharsets.ISO_8859_1,
+                                        Map.of(undeclaredUtf8, text, "__MACOSX/mac/._a.md", text, "mac/", new byte[0])),
+                        "Part-2.zip",
+                                createArchive(
+                                        Charset.forName("IBM437"),
+                                        Map.of("windows\\café.md", text, "windows\\.trash\\a.md", text)),
+                        "Part-3.zip", createArchive(UTF_8, Map.of("./語.md", text, "attachment.zip", text))));
+
+        readSource(new ZipSource(Files.write(directory.resolve("export.zip"), archive), UTF_8, "w"));
+
+        assertThat(documents).containsOnlyKeys("mac/café.md", "windows/café.md", "語.md");
+        assertThat(documents.values()).containsOnly(DocumentWrite.ofText(TEXT).withTitle("Café 𐀀"));
+        assertThat(report.getSummary()).isEqualTo(new ImportReport.Summary(0, 0, 0, 0, 0, 3, 2, 0));
+    }
+
+    @Test
+    void reportsTruncatedArchiveAndOtherBinaryFileOnce() throws IOException {
+        Path file = Files.write(
+                directory.resolve("cut.zip"),
+                Arrays.copyOf(createArchive(UTF_8, Map.of("a\nb\nc.md", new byte[9])), 60));
+
+        readSource(new ZipSource(file, UTF_8, "w"));
+        readSource(new JsonLinesSource(file, UTF_8, "w"));
+
+        assertThat(errors.toString()).hasLineCount(2).contains("cannot read the zip archive", "the file is not text");
+    }
+
+    private static byte[] createArchive(Charset nameEncoding, Map<String, byte[]> contentsByName) throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try (ZipOutputStream archive = new ZipOutputStream(bytes, nameEncoding)) {
+            for (Map.Entry<String, byte[]> entry : contentsByName.entrySet()) {
+                archive.putNextEntry(new ZipEntry(entry.getKey()));
+                archive.write(entry.getValue());
+            }
+        }
+        return bytes.toByteArray();
     }
 
     private void readSource(ImportSource source) throws IOException {

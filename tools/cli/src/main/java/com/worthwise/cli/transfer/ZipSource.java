@@ -1,0 +1,104 @@
+package com.worthwise.cli.transfer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.zip.CRC32;
+import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
+import org.apache.commons.compress.archivers.zip.ZipFile;
+import org.apache.commons.io.input.ChecksumInputStream;
+
+/** The pages in a zip archive. If it holds nothing but further archives, as a large export of Notion does, those in these. */
+final class ZipSource implements ImportSource {
+    private final Path file;
+    private final Charset nameEncoding;
+    private final PageFiles pages;
+
+    ZipSource(Path file, Charset encoding, String workspaceId) {
+        this.file = file;
+        nameEncoding = encoding.equals(UTF_8) ? Charset.forName("IBM437") : encoding;
+        pages = new PageFiles(workspaceId, encoding);
+    }
+
+    @Override
+    public long measureInput() throws IOException {
+        return Files.size(file);
+    }
+
+    @Override
+    public void readRecords(Consumer<ImportRecord> uploader, ImportReport report) {
+        readArchive(file, file.toString(), uploader, report);
+    }
+
+    private void readArchive(
+            Path archiveFile, String archiveLocation, Consumer<ImportRecord> uploader, ImportReport report) {
+        try (ZipFile archive =
+                ZipFile.builder().setPath(archiveFile).setCharset(nameEncoding).get()) {
+            List<ZipArchiveEntry> entries = Collections.list(archive.getEntries());
+            entries.removeIf(entry -> getPath(entry).isEmpty() || getPath(entry).endsWith("/"));
+            boolean hasParts = archiveFile.equals(file)
+                    && entries.stream()
+                            .map(ZipSource::getPath)
+                            .allMatch(path -> PageFiles.isHidden(path)
+                                    || path.toLowerCase(Locale.ROOT).endsWith(".zip"));
+            for (ZipArchiveEntry entry : entries) {
+                String path = getPath(entry);
+                String location = archiveLocation + "/" + path;
+                if (hasParts && !PageFiles.isHidden(path)) {
+                    readPart(openEntry(archive, entry), location, uploader, report);
+                } else if (PageFiles.isPage(path) && !entry.isUnixSymlink()) {
+                    pages.readFile(location, path, entry.getCompressedSize(), () -> openEntry(archive, entry), report)
+                            .ifPresent(uploader);
+                } else {
+                    report.recordSkip(location, PageFiles.isHidden(path));
+                }
+            }
+        } catch (IOException e) {
+            report.recordFailure(
+                    archiveLocation,
+                    "cannot read the zip archive: "
+                            + Objects.requireNonNullElse(e.getCause(), e).getMessage());
+        }
+    }
+
+    private void readPart(InputStream content, String location, Consumer<ImportRecord> uploader, ImportReport report)
+            throws IOException {
+        Path part = Files.createTempFile("worthwise-import-", ".zip");
+        try (content;
+                OutputStream output = Files.newOutputStream(part)) {
+            content.transferTo(output);
+            readArchive(part, location, uploader, report);
+        } finally {
+            Files.delete(part);
+        }
+    }
+
+    /** The library does not verify checksums. */
+    private static InputStream openEntry(ZipFile archive, ZipArchiveEntry entry) throws IOException {
+        return ChecksumInputStream.builder()
+                .setInputStream(archive.getInputStream(entry))
+                .setChecksum(new CRC32())
+                .setCountThreshold(entry.getSize())
+                .setExpectedChecksumValue(entry.getCrc())
+                .get();
+    }
+
+    /** macOS writes UTF-8 without declaring it, and PowerShell separates directories with backslashes. */
+    private static String getPath(ZipArchiveEntry entry) {
+        ByteString rawName = ByteString.copyFrom(entry.getRawName());
+        boolean hasUnicodeField = entry.getNameSource() == ZipArchiveEntry.NameSource.UNICODE_EXTRA_FIELD;
+        String name = rawName.isValidUtf8() && !hasUnicodeField ? rawName.toStringUtf8() : entry.getName();
+        return name.replace('\\', '/').replaceFirst("^(\\.?/)+", "");
+    }
+}
