@@ -57,12 +57,12 @@ final class FailureDetector {
                 continue;
             }
             addKeepalives(keepalivesByAddress, replica, role);
-            replica.resendReadConfirmation();
             if (!skipCheck && contacts.isTimeoutElapsed()) {
                 replica.runOnEngine(RaftEngine::checkTimeout);
             }
         }
         keepalivesByAddress.remove(host.environment.getAddress());
+        host.outbox.selectBatchedPeers(keepalivesByAddress);
         keepalivesByAddress.forEach((address, keepalive) -> transport.send(
                 address,
                 ConsensusMethods.KEEPALIVE,
@@ -76,6 +76,7 @@ final class FailureDetector {
                 .setTerm(role.term())
                 .setFromLeader(role.leader())
                 .setReplicatedIndex(replica.getContacts().getReplicatedIndex())
+                .setCommitIndex(replica.context.getContent().getCommitIndex())
                 .build();
         if (role.leader()) {
             for (Member member : Memberships.listMembers(role.membership())) {

@@ -11,6 +11,7 @@ import com.worthwise.consensus.replica.LogContent;
 import com.worthwise.consensus.replica.Memberships;
 import com.worthwise.consensus.replica.PeerContacts;
 import com.worthwise.consensus.replica.PeerLinks;
+import com.worthwise.consensus.replica.ReadBarrier;
 import com.worthwise.consensus.replica.ReplicaContext;
 import com.worthwise.protocol.message.ChangeMembershipRequest.Action;
 import com.worthwise.runtime.rpc.RpcException;

@@ -25,6 +25,7 @@ import com.worthwise.consensus.replica.PeerLinks;
 import com.worthwise.consensus.replica.ReplicaContext;
 import com.worthwise.consensus.replica.ReplicaLog;
 import com.worthwise.protocol.message.ChangeMembershipRequest;
+import com.worthwise.protocol.message.ReadConfirmation;
 import com.worthwise.protocol.message.Replica;
 import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.Futures;
@@ -136,10 +137,6 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
 
     boolean isTrusted() {
         return trusted;
-    }
-
-    void resendReadConfirmation() {
-        leadership.readBarrier.resendIfOverdue();
     }
 
     /** Runs {@code task} on the event loop, unless the replica takes no part in Raft by then. */
@@ -305,8 +302,13 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
     }
 
     @Override
-    public CompletableFuture<@Nullable Void> awaitReadBarrier() {
-        return leadership.readBarrier.awaitConfirmation();
+    public CompletableFuture<@Nullable Void> awaitReadBarrier(ReadConfirmation confirmation) {
+        return leadership.readBarrier.awaitConfirmation(confirmation);
+    }
+
+    @Override
+    public ReadConfirmation createReadConfirmation() {
+        return trusted && !closed ? leadership.readBarrier.createConfirmation() : ReadConfirmation.getDefaultInstance();
     }
 
     @Override

@@ -2,6 +2,7 @@ package com.worthwise.consensus;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.protocol.message.ChangeMembershipRequest;
+import com.worthwise.protocol.message.ReadConfirmation;
 import com.worthwise.protocol.message.Replica;
 import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.disk.Database;
@@ -54,7 +55,19 @@ public interface RaftGroup extends RepairSource {
      * Completes once the state machine has applied every command that was committed before this call, as a majority
      * confirmed after this call (ReadIndex). Concurrent calls share one round trip. Fails with NOT_LEADER or OVERLOADED.
      */
-    CompletableFuture<@Nullable Void> awaitReadBarrier();
+    default CompletableFuture<@Nullable Void> awaitReadBarrier() {
+        return awaitReadBarrier(ReadConfirmation.getDefaultInstance());
+    }
+
+    /**
+     * Like {@link #awaitReadBarrier()}, but for the commands that were committed before {@code confirmation} was created.
+     * No message is sent if that is from one of two followers, or from this leader with an append acknowledged since. A
+     * confirmation of another group or term is ignored.
+     */
+    CompletableFuture<@Nullable Void> awaitReadBarrier(ReadConfirmation confirmation);
+
+    /** Call it on any replica, as early as possible after a read has begun. It does not block or send anything. */
+    ReadConfirmation createReadConfirmation();
 
     /**
      * Changes the membership or transfers leadership, at the leader. Fails with REJECTED unless {@code

@@ -27,6 +27,7 @@ import com.worthwise.runtime.rpc.RpcStatus;
 import com.worthwise.runtime.rpc.Transport;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -132,7 +133,8 @@ public final class RaftHost {
     }
 
     private void registerHandlers(Transport transport) {
-        transport.registerHandler(ConsensusMethods.RAFT_MESSAGE, this::receiveEnvelope);
+        transport.registerHandler(ConsensusMethods.RAFT_MESSAGE, envelope -> receiveEnvelopes(List.of(envelope)));
+        transport.registerHandler(ConsensusMethods.RAFT_BATCH, batch -> receiveEnvelopes(batch.getEnvelopesList()));
         transport.registerHandler(ConsensusMethods.CONFIRM_TERM, this::confirmTerm);
         transport.registerHandler(ConsensusMethods.GET_REPORT, this::getReport);
         transport.registerHandler(
@@ -158,10 +160,12 @@ public final class RaftHost {
                         ReplicaSummaries.newBuilder().addAllReplicas(replicas).build());
     }
 
-    private CompletableFuture<Empty> receiveEnvelope(RaftEnvelope envelope) {
-        LocalReplica<?> replica = replicasByGroupId.get(envelope.getGroupId());
-        if (replica != null) {
-            replica.handleEnvelope(envelope);
+    private CompletableFuture<Empty> receiveEnvelopes(List<RaftEnvelope> envelopes) {
+        for (RaftEnvelope envelope : envelopes) {
+            LocalReplica<?> replica = replicasByGroupId.get(envelope.getGroupId());
+            if (replica != null) {
+                replica.handleEnvelope(envelope);
+            }
         }
         return CompletableFuture.completedFuture(Empty.getDefaultInstance());
     }

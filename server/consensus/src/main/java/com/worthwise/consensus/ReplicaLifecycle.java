@@ -416,7 +416,7 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
             startCatchUp(context.self().getAddress(), Positions.FIRST, this::resumeRaft, this::resumeRaft);
             return;
         }
-        engine = new RaftEngine(context, links, contacts, this);
+        engine = new RaftEngine(context, links, contacts, leadership.readBarrier, this);
         if (stopping) {
             engine.forbidCampaigns();
         }

@@ -194,7 +194,7 @@ final class FailoverTest {
                 .toList();
 
         assertThat(reads).allMatch(read -> cluster.awaitStatus(read) == null);
-        assertThat(requestCount[0]).isEqualTo(4);
+        assertThat(requestCount[0]).isEqualTo(2);
     }
 
     @Test

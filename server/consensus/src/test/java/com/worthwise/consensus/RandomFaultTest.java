@@ -9,6 +9,7 @@ import static com.worthwise.consensus.RaftCluster.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.worthwise.protocol.message.ChangeMembershipRequest.Action;
+import com.worthwise.protocol.message.ReadConfirmation;
 import com.worthwise.runtime.settings.Settings;
 import com.worthwise.simulator.SimulatedDisk;
 import com.worthwise.simulator.SimulatedNetwork;
@@ -212,18 +213,29 @@ final class RandomFaultTest {
             HistoryMachine machine = cluster.findMachine(groupId, address);
             if (machine != null && machine.group.isLeader()) {
                 cluster.proposeCommand(groupId, address, random.nextInt(300));
-                long expectedCount = cluster.countAcknowledgedPositions(groupId);
-                machine.group.awaitReadBarrier().thenRun(() -> {
-                    confirmedReadCount++;
-                    if (machine.getCommandCount() < expectedCount) {
-                        staleReads.add(address + " had " + machine.getCommandCount() + " of " + expectedCount);
-                    }
-                });
+                startRead(groupId, machine);
             }
         }
         if (clientsRunning) {
             cluster.simulation.schedule(Duration.ofMillis(random.nextInt(maxRequestIntervalMillis)), this::runClients);
         }
+    }
+
+    /** The read begins at a random node, with or without a replica, and reaches {@code leader} later. */
+    private void startRead(long groupId, HistoryMachine leader) {
+        long expectedCount = cluster.countAcknowledgedPositions(groupId);
+        HistoryMachine first = cluster.findMachine(groupId, pickElement(ADDRESSES));
+        ReadConfirmation confirmation =
+                first == null ? ReadConfirmation.getDefaultInstance() : first.group.createReadConfirmation();
+        cluster.simulation.schedule(
+                Duration.ofMillis(random.nextInt(20)),
+                () -> leader.group.awaitReadBarrier(confirmation).thenRun(() -> {
+                    confirmedReadCount++;
+                    if (leader.getCommandCount() < expectedCount) {
+                        staleReads.add(
+                                "group " + groupId + " had " + leader.getCommandCount() + " of " + expectedCount);
+                    }
+                }));
     }
 
     /** Recreates lost replicas and moves replicas and leaders at random, from what each node reports. */

@@ -148,7 +148,7 @@ final class RestartRuleTest {
         cluster.writeCommands(GROUP, 1);
         cluster.awaitConvergence(GROUP);
         // With an entry less, C would need the log of A, and so wait for it.
-        cluster.runFor(10);
+        cluster.runFor(50);
         SimulatedDisk oldDiskOfA = cluster.simulation.getDisk(A).createCopy();
         SimulatedDisk oldDiskOfC = cluster.simulation.getDisk(C).createCopy();
         cluster.setWalStalled(B, true);
@@ -330,7 +330,7 @@ final class RestartRuleTest {
     void distrustsAChildThatAnOldDiskCreatesAgain() {
         cluster.writeCommands(GROUP, 5);
         // With an entry less, B would pass the split by copying state.
-        cluster.runFor(10);
+        cluster.runFor(50);
         SimulatedDisk oldDisk = cluster.simulation.getDisk(B).createCopy();
         // C lags, so the parent keeps the split record in its log and B replays it.
         cluster.network.isolateMachine(C);

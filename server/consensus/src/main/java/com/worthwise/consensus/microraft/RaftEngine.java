@@ -12,6 +12,7 @@ import com.worthwise.consensus.replica.HostContext;
 import com.worthwise.consensus.replica.LogContent;
 import com.worthwise.consensus.replica.PeerContacts;
 import com.worthwise.consensus.replica.PeerLinks;
+import com.worthwise.consensus.replica.ReadBarrier;
 import com.worthwise.consensus.replica.ReplicaContext;
 import io.microraft.RaftConfig;
 import io.microraft.RaftEndpoint;
@@ -63,6 +64,7 @@ public final class RaftEngine {
     private final LogContent content;
     private final PeerLinks links;
     private final PeerContacts contacts;
+    private final ReadBarrier readBarrier;
     private final Listener listener;
     private final int snapshotInterval;
     private final RaftNodeImpl node;
@@ -71,9 +73,16 @@ public final class RaftEngine {
     private long stateIndex;
     private long announcedCommitIndex;
     private @Nullable Throwable callbackFailure;
+    private boolean applyingAsLeader;
     private boolean stopped;
 
-    public RaftEngine(ReplicaContext context, PeerLinks links, PeerContacts contacts, Listener listener) {
+    public RaftEngine(
+            ReplicaContext context,
+            PeerLinks links,
+            PeerContacts contacts,
+            ReadBarrier readBarrier,
+            Listener listener) {
+        this.readBarrier = readBarrier;
         this.context = context;
         this.content = context.getContent();
         this.links = links;
@@ -100,7 +109,7 @@ public final class RaftEngine {
                 .build();
         this.state = node.state();
         this.elections = new Elections(context, node, contacts, clock, this::runTask);
-        this.replication = new Replication(context, node, links, contacts, this::runTask);
+        this.replication = new Replication(context, node, links, contacts, readBarrier, this::runTask);
     }
 
     /** Starts the node and applies the entries that are known to be committed. */
@@ -144,6 +153,11 @@ public final class RaftEngine {
             return;
         }
         task.run();
+        if (applyingAsLeader && callbackFailure == null) {
+            applyingAsLeader = false;
+            readBarrier.finishApply();
+        }
+        replication.sendDeferredRequests();
         switch (callbackFailure) {
             case RuntimeException exception -> throw exception;
             case Error error -> throw error;
@@ -355,8 +369,11 @@ public final class RaftEngine {
         if (announcedCommitIndex < state.commitIndex()) {
             announcedCommitIndex = state.commitIndex();
             if (isLeader()) {
+                applyingAsLeader = true;
+                readBarrier.beginApply();
                 // MicroRaft sends the next batch only after applying. Sending first lets the followers work meanwhile.
                 node.broadcastAppendEntriesRequest();
+                replication.sendDeferredRequests();
             }
         }
         content.raiseCommitIndex(index);
@@ -400,7 +417,7 @@ public final class RaftEngine {
                 int entryCount = message instanceof AppendEntriesRequest request
                         ? request.getLogEntries().size()
                         : 0;
-                replication.sendAppendRequest(peer, envelope, entryCount);
+                replication.offerAppendRequest(peer, envelope, entryCount);
                 return;
             }
             case APPEND_SUCCESS -> {

@@ -1,52 +1,35 @@
 package com.worthwise.consensus.microraft;
 
-import com.worthwise.consensus.message.Entry;
-import com.worthwise.consensus.message.Keepalive;
 import com.worthwise.consensus.message.Member;
 import com.worthwise.consensus.message.RaftEnvelope;
 import com.worthwise.consensus.microraft.MicroRaftModels.Endpoint;
-import com.worthwise.consensus.replica.ConsensusMethods;
 import com.worthwise.consensus.replica.Memberships;
 import com.worthwise.consensus.replica.PeerContacts;
 import com.worthwise.consensus.replica.PeerLinks;
+import com.worthwise.consensus.replica.ReadBarrier;
 import com.worthwise.consensus.replica.ReplicaContext;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.FollowerState;
 import io.microraft.impl.state.LeaderState;
 import io.microraft.impl.state.RaftState;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The leader's side of log replication, around MicroRaft's: batches bounded in bytes, an asynchronous fsync, fast
+ * The leader's side of log replication, around MicroRaft's: an asynchronous fsync, fast
  * backtracking and the progress of each member. Confined to the replica's event loop.
  */
 public final class Replication {
     public static final int MAX_BATCH_BYTES = 4 << 20;
 
-    /** The slowest link that a batch is given time for before it is sent again or the leader is suspected. */
-    private static final int MIN_LINK_BYTES_PER_MILLI = 10_000;
-
-    private static final int LARGE_BATCH_BYTES = 512 << 10;
-
-    /** What was last sent to one follower. */
-    private static final class SendState {
-        long commitIndex;
-        long largeBatchFirstIndex;
-        long resendMillis;
-    }
-
     private final ReplicaContext context;
     private final RaftNodeImpl node;
     private final RaftState state;
-    private final PeerLinks links;
     private final PeerContacts contacts;
     private final Consumer<Runnable> taskRunner;
-    private final Map<Endpoint, SendState> sendStates = new HashMap<>();
+    private final AppendSender sender;
     private long commitIndexAtLastHeartbeat;
     private long caughtUpIndex;
     private boolean awaitingSync;
@@ -57,44 +40,37 @@ public final class Replication {
             RaftNodeImpl node,
             PeerLinks links,
             PeerContacts contacts,
+            ReadBarrier readBarrier,
             Consumer<Runnable> taskRunner) {
         this.context = context;
         this.node = node;
         this.state = node.state();
-        this.links = links;
+        this.sender = new AppendSender(context, links, contacts, readBarrier, this::createAppendRequest, taskRunner);
         this.contacts = contacts;
         this.taskRunner = taskRunner;
     }
 
-    /** Sends an append request with as many of its {@code entryCount} entries as fit, unless it says nothing new. */
-    void sendAppendRequest(Endpoint follower, RaftEnvelope.Builder envelope, int entryCount) {
-        RaftEnvelope.AppendRequest.Builder request = envelope.getAppendRequestBuilder();
-        SendState sent = sendStates.computeIfAbsent(follower, _ -> new SendState());
-        if (request.getFlowSequence() == 0 && request.getCommitIndex() == sent.commitIndex) {
-            return;
+    void offerAppendRequest(Endpoint follower, RaftEnvelope.Builder envelope, int entryCount) {
+        if (!sender.offerRequest(follower.toMember(), envelope, entryCount)) {
+            // MicroRaft would wait for a response before it creates the request again.
+            state.leaderState().getFollowerState(follower).resetRequestBackoff();
         }
-        // A follower that is paused or down gets probes only, so that no batches pile up in its connection.
-        if (entryCount > 0 && contacts.isFollowerResponsive(follower.address())) {
-            long firstIndex = request.getPrevious().getIndex() + 1;
-            if (firstIndex == sent.largeBatchFirstIndex && context.getNowMillis() < sent.resendMillis) {
-                return;
-            }
-            List<Entry> entries =
-                    context.getContent().listEntries(firstIndex, firstIndex + entryCount - 1, MAX_BATCH_BYTES);
-            announceIfLarge(follower, sent, entries);
-            request.addAllEntries(entries);
+    }
+
+    void sendDeferredRequests() {
+        if (state.leaderState() != null) {
+            sender.sendDeferredRequests();
         }
-        sent.commitIndex = request.getCommitIndex();
-        links.sendEnvelope(follower.toMember(), envelope);
     }
 
     void handleSuccess(RaftEnvelope envelope) {
-        Endpoint sender = MicroRaftModels.toEndpoint(envelope.getSender());
-        FollowerState follower = findFollower(sender);
+        Endpoint endpoint = MicroRaftModels.toEndpoint(envelope.getSender());
+        FollowerState follower = findFollower(endpoint);
         if (follower == null || envelope.getTerm() != state.term()) {
             return;
         }
-        contacts.recordFollowerContact(sender.address());
+        contacts.recordFollowerContact(endpoint.address());
+        sender.recordSuccess(envelope);
         if (envelope.getAppendSuccess().getLastIndex() > follower.matchIndex()) {
             // MicroRaft would keep waiting for the reply to its latest resend.
             follower.resetRequestBackoff();
@@ -102,7 +78,7 @@ public final class Replication {
         updateDurableIndex();
         node.handle(MicroRaftMessages.toMessage(envelope));
         if (follower.nextIndex() <= context.getContent().getLastIndex()) {
-            node.sendAppendEntriesRequest(sender);
+            node.sendAppendEntriesRequest(endpoint);
         }
         if (follower.matchIndex() > state.commitIndex()) {
             commitWhenDurable();
@@ -150,7 +126,7 @@ public final class Replication {
         Endpoint follower = MicroRaftModels.toEndpoint(member);
         FollowerState followerState = findFollower(follower);
         if (followerState != null) {
-            sendStates.remove(follower);
+            sender.forgetFollower(member);
             followerState.resetRequestBackoff();
             node.sendAppendEntriesRequest(follower);
         }
@@ -172,9 +148,9 @@ public final class Replication {
         }
     }
 
-    /** Repeats the commit index, in case a message was lost, and updates the progress of the members. */
+    /** Repeats the commit index where a message was lost, and updates the progress of the members. */
     void sendHeartbeats() {
-        sendStates.values().forEach(sent -> sent.commitIndex = 0);
+        sender.repeatLostCommits(commitIndexAtLastHeartbeat);
         node.broadcastAppendEntriesRequest();
         caughtUpIndex = commitIndexAtLastHeartbeat;
         commitIndexAtLastHeartbeat = state.commitIndex();
@@ -197,6 +173,13 @@ public final class Replication {
                         && contacts.isFollowerResponsive(member.getAddress()));
     }
 
+    private void createAppendRequest(Member member) {
+        Endpoint follower = MicroRaftModels.toEndpoint(member);
+        if (findFollower(follower) != null) {
+            node.sendAppendEntriesRequest(follower);
+        }
+    }
+
     private List<Member> listOtherMembers() {
         return Memberships.listMembers(context.getContent().getLatestMembership()).stream()
                 .filter(member -> !member.equals(context.self()))
@@ -216,31 +199,5 @@ public final class Replication {
     private @Nullable FollowerState findFollower(Endpoint endpoint) {
         LeaderState leader = state.leaderState();
         return leader == null ? null : leader.getFollowerStateOrNull(endpoint);
-    }
-
-    /** A large batch delays the keepalives behind it on the connection, so the follower is told to wait longer. */
-    private void announceIfLarge(Endpoint follower, SendState sent, List<Entry> entries) {
-        int batchBytes = 0;
-        for (Entry entry : entries) {
-            batchBytes += entry.getSerializedSize();
-        }
-        if (batchBytes < LARGE_BATCH_BYTES) {
-            return;
-        }
-        int transferMillis = batchBytes / MIN_LINK_BYTES_PER_MILLI;
-        sent.largeBatchFirstIndex = entries.getFirst().getIndex();
-        sent.resendMillis = context.getNowMillis() + context.host().leaderTimeoutMillis + transferMillis;
-        if (batchBytes > MAX_BATCH_BYTES) {
-            Keepalive keepalive = Keepalive.newBuilder()
-                    .setSenderAddress(context.self().getAddress())
-                    .addGroups(Keepalive.Group.newBuilder()
-                            .setGroupId(context.groupId())
-                            .setTerm(state.term())
-                            .setFromLeader(true)
-                            .setReplicatedIndex(contacts.getReplicatedIndex())
-                            .setGraceMillis(transferMillis))
-                    .build();
-            context.getTransport().send(follower.address(), ConsensusMethods.KEEPALIVE, keepalive);
-        }
     }
 }

@@ -7,6 +7,7 @@ import com.worthwise.consensus.message.FetchLogResponse;
 import com.worthwise.consensus.message.FetchStateRequest;
 import com.worthwise.consensus.message.FetchStateResponse;
 import com.worthwise.consensus.message.Keepalive;
+import com.worthwise.consensus.message.RaftBatch;
 import com.worthwise.consensus.message.RaftEnvelope;
 import com.worthwise.consensus.message.ReadRowsRequest;
 import com.worthwise.consensus.message.ReadRowsResponse;
@@ -16,10 +17,13 @@ import com.worthwise.consensus.message.ReplicaSummaries;
 import com.worthwise.consensus.message.ReportRequest;
 import com.worthwise.runtime.rpc.RpcMethod;
 
-/** The remote procedures between Raft hosts. The first two are one-way. */
+/** The remote procedures between Raft hosts. The first three are one-way. */
 public final class ConsensusMethods {
     public static final RpcMethod<RaftEnvelope, Empty> RAFT_MESSAGE =
             new RpcMethod<>(100, "raft_message", RaftEnvelope.parser(), Empty.parser());
+
+    public static final RpcMethod<RaftBatch, Empty> RAFT_BATCH =
+            new RpcMethod<>(122, "raft_batch", RaftBatch.parser(), Empty.parser());
 
     public static final RpcMethod<Keepalive, Empty> KEEPALIVE =
             new RpcMethod<>(1, "raft_keepalive", Keepalive.parser(), Empty.parser());

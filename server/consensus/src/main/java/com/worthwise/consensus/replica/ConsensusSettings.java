@@ -11,6 +11,12 @@ public final class ConsensusSettings {
             "400ms",
             "Time without a message from the leader after which a follower campaigns. Use one value on all log nodes.");
 
+    public static final Setting<Duration> FOLLOWER_LINGER = Setting.ofDuration(
+            "raft.follower_linger",
+            "25ms",
+            "Minimum interval between two messages to a follower, unless a majority needs the second. It delays the"
+                    + " follower's change feed by at most this much. Keep it above twice log.linger.");
+
     public static final Setting<Long> MAX_RETAINED_BYTES = Setting.ofSize(
             "raft.max_retained_bytes",
             "128MiB",
@@ -30,7 +36,7 @@ public final class ConsensusSettings {
                     + " find corruption. Small replicas are read more often.");
 
     public static final List<Setting<?>> ALL =
-            List.of(LEADER_TIMEOUT, MAX_RETAINED_BYTES, WAL_CHECKPOINT_BYTES, SCRUB_INTERVAL);
+            List.of(LEADER_TIMEOUT, FOLLOWER_LINGER, MAX_RETAINED_BYTES, WAL_CHECKPOINT_BYTES, SCRUB_INTERVAL);
 
     private ConsensusSettings() {}
 }

@@ -19,6 +19,8 @@ public final class HostContext {
     public final AtomicLong retainedBytes;
     public final long maxRetainedBytes;
     public final long leaderTimeoutMillis;
+    public final long followerLingerMillis;
+    public final Outbox outbox;
     public final Throttle copyThrottle;
     public final Throttle recoveryThrottle;
     public final Throttle scrubThrottle;
@@ -41,6 +43,9 @@ public final class HostContext {
         this.maxRetainedBytes = environment.getSettings().get(ConsensusSettings.MAX_RETAINED_BYTES);
         this.leaderTimeoutMillis =
                 environment.getSettings().get(ConsensusSettings.LEADER_TIMEOUT).toMillis();
+        this.followerLingerMillis =
+                environment.getSettings().get(ConsensusSettings.FOLLOWER_LINGER).toMillis();
+        this.outbox = new Outbox(environment);
         this.copyThrottle = ClusterSettings.createCopyThrottle(environment);
         this.recoveryThrottle = ClusterSettings.createRecoveryThrottle(environment);
         this.scrubThrottle = new Throttle(environment.getClock(), ScrubPass.BYTES_PER_SECOND);

@@ -17,7 +17,8 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The log of one replica in memory: a snapshot, consecutive entries, the term and the commit index. Entries at or before
- * the snapshot can remain, for lagging replicas. Confined to the replica's event loop, except for {@link #getTerm}.
+ * the snapshot can remain, for lagging replicas. Confined to the replica's event loop, except for {@link #getTerm}
+ * and {@link #getCommitIndex}.
  */
 public final class LogContent {
     /** What {@link #getTermAt} returns for an index that the log does not have. */
@@ -32,7 +33,7 @@ public final class LogContent {
     private final NavigableMap<Long, Fence> fencesAfterSnapshot = new TreeMap<>();
     private SnapshotManifest snapshot = SnapshotManifest.getDefaultInstance();
     private long retainedBytes;
-    private long commitIndex;
+    private volatile long commitIndex;
     private volatile int term;
 
     public LogContent(AtomicLong nodeRetainedBytes) {

@@ -29,6 +29,7 @@ public final class PeerContacts {
     private final long timeoutMillis;
     private final AtomicLong leaderContactMillis = new AtomicLong();
     private final Map<String, Long> followerContactMillis = new ConcurrentHashMap<>();
+    private final Map<String, Long> followerCommitIndexes = new ConcurrentHashMap<>();
     private volatile @Nullable Role role;
     private volatile long replicatedIndex;
     private volatile long loopProgressMillis;
@@ -49,6 +50,7 @@ public final class PeerContacts {
                 && newRole.leader()
                 && (previous == null || previous.term() != newRole.term() || !previous.leader())) {
             followerContactMillis.clear();
+            followerCommitIndexes.clear();
             newRole.membership().getVotersList().forEach(voter -> recordFollowerContact(voter.getAddress()));
         }
         role = newRole;
@@ -78,6 +80,7 @@ public final class PeerContacts {
         }
         if (!keepalive.getFromLeader()) {
             recordFollowerContact(senderAddress);
+            followerCommitIndexes.put(senderAddress, keepalive.getCommitIndex());
         } else if (senderAddress.equals(current.leaderAddress())) {
             leaderContactMillis.accumulateAndGet(context.getNowMillis() + keepalive.getGraceMillis(), Math::max);
             replicatedIndex = keepalive.getReplicatedIndex();
@@ -98,6 +101,11 @@ public final class PeerContacts {
 
     public boolean isFollowerResponsive(String address) {
         return isFollowerHeardWithin(address, timeoutMillis);
+    }
+
+    /** Returns true if recent keepalives of {@code address} follow this leader, with at least {@code commitIndex}. */
+    public boolean hasFollowerCommitted(String address, long commitIndex) {
+        return isFollowerResponsive(address) && followerCommitIndexes.getOrDefault(address, 0L) >= commitIndex;
     }
 
     /** Returns true if a follower has not heard from its leader, or a leader from a majority, for too long. */

@@ -55,7 +55,7 @@ public final class PeerLinks {
                 .setGeneration(generation)
                 .setNodeEpoch(context.host().epochs.getEpoch())
                 .build();
-        Runnable send = () -> context.getTransport().send(peer.getAddress(), ConsensusMethods.RAFT_MESSAGE, envelope);
+        Runnable send = () -> context.host().outbox.sendEnvelope(peer.getAddress(), envelope);
         if (envelope.hasAppendRequest()) {
             send.run();
         } else {

@@ -49,6 +49,8 @@ class FailoverSimulationTest {
     @Test
     void slowLeaderGetsEachVersionCheckOnce() {
         startCluster(1);
+        // A transfer that balances the leaders would rightly send the waiting checks again.
+        api.simulation.runFor(Duration.ofSeconds(30));
         delayResponses(600, message -> message.payload() instanceof CheckVersionsResponse);
         assertThat(measureLatencies(2)).allMatch(millis -> millis <= 700).hasSize(delayedResponseCount);
     }
