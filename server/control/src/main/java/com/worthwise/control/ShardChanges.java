@@ -4,6 +4,7 @@ import com.worthwise.control.planner.Step;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.LogMethods;
 import com.worthwise.protocol.StoreMethods;
+import com.worthwise.protocol.StoreTrait;
 import com.worthwise.protocol.message.ChangePartitionRequest;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.PartitionDescriptor;
@@ -41,7 +42,8 @@ final class ShardChanges {
                 .setShardId(shardId)
                 .setRange(range)
                 .addAllReplicas(replicas)
-                .setOwnerReplicaId(store == Role.VECTOR ? replicas.getFirst().getReplicaId() : 0)
+                .setOwnerReplicaId(
+                        StoreTrait.OWNER.appliesTo(store) ? replicas.getFirst().getReplicaId() : 0)
                 .build();
     }
 

@@ -2,7 +2,6 @@ package com.worthwise.store;
 
 import com.worthwise.protocol.LogMethods;
 import com.worthwise.protocol.message.ReportBacklogRequest;
-import com.worthwise.protocol.message.Role;
 import com.worthwise.routing.PartitionRoute;
 import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.Futures;
@@ -11,8 +10,8 @@ import java.time.Duration;
 /** Reports the applied version and pending counts of a serving replica to the partition's leader, on its loop. */
 final class BacklogReporter {
     private static final long UNCHANGED_INTERVAL_MILLIS = 1000;
-    /** A new leader waits for the reports of vector replicas before it admits puts, for a limited time. */
-    private static final long UNCHANGED_VECTOR_INTERVAL_MILLIS = 400;
+    /** A new leader waits for the reports of a backlog before it admits puts, for a limited time. */
+    private static final long UNCHANGED_BACKLOG_INTERVAL_MILLIS = 400;
 
     private static final Duration ATTEMPT_TIMEOUT = Duration.ofMillis(500);
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
@@ -46,10 +45,8 @@ final class BacklogReporter {
                 .setPendingCount(pendingCount);
         store.addWorkspaceBacklogs(report);
         lastReport = report.build();
-        nextReportMillis = nowMillis
-                + (replica.getShard().getStore() == Role.VECTOR
-                        ? UNCHANGED_VECTOR_INTERVAL_MILLIS
-                        : UNCHANGED_INTERVAL_MILLIS);
+        nextReportMillis =
+                nowMillis + (pendingCount > 0 ? UNCHANGED_BACKLOG_INTERVAL_MILLIS : UNCHANGED_INTERVAL_MILLIS);
         reporting = true;
         Futures.handleOnLoop(
                 route.getClient().callLeader(LogMethods.REPORT_BACKLOG, lastReport, ATTEMPT_TIMEOUT, TIMEOUT),

@@ -4,7 +4,6 @@ import com.worthwise.protocol.StoreMethods;
 import com.worthwise.protocol.message.FetchChangesResponse;
 import com.worthwise.protocol.message.Replica;
 import com.worthwise.protocol.message.ReplicaRequest;
-import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.StoreReplicaStatus;
 import com.worthwise.runtime.CatchUpProgress;
 import com.worthwise.runtime.Futures;
@@ -114,7 +113,7 @@ final class OutageRecovery {
 
     /** Returns true if a cut-over or the shard's embedding waits for this replica. */
     private boolean isAwaited() {
-        return replica.isTransitionTarget() || (replica.getShard().getStore() == Role.VECTOR && replica.isOwner());
+        return replica.isTransitionTarget() || replica.isOwner();
     }
 
     private CompletableFuture<StoreReplicaStatus> requestStatus(Replica peer) {

@@ -1,8 +1,8 @@
 package com.worthwise.control.planner;
 
+import com.worthwise.protocol.StoreTrait;
 import com.worthwise.protocol.message.PartitionDescriptor;
 import com.worthwise.protocol.message.Replica;
-import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.ShardDescriptor;
 import com.worthwise.protocol.message.ShardTransition;
 import java.util.HashMap;
@@ -37,7 +37,7 @@ public final class Transitions {
     /** Returns the address of the embedding owner of {@code shard}, or an empty string. */
     public static String getOwnerAddress(ShardDescriptor shard) {
         for (Replica replica : shard.getReplicasList()) {
-            if (shard.getStore() == Role.VECTOR && replica.getReplicaId() == shard.getOwnerReplicaId()) {
+            if (StoreTrait.OWNER.appliesTo(shard.getStore()) && replica.getReplicaId() == shard.getOwnerReplicaId()) {
                 return replica.getAddress();
             }
         }

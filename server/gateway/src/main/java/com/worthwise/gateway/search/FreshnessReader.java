@@ -3,6 +3,7 @@ package com.worthwise.gateway.search;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.worthwise.protocol.ShardTables;
+import com.worthwise.protocol.StoreTrait;
 import com.worthwise.protocol.message.CheckVersionsResponse;
 import com.worthwise.protocol.message.Freshness;
 import com.worthwise.protocol.message.Role;
@@ -46,7 +47,7 @@ public final class FreshnessReader {
             limits.add(plan.readShard(shard, request, 0, context.getNowMillis() + TIMEOUT_MILLIS)
                     // The last known freshness of a vector shard can be that of another workspace, and this response
                     // has no partial flag to qualify it.
-                    .thenApply(answer -> answer.response() == null && store == Role.VECTOR
+                    .thenApply(answer -> answer.response() == null && StoreTrait.PENDING_CHUNKS.appliesTo(store)
                             ? Freshness.getDefaultInstance()
                             : answer.freshness()));
         }

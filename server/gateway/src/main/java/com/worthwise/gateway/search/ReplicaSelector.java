@@ -3,9 +3,9 @@ package com.worthwise.gateway.search;
 import com.google.protobuf.ByteString;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.StoreTrait;
 import com.worthwise.protocol.message.Freshness;
 import com.worthwise.protocol.message.Replica;
-import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.ShardDescriptor;
 import com.worthwise.runtime.Clock;
 import java.util.ArrayList;
@@ -208,7 +208,7 @@ final class ReplicaSelector {
     }
 
     private int computeRotation(ShardDescriptor shard, ByteString workspaceKey) {
-        if (shard.getStore() == Role.VECTOR
+        if (StoreTrait.SCANS.appliesTo(shard.getStore())
                 && !KeyRanges.containsRange(shard.getRange(), Keys.getPrefixRange(workspaceKey))) {
             return findLeastBusyRotation(shard);
         }

@@ -5,6 +5,7 @@ import com.worthwise.consensus.Membership;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.ShardTables;
+import com.worthwise.protocol.StoreTrait;
 import com.worthwise.protocol.message.ChangePartitionRequest;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.LostVersions;
@@ -130,7 +131,9 @@ final class ShardTableEditor {
         ShardDescriptor shard = getShard(request.getShardId()).toBuilder()
                 .setOwnerReplicaId(request.getOwnerReplicaId())
                 .build();
-        requireValid(shard.getStore() == Role.VECTOR, "shardId=" + shard.getShardId() + " is not a vector shard");
+        requireValid(
+                StoreTrait.OWNER.appliesTo(shard.getStore()),
+                "shardId=" + shard.getShardId() + " is not a vector shard");
         requireOwner(shard);
         replaceShard(shard.getShardId(), List.of(shard), next);
     }
@@ -253,7 +256,7 @@ final class ShardTableEditor {
                 requireValid(replicaIds.add(replica.getReplicaId()), replicaSubject + " is in use");
                 requireValid(!replica.getAddress().isEmpty(), replicaSubject + " has no address");
             }
-            if (shard.getStore() == Role.VECTOR) {
+            if (StoreTrait.OWNER.appliesTo(shard.getStore())) {
                 requireOwner(shard);
             }
         }

@@ -7,10 +7,10 @@ import com.worthwise.protocol.ChunkHash;
 import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.StoreTrait;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.ReportBacklogRequest;
-import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.ShardDescriptor;
 import com.worthwise.routing.CounterHistory;
 import java.time.Duration;
@@ -67,7 +67,7 @@ final class BacklogTracker {
                     previous.get(shard.getShardId()), () -> new ShardBacklog(shard, applied.getAppliedVersion()));
             backlog.setShard(shard);
             shardsById.put(shard.getShardId(), backlog);
-            if (shard.getStore() == Role.VECTOR) {
+            if (StoreTrait.PENDING_CHUNKS.appliesTo(shard.getStore())) {
                 vectorShardsByStartKey.put(shard.getRange().getStartKey(), backlog);
             }
         }

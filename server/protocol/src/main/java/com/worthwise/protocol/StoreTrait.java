@@ -1,0 +1,33 @@
+package com.worthwise.protocol;
+
+import com.worthwise.protocol.message.Role;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Set;
+
+/** What a store needs from the log, the controller and the gateways, which test for a trait instead of a role. */
+public enum StoreTrait {
+    /** Its feed includes titles. */
+    TITLES,
+    /** Its feed includes readers and attributes. */
+    ACCESS_FIELDS,
+    /** One replica of each shard, named in the shard table, does work on behalf of the others. */
+    OWNER,
+    /**
+     * An applied change can leave chunks pending. The log bounds their count, and the freshness of a shard differs
+     * between its workspaces.
+     */
+    PENDING_CHUNKS,
+    /** The cost of a read grows with the workspace, so the shards of a large one are read at their least busy replicas. */
+    SCANS;
+
+    private static final Map<Role, Set<StoreTrait>> TRAITS_BY_STORE = new EnumMap<>(Map.of(
+            Role.TEXT, Set.of(),
+            Role.METADATA, Set.of(TITLES, ACCESS_FIELDS),
+            Role.VECTOR, Set.of(ACCESS_FIELDS, OWNER, PENDING_CHUNKS, SCANS)));
+
+    /** Returns false also if {@code role} is not a store. */
+    public boolean appliesTo(Role role) {
+        return TRAITS_BY_STORE.getOrDefault(role, Set.of()).contains(this);
+    }
+}
