@@ -17,6 +17,9 @@ import com.worthwise.protocol.message.ChangeMembershipRequest;
 import com.worthwise.protocol.message.CreatePartitionReplicaRequest;
 import com.worthwise.protocol.message.CreatePartitionReplicaResponse;
 import com.worthwise.protocol.message.Replica;
+import com.worthwise.protocol.message.ReportBacklogRequest;
+import com.worthwise.protocol.message.ReportBacklogsRequest;
+import com.worthwise.protocol.message.ReportBacklogsResponse;
 import com.worthwise.routing.ClosedReplica;
 import com.worthwise.routing.ErasureTarget;
 import com.worthwise.routing.NodeContext;
@@ -155,6 +158,10 @@ public final class LogService implements RoleService {
         register(
                 LogMethods.SCAN_DOCUMENTS,
                 request -> getReads(request.getPartitionId()).scanDocuments(request));
+        register(
+                LogMethods.POLL_CHANGES,
+                request -> FeedPoll.startPoll(environment.getClock(), request, this::getReads));
+        register(LogMethods.REPORT_BACKLOGS, this::submitReports);
         register(LogMethods.REPORT_BACKLOG, request -> {
             getReplica(request.getPartitionId()).getWriter().submitReport(request);
             return CompletableFuture.completedFuture(Empty.getDefaultInstance());
@@ -169,6 +176,19 @@ public final class LogService implements RoleService {
 
     private CompletableFuture<Empty> forceRecovery(long partitionId) {
         return getReplicas().forceRecovery(partitionId).thenApply(_ -> Empty.getDefaultInstance());
+    }
+
+    private CompletableFuture<ReportBacklogsResponse> submitReports(ReportBacklogsRequest request) {
+        ReportBacklogsResponse.Builder response = ReportBacklogsResponse.newBuilder();
+        for (int index = 0; index < request.getReportsCount(); index++) {
+            ReportBacklogRequest report = request.getReports(index);
+            try {
+                getReplica(report.getPartitionId()).getWriter().submitReport(report);
+            } catch (RpcException _) {
+                response.addRefusedIndexes(index);
+            }
+        }
+        return CompletableFuture.completedFuture(response.build());
     }
 
     private CompletableFuture<CreatePartitionReplicaResponse> createReplica(CreatePartitionReplicaRequest request) {

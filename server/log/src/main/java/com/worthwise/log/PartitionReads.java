@@ -36,12 +36,14 @@ import com.worthwise.protocol.message.ScanDocumentsResponse;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves the reads of one replica. Thread-safe. Rows are read on the worker pool, so a read waits for the
@@ -149,23 +151,53 @@ final class PartitionReads {
         current.requireReadable();
         current.requireRange(request.getRange());
         long afterVersion = request.getAfterVersion();
-        Predicate<AppliedState> hasNews = applied -> applied.getAppliedVersion() > afterVersion
-                || (applied.getAppliedVersion() == afterVersion
-                        && applied.partition().getEpoch() > request.getKnownEpoch());
         long maxWaitMillis = Math.min(Integer.toUnsignedLong(request.getMaxWaitMillis()), MAX_WAIT_MILLIS);
-        Supplier<FetchChangesResponse> read = () -> {
-            FetchChangesResponse response = FeedBatch.readBatch(state, tail, request)
-                    .addAllMemberAddresses(group.getMembership().listAddresses())
-                    .build();
-            context.getMetrics().recordFeedBatch(response);
-            return response;
-        };
+        Supplier<FetchChangesResponse> read = () -> readFeedBatch(request);
         if (afterVersion < current.getAppliedVersion() && !tail.hasChangeAfter(afterVersion)) {
             CompletableFuture<FetchChangesResponse> result = admitRead();
             context.getBacklogExecutor().execute(() -> runReadAtVersion(result, afterVersion, read));
             return result;
         }
-        return readWhen(hasNews, maxWaitMillis, afterVersion, read);
+        return readWhen(applied -> hasChanged(applied, request), maxWaitMillis, afterVersion, read);
+    }
+
+    /** Runs {@code task} on a worker once {@link #hasChanged} holds for one of {@code fetches}, or after {@code maxWaitMillis}. */
+    void runWhenChanged(List<FetchChangesRequest> fetches, long maxWaitMillis, Runnable task) {
+        waiters.runWhen(applied -> fetches.stream().anyMatch(fetch -> hasChanged(applied, fetch)), maxWaitMillis, task);
+    }
+
+    /** Returns true if the replica has a version or an epoch that the sender of {@code fetch} lacks. */
+    boolean hasChanged(FetchChangesRequest fetch) {
+        return hasChanged(state.getApplied(), fetch);
+    }
+
+    private static boolean hasChanged(AppliedState applied, FetchChangesRequest fetch) {
+        return applied.getAppliedVersion() > fetch.getAfterVersion()
+                || (applied.getAppliedVersion() == fetch.getAfterVersion()
+                        && applied.partition().getEpoch() > fetch.getKnownEpoch());
+    }
+
+    /** Answers {@code fetch} from memory, or returns null if it needs {@link #fetchChanges}, which also reports any failure. */
+    @Nullable
+    FetchChangesResponse findRecentChanges(FetchChangesRequest fetch) {
+        long afterVersion = fetch.getAfterVersion();
+        if (!group.isServing()
+                || (afterVersion != state.getApplied().getAppliedVersion() && !tail.hasChangeAfter(afterVersion))) {
+            return null;
+        }
+        try {
+            return readFeedBatch(fetch);
+        } catch (RpcException | DiskException _) {
+            return null;
+        }
+    }
+
+    private FetchChangesResponse readFeedBatch(FetchChangesRequest request) {
+        FetchChangesResponse response = FeedBatch.readBatch(state, tail, request)
+                .addAllMemberAddresses(group.getMembership().listAddresses())
+                .build();
+        context.getMetrics().recordFeedBatch(response);
+        return response;
     }
 
     CompletableFuture<FetchDocumentsResponse> fetchDocuments(FetchDocumentsRequest request) {

@@ -22,12 +22,17 @@ import com.worthwise.protocol.message.ListRecordsResponse;
 import com.worthwise.protocol.message.ListWorkspacesRequest;
 import com.worthwise.protocol.message.ListWorkspacesResponse;
 import com.worthwise.protocol.message.PartitionDescriptor;
+import com.worthwise.protocol.message.PollChangesRequest;
+import com.worthwise.protocol.message.PollChangesResponse;
 import com.worthwise.protocol.message.ReportBacklogRequest;
+import com.worthwise.protocol.message.ReportBacklogsRequest;
+import com.worthwise.protocol.message.ReportBacklogsResponse;
 import com.worthwise.protocol.message.ScanDocumentsRequest;
 import com.worthwise.protocol.message.ScanDocumentsResponse;
 import com.worthwise.protocol.message.WriteRequest;
 import com.worthwise.protocol.message.WriteResponse;
 import com.worthwise.runtime.rpc.RpcMethod;
+import java.util.List;
 
 /** The remote procedures of a node with the log role. */
 public final class LogMethods {
@@ -94,6 +99,17 @@ public final class LogMethods {
     /** The node with the surviving replica. */
     public static final RpcMethod<ForceRecoveryRequest, Empty> FORCE_RECOVERY =
             new RpcMethod<>(212, "force_recovery", ForceRecoveryRequest.parser(), Empty.parser());
+
+    /** Any node with serving replicas of the partitions. */
+    public static final RpcMethod<PollChangesRequest, PollChangesResponse> POLL_CHANGES =
+            new RpcMethod<>(240, "poll_changes", PollChangesRequest.parser(), PollChangesResponse.parser());
+
+    /** The methods that deliver changes to stores. */
+    public static final List<RpcMethod<?, ?>> FEED_METHODS = List.of(FETCH_CHANGES, POLL_CHANGES);
+
+    /** A node that leads the partitions. */
+    public static final RpcMethod<ReportBacklogsRequest, ReportBacklogsResponse> REPORT_BACKLOGS =
+            new RpcMethod<>(241, "report_backlogs", ReportBacklogsRequest.parser(), ReportBacklogsResponse.parser());
 
     private LogMethods() {}
 }

@@ -1,28 +1,24 @@
 package com.worthwise.store;
 
-import com.worthwise.protocol.LogMethods;
 import com.worthwise.protocol.message.ReportBacklogRequest;
 import com.worthwise.routing.PartitionRoute;
 import com.worthwise.runtime.Clock;
-import com.worthwise.runtime.Futures;
-import java.time.Duration;
 
 /** Reports the applied version and pending counts of a serving replica to the partition's leader, on its loop. */
 final class BacklogReporter {
     private static final long UNCHANGED_INTERVAL_MILLIS = 1000;
     /** A new leader waits for the reports of a backlog before it admits puts, for a limited time. */
-    private static final long UNCHANGED_BACKLOG_INTERVAL_MILLIS = 400;
-
-    private static final Duration ATTEMPT_TIMEOUT = Duration.ofMillis(500);
-    private static final Duration TIMEOUT = Duration.ofSeconds(2);
+    private static final long UNCHANGED_BACKLOG_INTERVAL_MILLIS = 500;
 
     private final Clock clock;
+    private final ReportSender sender;
     private final ReplicaHandle replica;
     private ReportBacklogRequest lastReport = ReportBacklogRequest.getDefaultInstance();
     private long nextReportMillis = Long.MIN_VALUE;
-    private boolean reporting;
+    private volatile boolean reporting;
 
-    BacklogReporter(Clock clock, ReplicaHandle replica) {
+    BacklogReporter(Clock clock, ReportSender sender, ReplicaHandle replica) {
+        this.sender = sender;
         this.clock = clock;
         this.replica = replica;
     }
@@ -45,13 +41,9 @@ final class BacklogReporter {
                 .setPendingCount(pendingCount);
         store.addWorkspaceBacklogs(report);
         lastReport = report.build();
-        nextReportMillis =
-                nowMillis + (pendingCount > 0 ? UNCHANGED_BACKLOG_INTERVAL_MILLIS : UNCHANGED_INTERVAL_MILLIS);
+        nextReportMillis = NodeBatcher.alignToInterval(
+                nowMillis, pendingCount > 0 ? UNCHANGED_BACKLOG_INTERVAL_MILLIS : UNCHANGED_INTERVAL_MILLIS);
         reporting = true;
-        Futures.handleOnLoop(
-                route.getClient().callLeader(LogMethods.REPORT_BACKLOG, lastReport, ATTEMPT_TIMEOUT, TIMEOUT),
-                replica.getLoop(),
-                _ -> reporting = false,
-                _ -> reporting = false);
+        sender.sendReport(route.getClient(), lastReport, () -> reporting = false);
     }
 }

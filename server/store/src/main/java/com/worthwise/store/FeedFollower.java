@@ -1,6 +1,5 @@
 package com.worthwise.store;
 
-import com.worthwise.protocol.LogMethods;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.FetchChangesRequest;
 import com.worthwise.protocol.message.FetchChangesResponse;
@@ -8,34 +7,26 @@ import com.worthwise.protocol.message.ReplicaCheckpoint;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.routing.PartitionRoute;
 import com.worthwise.runtime.Clock;
-import com.worthwise.runtime.EventLoop;
-import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import com.worthwise.runtime.settings.Settings;
-import java.time.Duration;
+import com.worthwise.runtime.timing.RetryPolicy;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Fetches the changes of one replica's range with long polls, one at a time, and applies them on the replica's loop.
- * While it is behind its source, it fetches the next batch as it applies one, unless {@link OutageRecovery}
- * throttles it. Otherwise it lingers between fetches.
- *
- * <p>A paused source looks like an idle partition. So when a read waits for a version and the poll has not returned, a
- * second member gets the same request, and the first response counts.
+ * Fetches the changes of one replica's range, one batch at a time, and applies them on the replica's loop. While it is
+ * behind its source, it fetches the next batch as it applies one, unless {@link OutageRecovery} throttles it. Otherwise
+ * it joins the node's next poll.
  */
-final class FeedFollower {
+final class FeedFollower implements FeedFetch.Listener {
     private static final Logger LOGGER = LoggerFactory.getLogger(FeedFollower.class);
     private static final int BUSY_WAIT_MILLIS = 250;
     private static final int IDLE_WAIT_MILLIS = 1000;
     private static final long RESPONSE_TIMEOUT_MILLIS = 500;
     private static final long MAX_SOURCE_LAG_MILLIS = 1000;
-    private static final long HEDGE_DELAY_MILLIS = 60;
-    private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
     /** Small batches occupy a worker of the source briefly, and are not humongous objects for G1. */
     private static final int THROTTLED_BATCH_BYTES = 448 << 10;
@@ -55,8 +46,7 @@ final class FeedFollower {
     private final long lingerMillis;
     private final int batchBytes;
 
-    private volatile EventLoop.@Nullable ScheduledTask lingerTask;
-    private volatile @Nullable Fetch runningFetch;
+    private volatile @Nullable FeedFetch runningFetch;
     private boolean idle;
     private boolean behindSource = true;
     private int failureCount;
@@ -66,30 +56,6 @@ final class FeedFollower {
 
     /** Log time minus monotonic time, as the freshest response showed it. */
     private double logTimeOffsetMillis = Double.NEGATIVE_INFINITY;
-
-    /** One request, at one source or two. */
-    private static final class Fetch {
-        final PartitionRoute route;
-        final FetchChangesRequest request;
-        final String firstAddress;
-        final long sentMillis;
-        final Duration timeout;
-        final AtomicBoolean hedgeScheduled = new AtomicBoolean();
-        int callCount;
-
-        Fetch(
-                PartitionRoute route,
-                FetchChangesRequest request,
-                String firstAddress,
-                long sentMillis,
-                Duration timeout) {
-            this.route = route;
-            this.request = request;
-            this.firstAddress = firstAddress;
-            this.sentMillis = sentMillis;
-            this.timeout = timeout;
-        }
-    }
 
     /** The replica's side of the feed. */
     interface Listener {
@@ -131,14 +97,18 @@ final class FeedFollower {
         fetchChanges(database.getCheckpoint());
     }
 
-    /** Ends the linger, or hedges the running fetch unless it returns soon. Thread-safe. */
+    /** Ends the linger, and hedges the running fetch unless it returns soon. Thread-safe. */
     void skipLinger() {
-        if (lingerTask != null) {
-            loop.execute(this::endLinger);
-        }
-        Fetch fetch = runningFetch;
+        FeedFetch fetch = runningFetch;
         if (fetch != null) {
-            scheduleHedge(fetch);
+            fetch.skipLinger();
+        }
+    }
+
+    void close() {
+        FeedFetch fetch = runningFetch;
+        if (fetch != null) {
+            fetch.close();
         }
     }
 
@@ -183,60 +153,28 @@ final class FeedFollower {
                 .setMaxWaitMillis(waitMillis)
                 .setKnownEpoch(tracker.getDescriptor().getEpoch())
                 .build();
-        long sentMillis = context.getNowMillis();
-        String address = sources.chooseAddress(route.getClient().getMemberAddresses(), sentMillis);
+        String address = sources.chooseAddress(route.getClient().getMemberAddresses(), context.getNowMillis());
         // The timeout grows, so that a slow disk or link cannot make every fetch of a large batch fail.
         int timeoutShift = Math.min(5, timeoutCount + (behindSource ? 1 : 0));
-        Duration timeout = Duration.ofMillis(waitMillis + (RESPONSE_TIMEOUT_MILLIS << timeoutShift));
-        Fetch fetch = new Fetch(route, request, address, sentMillis, timeout);
+        FeedFetch fetch =
+                new FeedFetch(context, loop, route, request, address, RESPONSE_TIMEOUT_MILLIS << timeoutShift, this);
         runningFetch = fetch;
-        callSource(fetch, address);
-        if (listener.hasReadWaitingForFeed()) {
-            scheduleHedge(fetch);
-        }
-    }
-
-    private void callSource(Fetch fetch, String address) {
-        fetch.callCount++;
-        Futures.handleOnLoop(
-                context.environment()
-                        .getTransport()
-                        .call(address, LogMethods.FETCH_CHANGES, fetch.request, fetch.timeout),
-                loop,
-                response -> {
-                    if (!fetch.equals(runningFetch)) {
-                        return;
-                    }
-                    runningFetch = null;
-                    if (!address.equals(fetch.firstAddress)
-                            && response.getThroughVersion() > response.getAfterVersion()) {
-                        sources.recordFailure(fetch.firstAddress, context.getNowMillis());
-                    }
-                    handleResponse(fetch.route, address, fetch.sentMillis, response);
-                },
-                failure -> {
-                    if (fetch.equals(runningFetch) && --fetch.callCount == 0) {
-                        runningFetch = null;
-                        handleFailure(fetch.route, address, RpcException.fromFailure(failure));
-                    }
-                });
-    }
-
-    private void scheduleHedge(Fetch fetch) {
-        if (!fetch.hedgeScheduled.compareAndSet(false, true)) {
+        if (behindSource) {
+            fetch.fetchBacklog();
             return;
         }
-        long delayMillis = Math.max(0, fetch.sentMillis + HEDGE_DELAY_MILLIS - context.getNowMillis());
-        loop.schedule(Duration.ofMillis(delayMillis), () -> {
-            List<String> members = fetch.route.getClient().getMemberAddresses();
-            // A replica that is behind its source fetches large batches, which are slow for a good reason.
-            if (fetch.equals(runningFetch) && !behindSource && members.size() > 1) {
-                callSource(fetch, members.get((members.indexOf(fetch.firstAddress) + 1) % members.size()));
-            }
-        });
+        fetch.joinPoll(idle);
+        // A read that starts to wait after this check sees the running fetch.
+        if (listener.hasReadWaitingForFeed()) {
+            fetch.skipLinger();
+        }
     }
 
-    private void handleResponse(PartitionRoute route, String address, long sentMillis, FetchChangesResponse response) {
+    @Override
+    public void handleResponse(FeedFetch fetch, String address, FetchChangesResponse response) {
+        if (!address.equals(fetch.getFirstAddress()) && response.getThroughVersion() > response.getAfterVersion()) {
+            sources.recordFailure(fetch.getFirstAddress(), context.getNowMillis());
+        }
         failureCount = 0;
         timeoutCount = 0;
         long knownEpoch = tracker.getDescriptor().getEpoch();
@@ -248,8 +186,9 @@ final class FeedFollower {
         }
         behindSource = response.getThroughVersion() < response.getSourceAppliedVersion();
         idle = response.getThroughVersion() == response.getAfterVersion();
-        assessSource(route, address, response, tracker.getDescriptor().getEpoch() != knownEpoch);
-        recovery.recordResponse(response, sentMillis);
+        assessSource(
+                fetch.getRoute(), address, response, tracker.getDescriptor().getEpoch() != knownEpoch);
+        recovery.recordResponse(response, fetch.getStartMillis());
         boolean throttled = recovery.isThrottled();
         if (behindSource && !idle && !throttled) {
             fetchChanges(ChangeApplier.advanceCheckpoint(database.getCheckpoint(), response)
@@ -259,15 +198,17 @@ final class FeedFollower {
         long startNanos = clock.getMonotonicNanos();
         applier.applyBatch(response);
         listener.handleBatchApplied(response.getChangesList(), clock.getMonotonicNanos() - startNanos);
-        if (idle) {
+        if (idle && response.hasPartition() && tracker.getDescriptor().getEpoch() == 0) {
             // A source with an outdated descriptor answers at once, every time.
-            loop.schedule(
-                    response.hasPartition() && tracker.getDescriptor().getEpoch() == 0 ? RETRY_DELAY : Duration.ZERO,
-                    this::fetchChanges);
+            loop.schedule(RetryPolicy.BACKGROUND.firstDelay(), this::fetchChanges);
+        } else if (idle) {
+            fetchChanges();
         } else if (throttled) {
-            loop.schedule(recovery.chargeBatch(response, sentMillis * 1_000_000), this::fetchChanges);
+            // A poll waits on purpose, which is not work of the recovery.
+            long workStartMillis = fetch.hasJoinedPoll() ? context.getNowMillis() : fetch.getStartMillis();
+            loop.schedule(recovery.chargeBatch(response, workStartMillis * 1_000_000), this::fetchChanges);
         } else if (!behindSource) {
-            startLinger(sentMillis + lingerMillis - context.getNowMillis());
+            fetchChanges();
         }
     }
 
@@ -293,7 +234,9 @@ final class FeedFollower {
         }
     }
 
-    private void handleFailure(PartitionRoute route, String address, RpcException failure) {
+    @Override
+    public void handleFailure(FeedFetch fetch, String address, RpcException failure) {
+        PartitionRoute route = fetch.getRoute();
         if (context.router().learnFromFailure(failure)) {
             tracker.pollRoute();
         }
@@ -308,32 +251,12 @@ final class FeedFollower {
         if (failure.getStatus() == RpcStatus.TIMEOUT) {
             timeoutCount++;
         }
-        if (++failureCount % route.getClient().getMemberAddresses().size() == 0) {
+        int memberCount = route.getClient().getMemberAddresses().size();
+        if (++failureCount % memberCount == 0) {
             // If no member answers this either, the router asks the controller for the members.
             context.router().refreshDescriptor(route);
-            loop.schedule(RETRY_DELAY, this::fetchChanges);
+            loop.schedule(RetryPolicy.BACKGROUND.getDelay(failureCount / memberCount), this::fetchChanges);
         } else {
-            fetchChanges();
-        }
-    }
-
-    private void startLinger(long remainingMillis) {
-        if (remainingMillis <= 0) {
-            fetchChanges();
-            return;
-        }
-        // A read that starts to wait after the check below sees the task and ends it.
-        lingerTask = loop.schedule(Duration.ofMillis(remainingMillis), this::endLinger);
-        if (listener.hasReadWaitingForFeed()) {
-            endLinger();
-        }
-    }
-
-    private void endLinger() {
-        EventLoop.ScheduledTask task = lingerTask;
-        if (task != null) {
-            lingerTask = null;
-            task.cancel();
             fetchChanges();
         }
     }

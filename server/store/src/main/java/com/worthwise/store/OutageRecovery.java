@@ -95,7 +95,7 @@ final class OutageRecovery {
             return Duration.ZERO;
         }
         lastProgressMillis = context.getNowMillis();
-        return context.recoveryThrottle().chargeUnits((long) (share * elapsedNanos), requestNanos);
+        return context.resources().recoveryThrottle().chargeUnits((long) (share * elapsedNanos), requestNanos);
     }
 
     /** Asks the peers whether one of them serves and is ahead. Call it periodically. */

@@ -17,6 +17,7 @@ import com.worthwise.routing.PartitionRouter;
 import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.disk.DiskException;
+import com.worthwise.runtime.timing.RetryPolicy;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -35,7 +36,6 @@ final class PartitionTracker {
     private static final Logger LOGGER = LoggerFactory.getLogger(PartitionTracker.class);
     private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
-    private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
     private final StoreContext context;
     private final ReplicaFiles files;
@@ -50,6 +50,7 @@ final class PartitionTracker {
     private volatile long startVersion = -1;
     private volatile @Nullable ShardDescriptor replacedShard;
     private long replacedAtMillis;
+    private long failureCount;
 
     PartitionTracker(
             StoreContext context, ReplicaFiles files, ReplicaManifest manifest, EventLoop loop, Runnable onChange) {
@@ -115,13 +116,13 @@ final class PartitionTracker {
                 response -> {
                     learnDescriptor(response.getPartition());
                     if (askedRoute.getPartitionId() != route.getPartitionId() || descriptor.getEpoch() == 0) {
-                        loop.schedule(RETRY_DELAY, this::requestStartVersion);
+                        loop.schedule(RetryPolicy.BACKGROUND.getDelay(++failureCount), this::requestStartVersion);
                     } else if (!retired) {
                         startVersion = response.getAppliedVersion();
                         onChange.run();
                     }
                 },
-                _ -> loop.schedule(RETRY_DELAY, this::requestStartVersion));
+                _ -> loop.schedule(RetryPolicy.BACKGROUND.getDelay(++failureCount), this::requestStartVersion));
     }
 
     /** Acts on {@code partition} if it is the newest descriptor of the tracked partition. */

@@ -13,9 +13,9 @@ record StoreContext(
         StoreFactory factory,
         StoreMetrics metrics,
         Throttle copyThrottle,
-        Throttle recoveryThrottle) {
+        SharedResources resources) {
 
-    static StoreContext createContext(NodeContext node, StoreFactory factory, Throttle recoveryThrottle) {
+    static StoreContext createContext(NodeContext node, StoreFactory factory, SharedResources resources) {
         NodeEnvironment environment = node.environment();
         return new StoreContext(
                 environment,
@@ -23,7 +23,7 @@ record StoreContext(
                 factory,
                 new StoreMetrics(environment.getMeterRegistry(), factory.getRole()),
                 ClusterSettings.createCopyThrottle(environment),
-                recoveryThrottle);
+                resources);
     }
 
     long getNowMillis() {

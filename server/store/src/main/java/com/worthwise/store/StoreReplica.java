@@ -41,8 +41,9 @@ import org.slf4j.LoggerFactory;
  */
 final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
     private static final Logger LOGGER = LoggerFactory.getLogger(StoreReplica.class);
-    private static final Duration TICK_INTERVAL = Duration.ofMillis(250);
-    private static final long SAMPLE_INTERVAL_MILLIS = 1000;
+    private static final long TICK_INTERVAL_MILLIS = 250;
+    private static final long IDLE_TICK_INTERVAL_MILLIS = 1000;
+    private static final long SAMPLE_INTERVAL_MILLIS = IDLE_TICK_INTERVAL_MILLIS - TICK_INTERVAL_MILLIS / 2;
     private static final long MAX_CUT_OVER_LAG_MILLIS = 1000;
 
     private final StoreContext context;
@@ -66,6 +67,8 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
     private volatile @Nullable FeedFollower feed;
     private volatile StoreReplicaStatus status;
     private @Nullable RowCopier copier;
+    private boolean idle;
+    private long tickNumber;
     private boolean readyToServe;
     private boolean cutOverFlushStarted;
     private boolean cutOverFlushFinished;
@@ -94,7 +97,8 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
         loop = new ReplicaLoop(context.environment(), name, this::handleFailure);
         tracker = new PartitionTracker(context, files, manifest, loop, this::handlePartitionChange);
         workSampler = new WorkSampler(context.environment().getClock());
-        backlogReporter = new BacklogReporter(context.environment().getClock(), this);
+        backlogReporter = new BacklogReporter(
+                context.environment().getClock(), context.resources().reportSender(), this);
         recovery = new OutageRecovery(context, this, loop);
         state = database.getCheckpoint().getCopyFinished() ? State.CATCHING_UP : State.COPYING;
         status = describeClosedReplica(manifest).toBuilder().setState(state).build();
@@ -116,7 +120,7 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
             if (database.getCheckpoint().getCopyFinished()) {
                 openStore();
             }
-            loop.scheduleRepeatedly(TICK_INTERVAL, this::runTick);
+            scheduleTick(false);
             Settings settings = context.environment().getSettings();
             RandomGenerator random = context.environment().createRandom();
             scheduleWithJitter(settings.get(StoreSettings.FLUSH_INTERVAL), random, this::flushDatabase);
@@ -320,6 +324,9 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
     @Override
     public void handleBatchApplied(List<Change> changes, long elapsedNanos) {
         changes.forEach(change -> workSampler.recordWork(change.getKey(), elapsedNanos / changes.size()));
+        if (idle && getAppliedVersion() != status.getAppliedVersion()) {
+            scheduleTick(false);
+        }
         if (state != State.SERVING) {
             updateState(false);
         }
@@ -351,6 +358,20 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
         waitingReads.resumeReads();
     }
 
+    /** Replaces the scheduled tick. The ticks of all replicas coincide, so they share wake-ups and reports. */
+    private void scheduleTick(boolean nextIdle) {
+        idle = nextIdle;
+        long scheduledNumber = ++tickNumber;
+        long nowMillis = context.getNowMillis();
+        long dueMillis =
+                NodeBatcher.alignToInterval(nowMillis, idle ? IDLE_TICK_INTERVAL_MILLIS : TICK_INTERVAL_MILLIS);
+        loop.schedule(Duration.ofMillis(dueMillis - nowMillis), () -> {
+            if (tickNumber == scheduledNumber) {
+                runTick();
+            }
+        });
+    }
+
     private void runTick() {
         if (state == State.COPYING) {
             // Without a feed, nothing else tells the replica that its transition was aborted.
@@ -359,7 +380,12 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
         tracker.pollRoute();
         recovery.checkPeers();
         updateState(false);
-        refreshStatus();
+        long previousVersion = status.getAppliedVersion();
+        StoreReplicaStatus current = refreshStatus();
+        scheduleTick(state == State.SERVING
+                && current.getAppliedVersion() == previousVersion
+                && current.getPendingCount() == 0
+                && current.getLagMillis() == 0);
         Store openStore = store;
         if (state == State.SERVING && openStore != null) {
             backlogReporter.reportBacklog(openStore);
@@ -465,6 +491,10 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
         status = status.toBuilder().setState(state).build();
         loop.close();
         eraser.close();
+        FeedFollower follower = feed;
+        if (follower != null) {
+            follower.close();
+        }
         waitingReads.resumeReads();
         if (openStore != null) {
             openStore.close();

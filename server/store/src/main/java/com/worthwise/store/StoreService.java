@@ -1,6 +1,5 @@
 package com.worthwise.store;
 
-import com.worthwise.protocol.ClusterSettings;
 import com.worthwise.protocol.message.HeartbeatRequest;
 import com.worthwise.protocol.message.HeartbeatResponse;
 import com.worthwise.protocol.message.Role;
@@ -8,7 +7,6 @@ import com.worthwise.routing.ControllerLink;
 import com.worthwise.routing.ErasureTarget;
 import com.worthwise.routing.NodeContext;
 import com.worthwise.routing.RoleService;
-import com.worthwise.runtime.Throttle;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -24,9 +22,9 @@ public final class StoreService implements RoleService {
     /** {@code factories} has one element for each store role of the node. */
     public StoreService(NodeContext node, List<StoreFactory> factories) {
         this.node = node;
-        Throttle recoveryThrottle = ClusterSettings.createRecoveryThrottle(node.environment());
+        SharedResources resources = SharedResources.createResources(node.environment());
         factories.forEach(
-                factory -> stores.put(factory.getRole(), StoreContext.createContext(node, factory, recoveryThrottle)));
+                factory -> stores.put(factory.getRole(), StoreContext.createContext(node, factory, resources)));
         registry = new ReplicaRegistry(node, stores);
     }
 

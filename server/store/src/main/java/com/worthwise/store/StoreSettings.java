@@ -10,12 +10,12 @@ public final class StoreSettings {
     public static final Setting<Duration> FEED_LINGER = Setting.ofDuration(
             "store.feed_linger",
             "100ms",
-            "Time between two fetches of a replica that has caught up, so that batches are large. A read that waits for"
+            "Time between two polls that a node sends to a log node for its caught-up replicas, so that batches are large. A read that waits for"
                     + " a version ends it at once.");
 
     public static final Setting<Long> BATCH_BYTES = Setting.ofSize(
             "store.batch_size",
-            "2MiB",
+            "1MiB",
             "Approximate size of one response when a replica follows the log, copies rows or verifies them. Values above"
                     + " 16MiB count as 16MiB.");
 

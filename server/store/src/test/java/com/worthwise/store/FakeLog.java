@@ -18,8 +18,11 @@ import com.worthwise.protocol.message.HeartbeatResponse;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.PartitionDescriptor;
 import com.worthwise.protocol.message.PartitionLocation;
+import com.worthwise.protocol.message.PollChangesRequest;
+import com.worthwise.protocol.message.PollChangesResponse;
 import com.worthwise.protocol.message.Replica;
 import com.worthwise.protocol.message.ReportBacklogRequest;
+import com.worthwise.protocol.message.ReportBacklogsResponse;
 import com.worthwise.protocol.message.ShardDescriptor;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
@@ -173,6 +176,16 @@ final class FakeLog {
             pollChanges(node, request, node.getMonotonicMillis() + request.getMaxWaitMillis(), result);
             return result;
         });
+        transport.registerHandler(LogMethods.POLL_CHANGES, request -> {
+            fetchCount++;
+            CompletableFuture<PollChangesResponse> result = new CompletableFuture<>();
+            answerPoll(node, request, node.getMonotonicMillis(), result);
+            return result;
+        });
+        transport.registerHandler(LogMethods.REPORT_BACKLOGS, request -> {
+            request.getReportsList().forEach(report -> backlogReports.put(report.getReplicaId(), report));
+            return CompletableFuture.completedFuture(ReportBacklogsResponse.getDefaultInstance());
+        });
         transport.registerHandler(LogMethods.GET_PARTITION, request -> {
             if (frozenVersions.containsKey(address)) {
                 throw new RpcException(RpcStatus.NOT_LEADER, "the member is cut off");
@@ -194,7 +207,40 @@ final class FakeLog {
         });
     }
 
+    private void answerPoll(
+            SimulatedNode node,
+            PollChangesRequest request,
+            long startMillis,
+            CompletableFuture<PollChangesResponse> result) {
+        PollChangesResponse.Builder response = PollChangesResponse.newBuilder();
+        for (int index = 0; index < request.getFetchesCount(); index++) {
+            CompletableFuture<FetchChangesResponse> batch = new CompletableFuture<>();
+            tryAnswerFetch(node, request.getFetches(index), startMillis + request.getWaitMillis(index), batch);
+            if (batch.isCompletedExceptionally()) {
+                response.addDeferredIndexes(index);
+            } else if (batch.isDone()) {
+                response.addBatches(batch.join()).addBatchIndexes(index);
+            }
+        }
+        if (response.getBatchesCount() + response.getDeferredIndexesCount() > 0) {
+            result.complete(response.build());
+        } else {
+            node.getTimer().schedule(POLL_INTERVAL, () -> answerPoll(node, request, startMillis, result));
+        }
+    }
+
     private void pollChanges(
+            SimulatedNode node,
+            FetchChangesRequest request,
+            long deadlineMillis,
+            CompletableFuture<FetchChangesResponse> result) {
+        tryAnswerFetch(node, request, deadlineMillis, result);
+        if (!result.isDone()) {
+            node.getTimer().schedule(POLL_INTERVAL, () -> pollChanges(node, request, deadlineMillis, result));
+        }
+    }
+
+    private void tryAnswerFetch(
             SimulatedNode node,
             FetchChangesRequest request,
             long deadlineMillis,
@@ -212,8 +258,6 @@ final class FakeLog {
             result.complete(partition.readChanges(request, appliedVersion));
         } else if (timedOut) {
             result.completeExceptionally(new RpcException(RpcStatus.UNAVAILABLE, "the member is behind"));
-        } else {
-            node.getTimer().schedule(POLL_INTERVAL, () -> pollChanges(node, request, deadlineMillis, result));
         }
     }
 

@@ -11,12 +11,12 @@ import static com.worthwise.store.StoreCluster.createTarget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.MessageLite;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.FetchChangesResponse;
 import com.worthwise.protocol.message.GetMetadataResponse;
+import com.worthwise.protocol.message.PollChangesResponse;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.runtime.settings.Settings;
 import com.worthwise.simulator.SimulatedNode;
@@ -37,12 +37,12 @@ class FeedTest {
     @Test
     void delayedBatchDoesNotRestoreDeletedDocument() {
         StoreCluster cluster = startMetadataReplica(Settings.DEFAULTS);
-        List<MessageLite> oldBatches = new ArrayList<>();
-        cluster.simulation.getNetwork().setInterceptor((message, deliver) -> {
-            if (message.payload() instanceof FetchChangesResponse batch && batch.getChangesCount() > 0) {
+        List<FetchChangesResponse> oldBatches = new ArrayList<>();
+        interceptBatches(cluster, batch -> {
+            if (batch.getChangesCount() > 0) {
                 oldBatches.add(batch);
             }
-            deliver.accept(message.payload());
+            return batch;
         });
         cluster.log.putDocument(X, "text");
         cluster.waitUntilInSync();
@@ -229,15 +229,27 @@ class FeedTest {
     }
 
     private static void replaceNextBatch(
-            StoreCluster cluster, Function<FetchChangesResponse, MessageLite> replacement) {
-        cluster.simulation.getNetwork().setInterceptor((message, deliver) -> {
-            if (message.payload() instanceof FetchChangesResponse batch) {
-                cluster.simulation.getNetwork().removeInterceptor();
-                deliver.accept(replacement.apply(batch));
-            } else {
-                deliver.accept(message.payload());
-            }
+            StoreCluster cluster, Function<FetchChangesResponse, FetchChangesResponse> replacement) {
+        interceptBatches(cluster, batch -> {
+            cluster.simulation.getNetwork().removeInterceptor();
+            return replacement.apply(batch);
         });
         cluster.simulation.runFor(Duration.ofSeconds(2));
+    }
+
+    private static void interceptBatches(
+            StoreCluster cluster, Function<FetchChangesResponse, FetchChangesResponse> replacement) {
+        cluster.simulation
+                .getNetwork()
+                .setInterceptor((message, deliver) -> deliver.accept(
+                        switch (message.payload()) {
+                            case FetchChangesResponse batch -> replacement.apply(batch);
+                            case PollChangesResponse poll
+                            when poll.getBatchesCount() > 0 ->
+                                poll.toBuilder()
+                                        .setBatches(0, replacement.apply(poll.getBatches(0)))
+                                        .build();
+                            case null, default -> message.payload();
+                        }));
     }
 }

@@ -18,6 +18,7 @@ import com.worthwise.protocol.message.CopyRowsRequest;
 import com.worthwise.protocol.message.FetchChangesRequest;
 import com.worthwise.protocol.message.GetMetadataResponse;
 import com.worthwise.protocol.message.PartitionDescriptor;
+import com.worthwise.protocol.message.PollChangesRequest;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.StoreReplicaStatus.State;
 import com.worthwise.runtime.rpc.RpcException;
@@ -142,9 +143,12 @@ class TransitionTest {
         long deletionVersion = cluster.log.getPartition(MIDDLE_KEY).getVersion();
         List<Long> completeVersions = new ArrayList<>();
         cluster.simulation.getNetwork().setInterceptor((message, deliver) -> {
-            if (message.payload() instanceof FetchChangesRequest request
-                    && message.sender().equals(getAddress(3))) {
-                completeVersions.add(request.getCompleteVersion());
+            if (message.sender().equals(getAddress(3))) {
+                if (message.payload() instanceof FetchChangesRequest request) {
+                    completeVersions.add(request.getCompleteVersion());
+                } else if (message.payload() instanceof PollChangesRequest poll) {
+                    poll.getFetchesList().forEach(request -> completeVersions.add(request.getCompleteVersion()));
+                }
             }
             deliver.accept(message.payload());
         });

@@ -9,9 +9,11 @@ public enum HeapBudget {
     /** Writes that the node's partitions have queued or proposed, and not applied yet. */
     LOG_WRITES(null, 1, 0.06, 256),
     FEED_CACHE("log.feed_cache_bytes", 1, 0.05, 128),
-    RETAINED_ENTRIES("raft.max_retained_bytes", 1, 0.08, 128),
+    RETAINED_ENTRIES("raft.max_retained_bytes", 1, 0.06, 128),
+    /** Feed batches of store replicas that are behind, from their request until they are applied. */
+    STORE_BATCHES(null, 1, 0.03, 192),
     /** A pending chunk takes about 1 KiB with its text. */
-    PENDING_CHUNKS("vector.max_resident_chunks", 1024, 0.06, 128),
+    PENDING_CHUNKS("vector.max_resident_chunks", 1024, 0.05, 128),
     /** Also gets what the maximums of the other budgets leave. */
     INDEX_CACHE("vector.index_cache_size", 1, 0.16, Integer.MAX_VALUE),
     /** The principals and filters of the searches that the stores have admitted, from all gateways. */

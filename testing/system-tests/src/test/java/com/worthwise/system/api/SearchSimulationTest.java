@@ -96,7 +96,7 @@ class SearchSimulationTest {
         api.simulation.getNetwork().setInterceptor((message, deliver) -> {
             if (message.response() && message.method().equals(StoreMethods.GET_CHUNK_TEXTS)) {
                 heldResponses.add(() -> deliver.accept(message.payload()));
-            } else if (!message.method().equals(LogMethods.FETCH_CHANGES)
+            } else if (!LogMethods.FEED_METHODS.contains(message.method())
                     || !message.receiver().startsWith("vector")) {
                 deliver.accept(message.payload());
             }

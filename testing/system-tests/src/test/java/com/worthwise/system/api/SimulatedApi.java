@@ -47,7 +47,7 @@ final class SimulatedApi {
 
     /** Keeps further changes from the nodes whose name starts with {@code namePrefix}. They go on serving reads. */
     void stallFeed(String namePrefix) {
-        dropMessages(message -> message.method().equals(LogMethods.FETCH_CHANGES)
+        dropMessages(message -> LogMethods.FEED_METHODS.contains(message.method())
                 && message.receiver().startsWith(namePrefix));
     }
 

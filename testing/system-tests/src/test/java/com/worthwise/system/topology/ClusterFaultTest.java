@@ -32,7 +32,7 @@ class ClusterFaultTest {
     @Test
     void servesNoStaleHitFromStoresThatAreCutOffFromTheLog() {
         startTraffic(Map.of());
-        dropMessages(message -> message.method().equals(LogMethods.FETCH_CHANGES));
+        dropMessages(message -> LogMethods.FEED_METHODS.contains(message.method()));
         long searchCount = countOutcomes("search 200");
         runSeconds(20);
 

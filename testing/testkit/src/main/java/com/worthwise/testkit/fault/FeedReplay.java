@@ -1,9 +1,11 @@
 package com.worthwise.testkit.fault;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
 import com.worthwise.protocol.LogMethods;
 import com.worthwise.protocol.message.FetchChangesResponse;
 import com.worthwise.protocol.message.KeyRange;
+import com.worthwise.protocol.message.PollChangesResponse;
 import com.worthwise.runtime.rpc.Frame;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -34,23 +36,37 @@ public final class FeedReplay {
     }
 
     synchronized Frame filterResponse(Frame frame) {
-        if (frame.type() != Frame.Type.RESPONSE || frame.code() != LogMethods.FETCH_CHANGES.id()) {
+        boolean poll = frame.code() == LogMethods.POLL_CHANGES.id();
+        if (frame.type() != Frame.Type.RESPONSE || (!poll && frame.code() != LogMethods.FETCH_CHANGES.id())) {
             return frame;
         }
-        FetchChangesResponse batch;
         try {
-            batch = FetchChangesResponse.parseFrom(frame.payload());
+            MessageLite response = poll
+                    ? filterPoll(PollChangesResponse.parseFrom(frame.payload()))
+                    : filterBatch(FetchChangesResponse.parseFrom(frame.payload()));
+            return new Frame(frame.type(), frame.code(), frame.callId(), response.toByteArray());
         } catch (InvalidProtocolBufferException e) {
             throw new IllegalStateException("malformed feed batch", e);
         }
-        Queue<byte[]> batches = batchesByRange.computeIfAbsent(batch.getRange(), _ -> new ArrayDeque<>());
+    }
+
+    private PollChangesResponse filterPoll(PollChangesResponse poll) {
+        return poll.toBuilder()
+                .clearBatches()
+                .addAllBatches(
+                        poll.getBatchesList().stream().map(this::filterBatch).toList())
+                .build();
+    }
+
+    private FetchChangesResponse filterBatch(FetchChangesResponse batch) {
+        Queue<FetchChangesResponse> batches = batchesByRange.computeIfAbsent(batch.getRange(), _ -> new ArrayDeque<>());
         if (replaying && !batches.isEmpty()) {
             replayedCount++;
-            return new Frame(frame.type(), frame.code(), frame.callId(), batches.remove());
+            return batches.remove();
         }
         if (!replaying && batch.getChangesCount() > 0 && batches.size() < MAX_BATCHES_PER_RANGE) {
-            batches.add(frame.payload());
+            batches.add(batch);
         }
-        return frame;
+        return batch;
     }
 }

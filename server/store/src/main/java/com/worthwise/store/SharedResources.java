@@ -1,0 +1,33 @@
+package com.worthwise.store;
+
+import com.worthwise.protocol.ClusterSettings;
+import com.worthwise.runtime.NodeEnvironment;
+import com.worthwise.runtime.Throttle;
+import com.worthwise.runtime.memory.HeapBudget;
+import com.worthwise.runtime.timing.HedgePolicy;
+import java.time.Duration;
+
+/** The batching and the budgets that all store replicas of a node share. */
+record SharedResources(
+        FeedPoller feedPoller,
+        FetchPermits fetchPermits,
+        HedgePolicy feedHedging,
+        ReportSender reportSender,
+        Throttle recoveryThrottle) {
+    /** The heap that a batch takes as a response, as parsed changes and as mutations, for each of its bytes. */
+    private static final int BATCH_HEAP_FACTOR = 3;
+
+    static SharedResources createResources(NodeEnvironment environment) {
+        long batchHeapBytes = (long) BATCH_HEAP_FACTOR * StoreSettings.getBatchBytes(environment.getSettings());
+        int permitCount =
+                Math.clamp(environment.getMemoryPlan().getBytes(HeapBudget.STORE_BATCHES) / batchHeapBytes, 4, 1024);
+        // Reports take the same path as fetches, and never wait on purpose.
+        HedgePolicy feedHedging = new HedgePolicy(Duration.ofMillis(20), Duration.ofMillis(60));
+        return new SharedResources(
+                new FeedPoller(environment),
+                new FetchPermits(environment.getTimer(), permitCount),
+                feedHedging,
+                new ReportSender(environment, feedHedging::recordLatency),
+                ClusterSettings.createRecoveryThrottle(environment));
+    }
+}
