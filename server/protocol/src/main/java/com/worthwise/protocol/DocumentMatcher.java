@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
 
-/** Decides whether a search may see a document. The vector scan and the gateway's final check both use it. */
+/** Decides whether a search may see a document. The vector scan and the metadata store's final check both use it. */
 public final class DocumentMatcher {
     private final Set<String> principals;
     private final List<Condition> conditions;

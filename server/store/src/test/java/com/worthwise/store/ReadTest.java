@@ -10,8 +10,11 @@ import static com.worthwise.store.StoreCluster.createTarget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.StoreMethods;
 import com.worthwise.protocol.message.Change;
+import com.worthwise.protocol.message.DocumentFilter;
+import com.worthwise.protocol.message.DocumentMetadata;
 import com.worthwise.protocol.message.Freshness;
 import com.worthwise.protocol.message.GetChunkTextsRequest;
 import com.worthwise.protocol.message.GetMetadataRequest;
@@ -26,9 +29,11 @@ import com.worthwise.runtime.settings.Settings;
 import com.worthwise.simulator.SimulatedValueCache;
 import com.worthwise.store.ChangeBatch.DocumentChange;
 import com.worthwise.store.text.TextStoreFactory;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -137,5 +142,29 @@ class ReadTest {
             assertThat(cluster.simulation.waitForResult(Futures.collectResults(admitted)))
                     .allMatch(response -> response.getFreshness().getVersion() == version);
         }
+    }
+
+    @Test
+    void metadataOmitsFilteredDocumentsAndReportsTheSizeOfAnOversizedResponse() {
+        cluster.log.putDocument(X, "text");
+        cluster.waitUntilInSync();
+        DocumentMetadata visible = cluster.readMetadata(1, X);
+        GetMetadataRequest.Builder request = GetMetadataRequest.newBuilder()
+                .setTarget(createTarget(1, 1))
+                .addAllDocumentKeys(Collections.nCopies(200, X));
+        Supplier<GetMetadataResponse> read = () -> cluster.callReplica(1, StoreMethods.GET_METADATA, request.build());
+
+        assertThat(ChunkList.countChunks(visible.getChunkList())).isOne();
+        assertThat(read.get().getRowsList())
+                .hasSize(200)
+                .containsOnly(DocumentMetadata.newBuilder()
+                        .setVersion(visible.getVersion())
+                        .build());
+        long requiredBytes = 200L * visible.getSerializedSize();
+        request.setFilter(DocumentFilter.newBuilder().addPrincipals("*")).setMaxResponseBytes(requiredBytes);
+        assertThat(read.get().getRowsList()).hasSize(200).containsOnly(visible);
+        request.setMaxResponseBytes(requiredBytes - 1);
+        assertThat(read.get().getRowsList()).isEmpty();
+        assertThat(read.get().getRequiredBytes()).isEqualTo(requiredBytes);
     }
 }

@@ -11,11 +11,12 @@ import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.StoreMethods;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.ChunkReference;
+import com.worthwise.protocol.message.DocumentFilter;
+import com.worthwise.protocol.message.DocumentMetadata;
 import com.worthwise.protocol.message.GetChunkTextsRequest;
 import com.worthwise.protocol.message.GetMetadataRequest;
 import com.worthwise.protocol.message.GetMetadataResponse;
 import com.worthwise.protocol.message.KeyRange;
-import com.worthwise.protocol.message.MetadataRow;
 import com.worthwise.protocol.message.NodeDescriptor;
 import com.worthwise.protocol.message.ReadTarget;
 import com.worthwise.protocol.message.Replica;
@@ -242,10 +243,11 @@ final class StoreCluster {
                 GetMetadataRequest.newBuilder()
                         .setTarget(target)
                         .addAllDocumentKeys(List.of(keys))
+                        .setFilter(DocumentFilter.newBuilder().addPrincipals("*"))
                         .build());
     }
 
-    MetadataRow readMetadata(long replicaId, ByteString key) {
+    DocumentMetadata readMetadata(long replicaId, ByteString key) {
         ReadTarget.Builder target =
                 createTarget(replicaId, getHandle(replicaId).getShard().getEpoch());
         return simulation.waitForResult(startMetadataRead(target, key)).getRows(0);

@@ -5,12 +5,12 @@ import com.google.protobuf.MessageLite;
 import com.worthwise.gateway.metrics.GatewayMetrics;
 import com.worthwise.protocol.ChunkHash;
 import com.worthwise.protocol.ChunkList;
-import com.worthwise.protocol.DocumentMatcher;
 import com.worthwise.protocol.message.Candidate;
 import com.worthwise.protocol.message.CheckVersionsResponse;
 import com.worthwise.protocol.message.ChunkReference;
+import com.worthwise.protocol.message.DocumentFilter;
+import com.worthwise.protocol.message.DocumentMetadata;
 import com.worthwise.protocol.message.Freshness;
-import com.worthwise.protocol.message.MetadataRow;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.ShardDescriptor;
 import com.worthwise.protocol.message.WorkspaceState;
@@ -44,7 +44,7 @@ final class CandidateJoin {
 
     private final ShardPlan plan;
     private final SearchContext context;
-    private final DocumentMatcher matcher;
+    private final DocumentFilter filter;
     private final long deadlineMillis;
     private final boolean hasSeveralShards;
     private final Map<ByteString, DocumentState> documentsByKey = new HashMap<>();
@@ -58,7 +58,7 @@ final class CandidateJoin {
     private static final class DocumentState {
         final ByteString key;
         long liveVersion;
-        MetadataRow row = MetadataRow.getDefaultInstance();
+        DocumentMetadata row = DocumentMetadata.getDefaultInstance();
 
         @Nullable
         Freshness freshness;
@@ -99,9 +99,9 @@ final class CandidateJoin {
         }
     }
 
-    CandidateJoin(ShardPlan plan, DocumentMatcher matcher, long deadlineMillis) {
+    CandidateJoin(ShardPlan plan, DocumentFilter filter, long deadlineMillis) {
         this.plan = plan;
-        this.matcher = matcher;
+        this.filter = filter;
         this.deadlineMillis = deadlineMillis;
         context = plan.context();
         hasSeveralShards = plan.listShards(Role.METADATA).size() > 1
@@ -204,7 +204,7 @@ final class CandidateJoin {
                     : 0;
             reads.add(readShard(
                     entry.getKey(),
-                    ShardRequest.forMetadata(listKeys(group)),
+                    ShardRequest.forMetadata(listKeys(group), filter),
                     minVersion,
                     readDeadlineMillis,
                     response -> {
@@ -276,11 +276,9 @@ final class CandidateJoin {
     }
 
     private void pinMetadata(DocumentState document) {
-        MetadataRow row = document.row;
-        if (document.liveVersion > 0
-                && row.getVersion() >= document.liveVersion
-                && matcher.matchesDocument(row.getReadersList(), row.getHeader().getAttributesList())) {
-            document.visibleChunks = new ChunkList(row.getHeader().getChunkList());
+        DocumentMetadata row = document.row;
+        if (document.liveVersion > 0 && row.getVersion() >= document.liveVersion) {
+            document.visibleChunks = new ChunkList(row.getChunkList());
         }
     }
 

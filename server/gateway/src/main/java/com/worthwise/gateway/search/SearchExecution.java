@@ -3,7 +3,6 @@ package com.worthwise.gateway.search;
 import com.worthwise.gateway.http.ApiException;
 import com.worthwise.gateway.http.ErrorCode;
 import com.worthwise.gateway.metrics.GatewayMetrics;
-import com.worthwise.protocol.DocumentMatcher;
 import com.worthwise.protocol.message.Candidate;
 import com.worthwise.protocol.message.Freshness;
 import com.worthwise.protocol.message.Role;
@@ -53,7 +52,7 @@ final class SearchExecution {
         this.deadlineMillis = deadlineMillis;
         context = plan.context();
         vectorShards = plan.listShards(Role.VECTOR);
-        join = new CandidateJoin(plan, new DocumentMatcher(template.getFilter()), deadlineMillis);
+        join = new CandidateJoin(plan, template.getFilter(), deadlineMillis);
     }
 
     CompletableFuture<SearchResult> start() {

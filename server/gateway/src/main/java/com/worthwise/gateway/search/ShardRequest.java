@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.worthwise.protocol.StoreMethods;
 import com.worthwise.protocol.message.ChunkReference;
+import com.worthwise.protocol.message.DocumentFilter;
 import com.worthwise.protocol.message.Freshness;
 import com.worthwise.protocol.message.GetChunkTextsRequest;
 import com.worthwise.protocol.message.GetChunkTextsResponse;
@@ -40,18 +41,20 @@ record ShardRequest<Q extends MessageLite, R extends MessageLite>(
                         .setWorkspaceKey(workspaceKey)
                         .setTimeoutMillis(timeoutMillis)
                         .build());
-            case METADATA -> forMetadata(List.of());
+            case METADATA -> forMetadata(List.of(), DocumentFilter.getDefaultInstance());
             case TEXT -> forTexts(List.of());
             default -> throw new IllegalArgumentException("role " + store + " is not a store");
         };
     }
 
-    static ShardRequest<GetMetadataRequest, GetMetadataResponse> forMetadata(List<ByteString> documentKeys) {
+    static ShardRequest<GetMetadataRequest, GetMetadataResponse> forMetadata(
+            List<ByteString> documentKeys, DocumentFilter filter) {
         return new ShardRequest<>(
                 StoreMethods.GET_METADATA,
                 target -> GetMetadataRequest.newBuilder()
                         .setTarget(target)
                         .addAllDocumentKeys(documentKeys)
+                        .setFilter(filter)
                         .build(),
                 GetMetadataResponse::getFreshness,
                 false);

@@ -3,7 +3,12 @@ package com.worthwise.store.metadata;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.worthwise.protocol.DocumentMatcher;
 import com.worthwise.protocol.message.Change;
+import com.worthwise.protocol.message.DocumentHeader;
+import com.worthwise.protocol.message.DocumentMetadata;
+import com.worthwise.protocol.message.GetMetadataRequest;
+import com.worthwise.protocol.message.GetMetadataResponse;
 import com.worthwise.protocol.message.MetadataRow;
 import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.runtime.disk.DiskException;
@@ -16,9 +21,9 @@ import com.worthwise.store.Store;
 import com.worthwise.store.VerificationReport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * The metadata store of one replica.
@@ -28,6 +33,12 @@ import java.util.List;
 final class MetadataStore implements Store {
     static final Table DOCUMENTS = new Table("documents", Table.Layout.SMALL_VALUES);
 
+    /** Bounds the stored rows that one read holds at a time. */
+    private static final int MAX_SLICE_BYTES = 4 << 20;
+
+    private static final int MAX_SLICE_ROW_COUNT = 64;
+
+    private final AtomicInteger largestRowBytes = new AtomicInteger(1);
     private final DatabaseReader database;
 
     MetadataStore(DatabaseReader database) {
@@ -40,7 +51,9 @@ final class MetadataStore implements Store {
             if (change.isTombstone()) {
                 mutations.delete(DOCUMENTS, change.key());
             } else {
-                mutations.put(DOCUMENTS, change.key(), encodeRow(change.change()));
+                byte[] row = encodeRow(change.change());
+                recordRowSize(row);
+                mutations.put(DOCUMENTS, change.key(), row);
             }
         }
         return () -> {};
@@ -54,15 +67,49 @@ final class MetadataStore implements Store {
         }
     }
 
-    /** Returns one row for each key, with version 0 for an absent document. */
-    List<MetadataRow> readRows(List<ByteString> documentKeys) {
-        List<byte[]> keys = new ArrayList<>(documentKeys.size());
-        documentKeys.forEach(key -> keys.add(key.toByteArray()));
-        List<MetadataRow> rows = new ArrayList<>(keys.size());
-        for (byte[] value : database.getValues(DOCUMENTS, keys)) {
-            rows.add(value == null ? MetadataRow.getDefaultInstance() : decodeRow(value));
+    /** Returns the response to {@code request}, without the freshness. */
+    GetMetadataResponse.Builder readRows(GetMetadataRequest request) {
+        DocumentMatcher matcher = new DocumentMatcher(request.getFilter());
+        List<byte[]> keys = request.getDocumentKeysList().stream()
+                .map(ByteString::toByteArray)
+                .toList();
+        long maxResponseBytes = request.getMaxResponseBytes() == 0 ? Long.MAX_VALUE : request.getMaxResponseBytes();
+        GetMetadataResponse.Builder response = GetMetadataResponse.newBuilder();
+        long responseBytes = 0;
+        for (int start = 0, end; start < keys.size(); start = end) {
+            end = Math.min(
+                    keys.size(), start + Math.clamp(MAX_SLICE_BYTES / largestRowBytes.get(), 1, MAX_SLICE_ROW_COUNT));
+            for (byte[] row : database.getValues(DOCUMENTS, keys.subList(start, end))) {
+                DocumentMetadata metadata =
+                        row == null ? DocumentMetadata.getDefaultInstance() : selectFields(row, matcher);
+                responseBytes += metadata.getSerializedSize();
+                if (responseBytes <= maxResponseBytes) {
+                    response.addRows(metadata);
+                }
+            }
         }
-        return rows;
+        return responseBytes <= maxResponseBytes
+                ? response
+                : response.clearRows().setRequiredBytes(responseBytes);
+    }
+
+    private DocumentMetadata selectFields(byte[] storedRow, DocumentMatcher matcher) {
+        recordRowSize(storedRow);
+        MetadataRow row = decodeRow(storedRow);
+        DocumentHeader header = row.getHeader();
+        DocumentMetadata.Builder metadata = DocumentMetadata.newBuilder().setVersion(row.getVersion());
+        if (matcher.matchesDocument(row.getReadersList(), header.getAttributesList())) {
+            metadata.setChunkList(header.getChunkList())
+                    .setTitleAndAttributes(
+                            header.toBuilder().clearChunkList().build().toByteString());
+        }
+        return metadata.build();
+    }
+
+    private void recordRowSize(byte[] row) {
+        if (row.length > largestRowBytes.get()) {
+            largestRowBytes.accumulateAndGet(row.length, Math::max);
+        }
     }
 
     private static byte[] encodeRow(Change document) {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.StoreMethods;
 import com.worthwise.protocol.message.Freshness;
+import com.worthwise.protocol.message.GetMetadataRequest;
 import com.worthwise.protocol.message.GetMetadataResponse;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.Role;
@@ -17,7 +18,6 @@ import com.worthwise.store.ReadOperation;
 import com.worthwise.store.ReplicaHandle;
 import com.worthwise.store.Store;
 import com.worthwise.store.StoreFactory;
-import java.util.List;
 import java.util.Map;
 
 /** Plugs the metadata store into the replica runtime. */
@@ -41,8 +41,7 @@ public final class MetadataStoreFactory implements StoreFactory {
     public void registerHandlers(Transport transport, ReadAdmission admission) {
         transport.registerHandler(
                 StoreMethods.GET_METADATA,
-                request -> admission.submitRead(
-                        MetadataStore.class, request.getTarget(), new MetadataRead(request.getDocumentKeysList())));
+                request -> admission.submitRead(MetadataStore.class, request.getTarget(), new MetadataRead(request)));
     }
 
     @Override
@@ -50,16 +49,16 @@ public final class MetadataStoreFactory implements StoreFactory {
         return new MetadataStore(replica.getDatabase());
     }
 
-    private record MetadataRead(List<ByteString> documentKeys)
+    private record MetadataRead(GetMetadataRequest request)
             implements ReadOperation<MetadataStore, GetMetadataResponse> {
         @Override
         public ByteString getFirstKey() {
-            return documentKeys.isEmpty() ? ByteString.EMPTY : documentKeys.getFirst();
+            return request.getDocumentKeysCount() == 0 ? ByteString.EMPTY : request.getDocumentKeys(0);
         }
 
         @Override
         public boolean isWithinRange(KeyRange range) {
-            for (ByteString documentKey : documentKeys) {
+            for (ByteString documentKey : request.getDocumentKeysList()) {
                 if (!KeyRanges.containsKey(range, documentKey)) {
                     return false;
                 }
@@ -69,10 +68,7 @@ public final class MetadataStoreFactory implements StoreFactory {
 
         @Override
         public GetMetadataResponse readRows(MetadataStore store, Freshness freshness) {
-            return GetMetadataResponse.newBuilder()
-                    .setFreshness(freshness)
-                    .addAllRows(store.readRows(documentKeys))
-                    .build();
+            return store.readRows(request).setFreshness(freshness).build();
         }
     }
 }
