@@ -48,6 +48,12 @@ public final class ChunkList {
         return buffer.getChar(chunkIndex * ENTRY_BYTES + LENGTH_OFFSET);
     }
 
+    /** Returns the end of the last chunk, or 0. */
+    public int getEndByte() {
+        int lastIndex = getChunkCount() - 1;
+        return lastIndex < 0 ? 0 : getStartByte(lastIndex) + getLengthBytes(lastIndex);
+    }
+
     /** Returns the index of the first chunk with {@code hash}, or -1. */
     public int findChunk(ChunkHash hash) {
         for (int offset = 0; offset < buffer.limit(); offset += ENTRY_BYTES) {

@@ -9,6 +9,8 @@ import com.worthwise.protocol.message.PutDocument;
 import com.worthwise.protocol.message.WriteOperation;
 import java.lang.ref.Cleaner;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * A block is a Zstandard frame of 16 KiB of the UTF-8 text, or of the rest. Integers are big-endian.
  */
 public final class PageText {
-    private static final int BLOCK_BYTES = 16 << 10;
+    public static final int BLOCK_BYTES = 16 << 10;
     /** A match table of 16 KiB fits the first-level cache, and costs 0.2% in size. */
     private static final int HASH_LOG = 12;
 
@@ -104,7 +106,53 @@ public final class PageText {
         return readRange(0, textLength);
     }
 
-    byte[] readRange(int startByte, int lengthBytes) {
+    /** Returns each block as a compressed text of its own, without compressing again. */
+    public List<ByteString> splitBlocks() {
+        List<ByteString> blocks = new ArrayList<>();
+        for (int index = 0; index < getBlockCount(); index++) {
+            blocks.add(joinFrames(Math.min(BLOCK_BYTES, textLength - index * BLOCK_BYTES), List.of(getFrame(index))));
+        }
+        return blocks;
+    }
+
+    /** Returns the concatenation of the compressed texts {@code parts}. All but the last non-empty one have whole blocks. */
+    public static ByteString joinBlocks(List<ByteString> parts) {
+        List<ByteString> frames = new ArrayList<>();
+        int textLength = 0;
+        for (ByteString part : parts) {
+            PageText text = new PageText(part);
+            textLength += text.textLength;
+            for (int index = 0; index < text.getBlockCount(); index++) {
+                frames.add(text.getFrame(index));
+            }
+        }
+        return joinFrames(textLength, frames);
+    }
+
+    private static ByteString joinFrames(int textLength, List<ByteString> frames) {
+        int frameBytes = frames.stream().mapToInt(ByteString::size).sum();
+        ByteBuffer joined = ByteBuffer.allocate(Integer.BYTES * (1 + frames.size()) + frameBytes)
+                .putInt(textLength);
+        int end = 0;
+        for (ByteString frame : frames) {
+            end += frame.size();
+            joined.putInt(end);
+        }
+        frames.forEach(frame -> frame.copyTo(joined));
+        return UnsafeByteOperations.unsafeWrap(joined.array());
+    }
+
+    private int getBlockCount() {
+        return Math.ceilDiv(textLength, BLOCK_BYTES);
+    }
+
+    private ByteString getFrame(int blockIndex) {
+        int blocksStart = Integer.BYTES * (1 + getBlockCount());
+        int start = blockIndex == 0 ? 0 : offsets.getInt(Integer.BYTES * blockIndex);
+        return page.substring(blocksStart + start, blocksStart + offsets.getInt(Integer.BYTES * (blockIndex + 1)));
+    }
+
+    public byte[] readRange(int startByte, int lengthBytes) {
         Objects.checkFromIndexSize(startByte, lengthBytes, textLength);
         byte[] result = new byte[lengthBytes];
         for (int copied = 0; copied < lengthBytes; ) {
@@ -120,13 +168,11 @@ public final class PageText {
     private byte[] loadBlock(int blockIndex) {
         ThreadState state = THREAD_STATE.get();
         if (!cacheKey.equals(state.blockCacheKey) || blockIndex != state.blockIndex) {
-            int blocksStart = Integer.BYTES * (1 + Math.ceilDiv(textLength, BLOCK_BYTES));
-            int start = blockIndex == 0 ? 0 : offsets.getInt(Integer.BYTES * blockIndex);
-            int end = offsets.getInt(Integer.BYTES * (blockIndex + 1));
-            page.substring(blocksStart + start, blocksStart + end).copyTo(state.frames, 0);
+            ByteString frame = getFrame(blockIndex);
+            frame.copyTo(state.frames, 0);
             state.blockCacheKey = null;
             int length =
-                    state.decompressor.decompressByteArray(state.block, 0, BLOCK_BYTES, state.frames, 0, end - start);
+                    state.decompressor.decompressByteArray(state.block, 0, BLOCK_BYTES, state.frames, 0, frame.size());
             // The rest of the buffer holds the text of other pages.
             if (length != Math.min(BLOCK_BYTES, textLength - blockIndex * BLOCK_BYTES)) {
                 throw new IllegalStateException(

@@ -29,6 +29,13 @@ public final class TextDeltas {
         return document.hasDelta() ? document.getDelta().getBaseVersion() : document.getTextVersion();
     }
 
+    /** Returns the end of the last chunk in the base page of {@code document}, which no delta changes. */
+    public static int getBaseBytes(Change document) {
+        return document.hasDelta()
+                ? document.getDelta().getBaseBytes()
+                : new ChunkList(document.getHeader().getChunkList()).getEndByte();
+    }
+
     /** Returns {@code next} with the parts of its text that it omits and that the earlier change {@code previous} has. */
     public static Change inheritText(Change next, Change previous) {
         Change.Builder change = next.toBuilder();

@@ -146,6 +146,7 @@ class ReadTest {
 
     @Test
     void metadataOmitsFilteredDocumentsAndReportsTheSizeOfAnOversizedResponse() {
+        StoreCluster cluster = new StoreCluster(1, Settings.DEFAULTS, createShard(Role.METADATA, ALL_KEYS, 1));
         cluster.log.putDocument(X, "text");
         cluster.waitUntilInSync();
         DocumentMetadata visible = cluster.readMetadata(1, X);

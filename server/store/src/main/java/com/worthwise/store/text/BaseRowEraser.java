@@ -1,12 +1,14 @@
 package com.worthwise.store.text;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.protocol.TextDeltas;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DatabaseReader;
+import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.WriteBatch;
 import com.worthwise.store.ReplicaHandle;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +19,8 @@ final class BaseRowEraser {
 
     private final ReplicaHandle replica;
     private final CompletableFuture<Boolean> result = new CompletableFuture<>();
+
+    private record Replacement(ByteString documentKey, TextRow base, int blockCount) {}
 
     private BaseRowEraser(ReplicaHandle replica) {
         this.replica = replica;
@@ -30,7 +34,7 @@ final class BaseRowEraser {
     }
 
     private void prepareStep(byte[] startKey) {
-        List<WriteBatch.Put> replacements = new ArrayList<>();
+        List<Replacement> replacements = new ArrayList<>();
         long readBytes = 0;
         try (Database.Snapshot snapshot = replica.getDatabase().createSnapshot();
                 DatabaseReader.Cursor documents = snapshot.openCursor(TextStore.DOCUMENTS, startKey, new byte[0])) {
@@ -42,32 +46,39 @@ final class BaseRowEraser {
                 }
                 byte[] documentRow = documents.getValue();
                 readBytes += key.length + documentRow.length;
-                if (TextStore.getTextVersion(documentRow) == TextStore.getBaseVersion(documentRow)) {
-                    continue;
-                }
-                byte[] baseRow = snapshot.getValue(TextStore.PAGES, key);
-                byte[] deltaRow = snapshot.getValue(TextStore.PAGES, TextDeltas.createRowKey(key));
-                if (baseRow != null && deltaRow != null) {
-                    readBytes += baseRow.length + deltaRow.length;
-                    byte[] erasedRow = PageRow.parseRow(baseRow).eraseUnusedText(PageRow.parseRow(deltaRow));
-                    if (!Arrays.equals(erasedRow, baseRow)) {
-                        replacements.add(new WriteBatch.Put(TextStore.PAGES, key, erasedRow));
-                    }
+                if (TextLayout.parseRow(documentRow).hasDelta()) {
+                    readBytes += prepareDocument(snapshot, key, replacements);
                 }
             }
         }
         replica.getLoop().execute(() -> commitStep(replacements, null));
     }
 
-    private void commitStep(List<WriteBatch.Put> replacements, byte @Nullable [] nextKey) {
+    /** Returns the bytes that it read. */
+    private static int prepareDocument(DatabaseReader snapshot, byte[] key, List<Replacement> replacements) {
+        TextRow head = BaseRows.findRow(snapshot, key);
+        TextRow base = head == null ? null : BaseRows.joinBase(snapshot, key, head);
+        TextRow delta = BaseRows.findRow(snapshot, TextDeltas.createRowKey(key));
+        if (head == null || base == null || delta == null) {
+            throw new DiskException(DiskException.Kind.CORRUPT, "a document with a delta lacks a text row", null);
+        }
+        TextRow erased = base.eraseUnusedText(delta);
+        if (!erased.content().equals(base.content())) {
+            replacements.add(new Replacement(UnsafeByteOperations.unsafeWrap(key), erased, head.blockCount()));
+        }
+        return base.content().size() + delta.content().size();
+    }
+
+    private void commitStep(List<Replacement> replacements, byte @Nullable [] nextKey) {
         Database database = replica.getDatabase();
         WriteBatch batch = new WriteBatch();
-        for (WriteBatch.Put replacement : replacements) {
-            byte[] documentRow = database.getValue(TextStore.DOCUMENTS, replacement.key());
+        for (Replacement replacement : replacements) {
+            byte[] key = replacement.documentKey().toByteArray();
+            byte[] documentRow = database.getValue(TextStore.DOCUMENTS, key);
             if (documentRow != null
-                    && TextStore.getBaseVersion(documentRow)
-                            == PageRow.parseRow(replacement.value()).baseVersion()) {
-                batch.put(replacement.table(), replacement.key(), replacement.value());
+                    && TextLayout.parseRow(documentRow).baseVersion()
+                            == replacement.base().baseVersion()) {
+                BaseRows.putBase(batch, key, replacement.base(), replacement.blockCount());
             }
         }
         if (!batch.getMutations().isEmpty()) {

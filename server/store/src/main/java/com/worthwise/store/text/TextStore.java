@@ -3,7 +3,6 @@ package com.worthwise.store.text;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.protocol.ChunkHash;
-import com.worthwise.protocol.DocumentText;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.TextDeltas;
 import com.worthwise.protocol.message.Change;
@@ -15,32 +14,29 @@ import com.worthwise.runtime.disk.ValueCache;
 import com.worthwise.runtime.disk.WriteBatch;
 import com.worthwise.store.ChangeBatch;
 import com.worthwise.store.ChangeBatch.DocumentChange;
-import com.worthwise.store.DocumentRows;
 import com.worthwise.store.Store;
 import com.worthwise.store.VerificationReport;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The text store of one replica. An apply reads only the small document row, and a search only the page table. A change
- * writes only the rows whose version it changes, so a patch leaves both page rows as they are, and a delta the base.
+ * The text store of one replica. An apply reads at most the small document row, and a search only the text table. A change
+ * writes only the rows whose version it changes, so a patch leaves the text rows as they are, and a delta the base.
  *
  * <pre>
- * documents: document key -> row prefix | text version (8 bytes) | base version (8 bytes)
- * pages:     document key -> {@link PageRow} of the base page
- *            document key | 0 -> {@link PageRow} of the delta, if the two versions differ
+ * documents: document key -> row prefix | text version (8 bytes) | base version (8 bytes) | [block count (4 bytes)]
+ * pages:     document key -> {@link TextRow} of the base text
+ *            document key | 0 -> {@link TextRow} of the delta, if the two versions differ
+ *            document key | 1 | block index (2 bytes) -> {@link TextRow} of one block of a long base text
  * </pre>
  */
 final class TextStore implements Store {
     static final Table DOCUMENTS = new Table("documents", Table.Layout.SMALL_VALUES);
-    static final Table PAGES = new Table("pages", Table.Layout.LARGE_VALUES);
+    static final Table TEXTS = new Table("pages", Table.Layout.LARGE_VALUES);
 
     private final Supplier<CompletableFuture<?>> baseRowEraser;
     private final DatabaseReader database;
@@ -57,48 +53,74 @@ final class TextStore implements Store {
     public Runnable applyChanges(ChangeBatch batch, WriteBatch mutations) {
         for (DocumentChange change : batch.changes()) {
             Change document = change.change();
-            byte[] previousRow = change.previousRow();
-            long previousTextVersion = previousRow == null ? 0 : getTextVersion(previousRow);
-            long previousBaseVersion = previousRow == null ? 0 : getBaseVersion(previousRow);
-            if (!document.hasDelta() && previousTextVersion != previousBaseVersion) {
-                mutations.delete(PAGES, TextDeltas.createRowKey(change.key()));
+            byte[] key = change.key();
+            TextLayout previous = getPreviousLayout(change);
+            TextLayout next = change.isTombstone() ? TextLayout.ABSENT : TextLayout.fromDocument(document);
+            if (previous.hasDelta() && !next.hasDelta()) {
+                mutations.delete(TEXTS, TextDeltas.createRowKey(key));
+            }
+            for (int index = next.blockCount(); index < previous.blockCount(); index++) {
+                mutations.delete(TEXTS, BaseRows.createBlockKey(key, index));
             }
             if (change.isTombstone()) {
-                mutations.delete(DOCUMENTS, change.key());
-                mutations.delete(PAGES, change.key());
+                mutations.delete(DOCUMENTS, key);
+                mutations.delete(TEXTS, key);
                 continue;
             }
-            mutations.put(DOCUMENTS, change.key(), encodeDocumentRow(document));
-            if (previousRow == null || previousBaseVersion != TextDeltas.getBaseVersion(document)) {
+            mutations.put(DOCUMENTS, key, next.encodeRow(document));
+            if (previous.baseVersion() != next.baseVersion()) {
                 requireText(document.hasPageText(), document);
-                mutations.put(PAGES, change.key(), PageRow.encodeBaseRow(document));
+                BaseRows.putBase(mutations, key, TextRow.createBaseRow(document), next.blockCount());
             }
-            if (document.hasDelta() && previousTextVersion != document.getTextVersion()) {
+            if (next.hasDelta() && previous.textVersion() != next.textVersion()) {
                 requireText(document.getDelta().hasLiterals(), document);
-                mutations.put(PAGES, TextDeltas.createRowKey(change.key()), PageRow.encodeDeltaRow(document));
+                mutations.put(
+                        TEXTS,
+                        TextDeltas.createRowKey(key),
+                        TextRow.createDeltaRow(document).encodeRow());
             }
         }
         return () -> {};
+    }
+
+    private static TextLayout getPreviousLayout(DocumentChange change) {
+        byte[] previousRow = change.previousRow();
+        return previousRow == null ? TextLayout.ABSENT : TextLayout.parseRow(previousRow);
     }
 
     @Override
     public void compareDocument(
             DatabaseReader snapshot, Change document, byte[] documentRow, VerificationReport report) {
         byte[] key = document.getKey().toByteArray();
-        byte[] page = snapshot.getValue(PAGES, key);
-        byte[] delta = snapshot.getValue(PAGES, TextDeltas.createRowKey(key));
-        if (page == null || (delta == null && document.hasDelta())) {
-            report.addMissing(document.getKey(), "the page row is absent");
-        } else if (document.hasDelta()
-                ? !PageRow.isBaseRow(page, document) || !Arrays.equals(delta, PageRow.encodeDeltaRow(document))
-                : delta != null || !Arrays.equals(page, PageRow.encodeBaseRow(document))) {
+        byte[] base = snapshot.getValue(TEXTS, key);
+        byte[] delta = snapshot.getValue(TEXTS, TextDeltas.createRowKey(key));
+        TextLayout stored = TextLayout.parseRow(documentRow);
+        TextLayout expected = TextLayout.fromDocument(document);
+        if (base == null || (delta == null && document.hasDelta())) {
+            report.addMissing(document.getKey(), "a text row is absent");
+        } else if (!hasBaseText(snapshot, base, document)
+                || !Arrays.equals(
+                        delta,
+                        document.hasDelta() ? TextRow.createDeltaRow(document).encodeRow() : null)) {
             report.addMismatched(document.getKey(), "the text or the chunk list differs");
-        } else if (!Arrays.equals(documentRow, encodeDocumentRow(document))) {
-            report.addMismatched(
-                    document.getKey(),
-                    "storedTextVersion=" + getTextVersion(documentRow) + " logTextVersion=" + document.getTextVersion()
-                            + " storedBaseVersion=" + getBaseVersion(documentRow) + " logBaseVersion="
-                            + TextDeltas.getBaseVersion(document));
+        } else if (stored.textVersion() != expected.textVersion() || stored.baseVersion() != expected.baseVersion()) {
+            report.addMismatched(document.getKey(), "stored=" + stored + " log=" + expected);
+        }
+    }
+
+    static boolean hasBaseText(DatabaseReader snapshot, byte[] baseRow, Change document) {
+        byte[] key = document.getKey().toByteArray();
+        try {
+            TextRow head = TextRow.parseRow(baseRow);
+            TextRow base = BaseRows.joinBase(snapshot, key, head);
+            return base != null
+                    && base.isBaseOf(document)
+                    && snapshot.getValue(TEXTS, BaseRows.createBlockKey(key, head.blockCount())) == null;
+        } catch (DiskException e) {
+            throw e;
+        } catch (RuntimeException _) {
+            // A row cannot be parsed or decompressed.
+            return false;
         }
     }
 
@@ -128,7 +150,7 @@ final class TextStore implements Store {
                 missingChunks.add(chunks.get(index));
             }
         }
-        byte[][] storedTexts = readStoredChunks(missingChunks);
+        byte[][] storedTexts = ChunkTextRead.readChunks(database, missingChunks);
         List<ByteString> texts = new ArrayList<>(chunks.size());
         for (int index = 0, storedIndex = 0; index < chunks.size(); index++) {
             byte[] text = cachedTexts.get(index);
@@ -150,91 +172,12 @@ final class TextStore implements Store {
         return key;
     }
 
-    /** Returns the text of each chunk, or an empty array for one that is absent. It reads each page once. */
-    private byte[][] readStoredChunks(List<ChunkReference> chunks) {
-        Map<ByteString, List<Integer>> requestIndexesByDocument = LinkedHashMap.newLinkedHashMap(chunks.size());
-        for (int index = 0; index < chunks.size(); index++) {
-            requestIndexesByDocument
-                    .computeIfAbsent(chunks.get(index).getDocumentKey(), _ -> new ArrayList<>(2))
-                    .add(index);
-        }
-        List<byte[]> keys = new ArrayList<>(requestIndexesByDocument.size());
-        requestIndexesByDocument.keySet().forEach(key -> keys.add(key.toByteArray()));
-        List<byte @Nullable []> rows = database.getValues(PAGES, keys);
-        byte[][] texts = new byte[chunks.size()][];
-        Arrays.fill(texts, new byte[0]);
-        int rowIndex = 0;
-        for (List<Integer> requestIndexes : requestIndexesByDocument.values()) {
-            byte[] key = keys.get(rowIndex);
-            byte[] row = rows.get(rowIndex++);
-            while (row != null) {
-                row = readDocumentChunks(key, PageRow.parseRow(row), chunks, requestIndexes, texts);
-            }
-        }
-        return texts;
-    }
-
-    /**
-     * Reads the requested chunks from {@code base}, and only the others from the delta. Returns null, or the new base row
-     * if chunks are missing and a concurrent write has replaced {@code base}.
-     */
-    private byte @Nullable [] readDocumentChunks(
-            byte[] key, PageRow base, List<ChunkReference> chunks, List<Integer> requestIndexes, byte[][] texts) {
-        if (readTextChunks(base.createText(), chunks, requestIndexes, texts)) {
-            return null;
-        }
-        requestIndexes.removeIf(requestIndex -> texts[requestIndex].length > 0);
-        byte[] deltaRow = database.getValue(PAGES, TextDeltas.createRowKey(key));
-        PageRow delta = deltaRow == null ? null : PageRow.parseRow(deltaRow);
-        if (delta != null && delta.baseVersion() == base.baseVersion()) {
-            readTextChunks(delta.createText(base), chunks, requestIndexes, texts);
-            return null;
-        }
-        byte[] baseRow = database.getValue(PAGES, key);
-        return baseRow == null || PageRow.parseRow(baseRow).baseVersion() == base.baseVersion() ? null : baseRow;
-    }
-
-    /** Reads the requested chunks in text order, so that a block is decompressed once. Returns true if it found all. */
-    private static boolean readTextChunks(
-            DocumentText text, List<ChunkReference> chunks, List<Integer> requestIndexes, byte[][] texts) {
-        // The high half of an element is the index in the page, and the low half the index in the request.
-        long[] indexPairs = new long[requestIndexes.size()];
-        for (int pairIndex = 0; pairIndex < indexPairs.length; pairIndex++) {
-            int requestIndex = requestIndexes.get(pairIndex);
-            long chunkIndex = text.getChunks()
-                    .findChunk(ChunkHash.fromBytes(chunks.get(requestIndex).getChunkHash()));
-            indexPairs[pairIndex] = (chunkIndex << Integer.SIZE) | requestIndex;
-        }
-        Arrays.sort(indexPairs);
-        for (long indexPair : indexPairs) {
-            if (indexPair >= 0) {
-                texts[(int) indexPair] = text.readChunk((int) (indexPair >> Integer.SIZE));
-            }
-        }
-        return indexPairs[0] >= 0;
-    }
-
-    static long getTextVersion(byte[] documentRow) {
-        return ByteBuffer.wrap(documentRow).getLong(DocumentRows.PREFIX_BYTES);
-    }
-
-    static long getBaseVersion(byte[] documentRow) {
-        return ByteBuffer.wrap(documentRow).getLong(DocumentRows.PREFIX_BYTES + Long.BYTES);
-    }
-
-    private static byte[] encodeDocumentRow(Change document) {
-        return DocumentRows.allocateRow(document, 2 * Long.BYTES)
-                .putLong(document.getTextVersion())
-                .putLong(TextDeltas.getBaseVersion(document))
-                .array();
-    }
-
     /** The log omits only text that this replica must have. */
     private static void requireText(boolean present, Change document) {
         if (!present) {
             throw new DiskException(
                     DiskException.Kind.CORRUPT,
-                    "no stored page has textVersion=" + document.getTextVersion() + ": documentKey="
+                    "no stored text has textVersion=" + document.getTextVersion() + ": documentKey="
                             + KeyRanges.formatKey(document.getKey()),
                     null);
         }

@@ -11,7 +11,6 @@ import com.worthwise.protocol.message.Role;
 import com.worthwise.runtime.disk.Table;
 import com.worthwise.runtime.disk.ValueCache;
 import com.worthwise.runtime.format.RowFormat;
-import com.worthwise.runtime.format.RowMigration;
 import com.worthwise.runtime.format.StoredFormat;
 import com.worthwise.runtime.rpc.Transport;
 import com.worthwise.store.ReadAdmission;
@@ -38,7 +37,7 @@ public final class TextStoreFactory implements StoreFactory {
 
     @Override
     public RowFormat getRowFormat() {
-        return new RowFormat(StoredFormat.TEXT_ROWS, Map.of(1, RowMigration.COMPATIBLE));
+        return new RowFormat(StoredFormat.TEXT_ROWS, Map.of(1, new BlockMigration()));
     }
 
     @Override
@@ -48,7 +47,7 @@ public final class TextStoreFactory implements StoreFactory {
 
     @Override
     public List<Table> getDetailTables() {
-        return List.of(TextStore.PAGES);
+        return List.of(TextStore.TEXTS);
     }
 
     @Override

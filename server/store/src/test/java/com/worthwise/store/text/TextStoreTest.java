@@ -17,17 +17,22 @@ import com.worthwise.protocol.message.Freshness;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.runtime.disk.DatabaseReader.Cursor;
+import com.worthwise.runtime.disk.Disk;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.Table;
 import com.worthwise.runtime.disk.WriteBatch;
+import com.worthwise.runtime.format.RowMigration;
 import com.worthwise.runtime.settings.Settings;
 import com.worthwise.simulator.SimulatedValueCache;
 import com.worthwise.simulator.Simulation;
 import com.worthwise.store.ChangeBatch;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -36,12 +41,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TextStoreTest {
     private static final ByteString KEY = Keys.createDocumentKey(Keys.createWorkspaceKey("workspace"), "page");
 
-    private final Database database = new Simulation(0)
-            .startNode("a:1", Settings.DEFAULTS)
-            .getDisk()
-            .openDatabase("text", List.of(TextStore.DOCUMENTS, TextStore.PAGES));
+    private static final String LONG_TEXT =
+            IntStream.range(0x100, 0x500).mapToObj(Character::toString).collect(Collectors.joining());
+
+    private final Disk disk =
+            new Simulation(0).startNode("a:1", Settings.DEFAULTS).getDisk();
+    private final Database database = disk.openDatabase("text", List.of(TextStore.DOCUMENTS, TextStore.TEXTS));
     private final TextStore store =
             new TextStore(new InterleavingReader(), new SimulatedValueCache(), CompletableFuture::new);
+    private long readBytes;
     private Runnable afterBaseRead = () -> {};
     private Change latest = Change.getDefaultInstance();
 
@@ -71,6 +79,55 @@ class TextStoreTest {
     }
 
     @Test
+    void readsOnlyTheBlocksOfAChunkInALongText() {
+        applyChange(createChange(LONG_TEXT, false));
+        int chunkListBytes = latest.getHeader().getChunkList().size();
+        int compressedBytes = latest.getPageText().size();
+
+        assertReadable(LONG_TEXT.substring(500, 501));
+
+        assertThat(readBytes - chunkListBytes).isLessThan(compressedBytes / 20);
+        applyChange(createChange("x" + LONG_TEXT, true));
+        assertReadable("x" + LONG_TEXT);
+    }
+
+    @Test
+    void readsAChunkWhileItsBlocksAreReplacedAndLeavesNoUnusedBlock() {
+        applyChange(createChange(LONG_TEXT, false));
+        afterBaseRead = () -> applyChange(createChange(LONG_TEXT.substring(900), false));
+
+        assertReadable(LONG_TEXT.substring(1000));
+
+        assertThat(TextStore.hasBaseText(database, database.getValue(TextStore.TEXTS, KEY.toByteArray()), latest))
+                .isTrue();
+        applyChange(createChange("abc", false));
+        assertThat(countTextRows()).isOne();
+    }
+
+    @Test
+    void migrationDividesALongBaseTextAsANewWriteDoes() {
+        applyChange(createChange(LONG_TEXT, false));
+        byte[] key = KEY.toByteArray();
+        byte[] documentRow = database.getValue(TextStore.DOCUMENTS, key);
+        int rowCount = countTextRows();
+        WriteBatch oldRows = new WriteBatch();
+        oldRows.deleteRange(TextStore.TEXTS, key, new byte[0]);
+        oldRows.put(TextStore.TEXTS, key, TextRow.createBaseRow(latest).encodeRow());
+        oldRows.put(TextStore.DOCUMENTS, key, Arrays.copyOf(documentRow, documentRow.length - Integer.BYTES));
+        database.write(oldRows);
+
+        WriteBatch batch = new WriteBatch();
+        assertThat(new BlockMigration()
+                        .migrateBatch(new RowMigration.Target(disk, "text", database), new byte[0], batch))
+                .isNull();
+        database.write(batch);
+
+        assertThat(countTextRows()).isEqualTo(rowCount).isGreaterThan(50);
+        assertThat(database.getValue(TextStore.DOCUMENTS, key)).isEqualTo(documentRow);
+        assertReadable(LONG_TEXT);
+    }
+
+    @Test
     void deltaWithoutItsBaseIsCorruption() {
         applyChange(createChange("hgfedcba", false));
         createChange("abcdefgh", false);
@@ -85,14 +142,26 @@ class TextStoreTest {
         Change document = createChange("abcxefgh", true).toBuilder()
                 .setPageText(base.getPageText())
                 .build();
-        byte[] row = PageRow.encodeBaseRow(base);
+        byte[] row = TextRow.createBaseRow(base).encodeRow();
 
-        assertThat(PageRow.isBaseRow(row, document)).isTrue();
+        assertThat(TextStore.hasBaseText(database, row, document)).isTrue();
         for (int index = 0; index < row.length; index++) {
             row[index] ^= (byte) 0x81;
-            assertThat(PageRow.isBaseRow(row, document)).as("byte %d", index).isFalse();
+            assertThat(TextStore.hasBaseText(database, row, document))
+                    .as("byte %d", index)
+                    .isFalse();
             row[index] ^= (byte) 0x81;
         }
+    }
+
+    private int countTextRows() {
+        int rowCount = 0;
+        try (DatabaseReader.Cursor rows = database.openCursor(TextStore.TEXTS, new byte[0], new byte[0])) {
+            while (rows.advance()) {
+                rowCount++;
+            }
+        }
+        return rowCount;
     }
 
     private void assertReadable(String letters) {
@@ -138,7 +207,9 @@ class TextStoreTest {
     }
 
     private static String createParagraph(int letter) {
-        return (Character.toString(letter).repeat(6) + " ").repeat(100).strip();
+        return (Character.toString(letter).repeat(letter < 0x80 ? 6 : 3) + " ")
+                .repeat(100)
+                .strip();
     }
 
     private final class InterleavingReader implements DatabaseReader {
@@ -150,7 +221,10 @@ class TextStoreTest {
         @Override
         public List<byte[]> getValues(Table table, List<byte[]> keys) {
             List<byte[]> values = database.getValues(table, keys);
-            afterBaseRead.run();
+            values.stream().filter(Objects::nonNull).forEach(value -> readBytes += value.length);
+            Runnable action = afterBaseRead;
+            afterBaseRead = () -> {};
+            action.run();
             return values;
         }
 
