@@ -10,8 +10,8 @@ import java.util.List;
 public final class ClusterSettings {
     public static final Setting<Long> COPY_BYTES_PER_SECOND = Setting.ofSize(
             "copy.max_bytes_per_second",
-            "64MiB",
-            "Rate at which one role of a node copies data for splits, moves and repairs.");
+            "0",
+            "Rate at which one role of a node copies data for splits, moves and repairs. 0: 64MiB, and for the stores up to 32 times that while it does not slow reads.");
 
     public static final Setting<Integer> RECOVERY_BUSY_PERCENT = Setting.ofInteger(
             "recovery.max_busy_percent",
@@ -27,11 +27,15 @@ public final class ClusterSettings {
 
     public static final List<Setting<?>> ALL = List.of(ERASURE_MAX_DELAY, COPY_BYTES_PER_SECOND, RECOVERY_BUSY_PERCENT);
 
+    private static final long MIN_AUTOMATIC_COPY_BYTES_PER_SECOND = 64 << 20;
+
     private ClusterSettings() {}
 
     /** Returns a throttle whose unit is a byte. */
     public static Throttle createCopyThrottle(NodeEnvironment environment) {
-        return new Throttle(environment.getClock(), environment.getSettings().get(COPY_BYTES_PER_SECOND));
+        long bytesPerSecond = environment.getSettings().get(COPY_BYTES_PER_SECOND);
+        return new Throttle(
+                environment.getClock(), bytesPerSecond == 0 ? MIN_AUTOMATIC_COPY_BYTES_PER_SECOND : bytesPerSecond);
     }
 
     /** Returns a throttle whose unit is a nanosecond of wall time, so a recovery slows down on a busy machine. */

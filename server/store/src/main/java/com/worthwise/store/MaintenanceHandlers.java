@@ -33,10 +33,12 @@ final class MaintenanceHandlers {
 
     private final NodeEnvironment environment;
     private final ReplicaRegistry registry;
+    private final CopyBudget copyBudget;
     private final int batchBytes;
     private final AtomicInteger runningRequestCount = new AtomicInteger();
 
-    MaintenanceHandlers(NodeEnvironment environment, ReplicaRegistry registry) {
+    MaintenanceHandlers(NodeEnvironment environment, ReplicaRegistry registry, CopyBudget copyBudget) {
+        this.copyBudget = copyBudget;
         this.environment = environment;
         this.registry = registry;
         batchBytes = StoreSettings.getBatchBytes(environment.getSettings());
@@ -60,7 +62,13 @@ final class MaintenanceHandlers {
             requireRange(replica, request.getRange());
             ReplicaDatabase database = replica.getReplicaDatabase();
             ReplicaDatabase.View view = database.createView();
-            readInBackground(replica, view, () -> RowExporter.exportRows(database, view, request), result);
+            readInBackground(
+                    replica,
+                    view,
+                    () -> RowExporter.exportRows(database, view, request)
+                            .setSourceCongested(copyBudget.isCongested())
+                            .build(),
+                    result);
         });
     }
 

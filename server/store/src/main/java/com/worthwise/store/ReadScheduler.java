@@ -223,11 +223,13 @@ final class ReadScheduler implements ReadAdmission {
             try {
                 if (isReady() && claimDecision()) {
                     long maxQueueMillis = Integer.toUnsignedLong(target.getMaxQueueMillis());
-                    ReadQueue queue = Objects.requireNonNull(queuesByCost.get(operation.estimateCost(store)));
+                    ReadCost cost = operation.estimateCost(store);
+                    long queuedNanos = context.environment().getClock().getMonotonicNanos();
+                    ReadQueue queue = Objects.requireNonNull(queuesByCost.get(cost));
                     queue.addRead(
                             lightWorkspace,
                             maxQueueMillis == 0 ? Long.MAX_VALUE : maxQueueMillis,
-                            () -> completeWithRead(replica, this::readRows, result),
+                            () -> completeWithRead(replica, () -> readRows(cost, queuedNanos), result),
                             this::refuseExpiredRead);
                 }
             } catch (RpcException e) {
@@ -276,12 +278,17 @@ final class ReadScheduler implements ReadAdmission {
                     createRefusal("replicaId=" + replica.getReplicaId() + " had no free thread in time"));
         }
 
-        private R readRows() {
+        private R readRows(ReadCost cost, long queuedNanos) {
             requireNotFenced();
             Clock clock = context.environment().getClock();
             long startNanos = clock.getMonotonicNanos();
             R response = operation.readRows(store, replica.getFreshness());
-            replica.recordReadTime(operation.getFirstKey(), clock.getMonotonicNanos() - startNanos);
+            long endNanos = clock.getMonotonicNanos();
+            replica.recordReadTime(operation.getFirstKey(), endNanos - startNanos);
+            // A scan takes long by itself, so only its wait for a thread is a delay.
+            context.resources()
+                    .copyBudget()
+                    .recordRead(((cost == ReadCost.LOOKUP ? endNanos : startNanos) - queuedNanos) / 1_000_000);
             return response;
         }
 

@@ -12,11 +12,13 @@ import com.worthwise.protocol.message.ShardDescriptor;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.disk.Table;
 import com.worthwise.runtime.disk.WriteBatch;
+import com.worthwise.runtime.timing.RetryPolicy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,11 +29,12 @@ import org.slf4j.LoggerFactory;
  * from any source after any crash. The replica takes the lowest applied version of all responses, and the highest as its
  * barrier. The feed then replays the versions between them, and the version guard drops what the rows already have. If
  * no source answers, the rest counts as copied at version 0, which rebuilds it from the log.
+ *
+ * <p>Several consecutive parts of the range are requested at once, and stored in key order.
  */
 final class RowCopier {
     private static final Logger LOGGER = LoggerFactory.getLogger(RowCopier.class);
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
-    private static final Duration RETRY_DELAY = Duration.ofMillis(200);
     private static final long FIRST_RESPONSE_TIMEOUT_MILLIS = 1500;
     private static final long LATER_RESPONSE_TIMEOUT_MILLIS = 20_000;
 
@@ -41,10 +44,29 @@ final class RowCopier {
     private final ReplicaDatabase database;
     private final Runnable onFinished;
     private final int batchBytes;
+    private final CopyBudget budget;
+    /** The rest of the range, in key order. */
+    private final List<Part> parts = new ArrayList<>();
+
+    private boolean retryScheduled;
     private int sourceIndex;
     private int failureCount;
     private long lastProgressMillis;
     private float progress;
+
+    /** The keys from {@code startKey} up to the next part. */
+    private static final class Part {
+        final ByteString startKey;
+        boolean requested;
+
+        @Nullable
+        CopyRowsResponse response;
+
+        Part(ByteString startKey) {
+            // The copy releases the buffer of the response.
+            this.startKey = ByteString.copyFrom(startKey.asReadOnlyByteBuffer());
+        }
+    }
 
     RowCopier(
             StoreContext context,
@@ -59,15 +81,30 @@ final class RowCopier {
         this.onFinished = onFinished;
         batchBytes = StoreSettings.getBatchBytes(context.environment().getSettings());
         lastProgressMillis = context.getNowMillis();
+        budget = context.resources().copyBudget();
+        budget.addCopy();
+        ReplicaCheckpoint checkpoint = database.getCheckpoint();
+        parts.add(new Part(
+                checkpoint.hasCopyNextKey()
+                        ? checkpoint.getCopyNextKey()
+                        : tracker.getRange().getStartKey()));
     }
 
     float getProgress() {
         return progress;
     }
 
-    /** Requests the next rows. Call it once from outside, when the start version is known. */
+    /** Ends the copy and releases its share of the budget. */
+    void close() {
+        if (!parts.isEmpty()) {
+            parts.clear();
+            budget.removeCopy();
+        }
+    }
+
+    /** Requests the next parts. Call it once from outside, when the start version is known. */
     void requestRows() {
-        if (tracker.isRetired()) {
+        if (tracker.isRetired() || parts.isEmpty() || retryScheduled) {
             return;
         }
         List<Replica> sources = listSources();
@@ -75,25 +112,45 @@ final class RowCopier {
             storeRows(CopyRowsResponse.getDefaultInstance());
             return;
         }
+        long heldCount = parts.stream().filter(part -> part.requested).count();
+        // The first part is always requested, because the others cannot be stored before it.
+        for (int index = 0; index < parts.size() && (index == 0 || heldCount < budget.getRequestCount()); index++) {
+            if (!parts.get(index).requested) {
+                heldCount++;
+                requestPart(index, sources);
+            }
+        }
+    }
+
+    private void requestPart(int partIndex, List<Replica> sources) {
+        Part part = parts.get(partIndex);
+        part.requested = true;
+        int usedSourceIndex = sourceIndex;
         Replica source = sources.get(sourceIndex % sources.size());
-        ReplicaCheckpoint checkpoint = database.getCheckpoint();
-        CopyRowsRequest request = CopyRowsRequest.newBuilder()
+        CopyRowsRequest.Builder request = CopyRowsRequest.newBuilder()
                 .setReplicaId(source.getReplicaId())
                 .setRange(tracker.getRange())
-                .setStartKey(
-                        checkpoint.hasCopyNextKey()
-                                ? checkpoint.getCopyNextKey()
-                                : tracker.getRange().getStartKey())
-                .setMaxBytes(batchBytes)
-                .build();
+                .setStartKey(part.startKey)
+                .setMaxBytes(Math.min(batchBytes, budget.getResponseBytes()));
+        if (partIndex + 1 < parts.size()) {
+            request.setEndKey(parts.get(partIndex + 1).startKey);
+        }
         long requestNanos = context.environment().getClock().getMonotonicNanos();
         Futures.handleOnLoop(
                 context.environment()
                         .getTransport()
-                        .call(source.getAddress(), StoreMethods.COPY_ROWS, request, TIMEOUT),
+                        .call(source.getAddress(), StoreMethods.COPY_ROWS, request.build(), TIMEOUT),
                 loop,
-                response -> handleResponse(response, requestNanos),
-                failure -> handleFailure(sources.size(), failure));
+                response -> handleResponse(part, response, requestNanos),
+                failure -> {
+                    part.requested = false;
+                    // The concurrent requests to one source count as one failure.
+                    if (usedSourceIndex == sourceIndex && !parts.isEmpty()) {
+                        handleFailure(sources.size(), failure);
+                    } else {
+                        requestRows();
+                    }
+                });
     }
 
     /** Returns the replicas that hold the range, the embedding owner first because it has the most vectors. */
@@ -107,15 +164,35 @@ final class RowCopier {
         return sources;
     }
 
-    private void handleResponse(CopyRowsResponse response, long requestNanos) {
+    private void handleResponse(Part part, CopyRowsResponse response, long requestNanos) {
+        if (parts.isEmpty()) {
+            return;
+        }
         failureCount = 0;
-        progress = Math.max(progress, response.getProgress());
-        context.metrics().copiedBytes.increment(response.getSerializedSize());
-        storeRows(response);
-        Duration delay = context.copyThrottle().chargeUnits(response.getSerializedSize(), requestNanos);
+        int nextIndex = parts.indexOf(part) + 1;
+        if (response.hasNextKey()
+                && (nextIndex == parts.size() || !parts.get(nextIndex).startKey.equals(response.getNextKey()))) {
+            parts.add(nextIndex, new Part(response.getNextKey()));
+        }
+        response.getFollowingKeysList().forEach(key -> parts.add(new Part(key)));
+        Duration delay = budget.chargeResponse(context.copyThrottle(), response, requestNanos);
         lastProgressMillis = context.getNowMillis() + delay.toMillis();
-        if (response.hasNextKey()) {
-            loop.schedule(delay, this::requestRows);
+        loop.schedule(delay, () -> {
+            part.response = response;
+            storeLeadingParts();
+            requestRows();
+        });
+    }
+
+    private void storeLeadingParts() {
+        CopyRowsResponse response;
+        while (!parts.isEmpty() && (response = parts.getFirst().response) != null) {
+            progress = Math.max(progress, response.getProgress());
+            context.metrics().copiedBytes.increment(response.getSerializedSize());
+            if (response.hasNextKey()) {
+                parts.removeFirst();
+            }
+            storeRows(response);
         }
     }
 
@@ -127,7 +204,11 @@ final class RowCopier {
         if (++failureCount % sourceCount != 0) {
             requestRows();
         } else if (context.getNowMillis() - lastProgressMillis < timeoutMillis) {
-            loop.schedule(RETRY_DELAY, this::requestRows);
+            retryScheduled = true;
+            loop.schedule(RetryPolicy.BACKGROUND.getDelay(failureCount / sourceCount), () -> {
+                retryScheduled = false;
+                requestRows();
+            });
         } else if (!tracker.isRetired()) {
             LOGGER.info(
                     "rebuilding from the log, because no replica serves the range: replicaId={} lastFailure={}",
@@ -159,6 +240,7 @@ final class RowCopier {
         }
         database.commitBatch(mutations, next.build(), () -> {});
         if (next.getCopyFinished()) {
+            close();
             onFinished.run();
         }
     }

@@ -13,7 +13,8 @@ record SharedResources(
         FetchPermits fetchPermits,
         HedgePolicy feedHedging,
         ReportSender reportSender,
-        Throttle recoveryThrottle) {
+        Throttle recoveryThrottle,
+        CopyBudget copyBudget) {
     /** The heap that a batch takes as a response, as parsed changes and as mutations, for each of its bytes. */
     private static final int BATCH_HEAP_FACTOR = 3;
 
@@ -28,6 +29,9 @@ record SharedResources(
                 new FetchPermits(environment.getTimer(), permitCount),
                 feedHedging,
                 new ReportSender(environment, feedHedging::recordLatency),
-                ClusterSettings.createRecoveryThrottle(environment));
+                ClusterSettings.createRecoveryThrottle(environment),
+                new CopyBudget(
+                        environment.getClock(),
+                        environment.getSettings().get(ClusterSettings.COPY_BYTES_PER_SECOND) == 0));
     }
 }

@@ -491,6 +491,9 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
         status = status.toBuilder().setState(state).build();
         loop.close();
         eraser.close();
+        if (copier != null) {
+            copier.close();
+        }
         FeedFollower follower = feed;
         if (follower != null) {
             follower.close();

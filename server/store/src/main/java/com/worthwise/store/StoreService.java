@@ -18,11 +18,12 @@ public final class StoreService implements RoleService {
     private final NodeContext node;
     private final Map<Role, StoreContext> stores = new EnumMap<>(Role.class);
     private final ReplicaRegistry registry;
+    private final SharedResources resources;
 
     /** {@code factories} has one element for each store role of the node. */
     public StoreService(NodeContext node, List<StoreFactory> factories) {
         this.node = node;
-        SharedResources resources = SharedResources.createResources(node.environment());
+        resources = SharedResources.createResources(node.environment());
         factories.forEach(
                 factory -> stores.put(factory.getRole(), StoreContext.createContext(node, factory, resources)));
         registry = new ReplicaRegistry(node, stores);
@@ -34,7 +35,7 @@ public final class StoreService implements RoleService {
             context.factory().registerHandlers(node.environment().getTransport(), new ReadScheduler(context, registry));
             context.metrics().registerGauges(() -> registry.streamStatuses(role));
         });
-        new MaintenanceHandlers(node.environment(), registry).registerHandlers();
+        new MaintenanceHandlers(node.environment(), registry, resources.copyBudget()).registerHandlers();
         registry.openReplicas();
         node.controllerLink().addParticipant(new ControllerLink.Participant() {
             @Override

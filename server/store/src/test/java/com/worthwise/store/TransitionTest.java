@@ -15,6 +15,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.worthwise.protocol.ClusterSettings;
 import com.worthwise.protocol.message.CopyRowsRequest;
+import com.worthwise.protocol.message.CopyRowsResponse;
 import com.worthwise.protocol.message.FetchChangesRequest;
 import com.worthwise.protocol.message.GetMetadataResponse;
 import com.worthwise.protocol.message.PartitionDescriptor;
@@ -132,6 +133,28 @@ class TransitionTest {
         finishMove();
         assertThat(KEYS.indexOf(startKeys.getFirst())).isGreaterThan(10);
         assertThat(cluster.getCounter(3, "applied.changes")).isEqualTo(2);
+    }
+
+    @Test
+    void copyRequestsSeveralPartsAtOnceAndStoresThemInKeyOrder() {
+        List<Runnable> heldResponses = new ArrayList<>();
+        cluster.simulation.getNetwork().setInterceptor((message, deliver) -> {
+            if (message.payload() instanceof CopyRowsResponse response && response.getFollowingKeysCount() == 0) {
+                heldResponses.add(() -> deliver.accept(response));
+            } else {
+                deliver.accept(message.payload());
+            }
+        });
+        prepareMove();
+        cluster.simulation.runUntil("8 parts are in flight", TIMEOUT, () -> heldResponses.size() == 8);
+        cluster.simulation.getNetwork().removeInterceptor();
+
+        heldResponses.reversed().subList(0, 5).forEach(Runnable::run);
+        cluster.simulation.runFor(Duration.ofSeconds(2));
+        cluster.getNode(3).crash();
+        cluster.startNode(3);
+
+        finishMove();
     }
 
     /** The feed can replay an earlier delta or patch of that document, which then needs its page. */

@@ -3,6 +3,7 @@ package com.worthwise.store.metadata;
 import com.google.protobuf.ByteString;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.StoreMethods;
+import com.worthwise.protocol.message.DocumentFilter;
 import com.worthwise.protocol.message.Freshness;
 import com.worthwise.protocol.message.GetMetadataRequest;
 import com.worthwise.protocol.message.GetMetadataResponse;
@@ -54,6 +55,11 @@ public final class MetadataStoreFactory implements StoreFactory {
         @Override
         public ByteString getFirstKey() {
             return request.getDocumentKeysCount() == 0 ? ByteString.EMPTY : request.getDocumentKeys(0);
+        }
+
+        @Override
+        public DocumentFilter getFilter() {
+            return request.getFilter();
         }
 
         @Override

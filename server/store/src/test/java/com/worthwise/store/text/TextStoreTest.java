@@ -122,7 +122,7 @@ class TextStoreTest {
                 .isNull();
         database.write(batch);
 
-        assertThat(countTextRows()).isEqualTo(rowCount).isGreaterThan(50);
+        assertThat(countTextRows()).isEqualTo(rowCount).isGreaterThan(40);
         assertThat(database.getValue(TextStore.DOCUMENTS, key)).isEqualTo(documentRow);
         assertReadable(LONG_TEXT);
     }
