@@ -1,5 +1,6 @@
 package com.worthwise.log;
 
+import com.worthwise.protocol.HeapSizes;
 import com.worthwise.protocol.message.FetchChangesRequest;
 import com.worthwise.protocol.message.FetchChangesResponse;
 import com.worthwise.protocol.message.PollChangesRequest;
@@ -92,7 +93,9 @@ final class FeedPoll {
                 response.addDeferredIndexes(index);
             } else {
                 response.addBatches(batch).addBatchIndexes(index);
-                responseBytes += batch.getSerializedSize();
+                responseBytes += batch.getChangesList().stream()
+                        .mapToLong(HeapSizes::estimateBytes)
+                        .sum();
             }
         }
         return response.build();

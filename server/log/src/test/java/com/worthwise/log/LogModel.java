@@ -57,7 +57,11 @@ final class LogModel {
 
     /** Removes the fields that the model does not predict. */
     static Change normalizeChange(Change change) {
-        return change.toBuilder().clearLogTimeMillis().clearTextVersion().build();
+        return change.toBuilder()
+                .clearLogTimeMillis()
+                .clearTextVersion()
+                .clearPrevious()
+                .build();
     }
 
     WriteResult applyOperation(WriteOperation operation) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import com.worthwise.log.state.ListingQueries;
 import com.worthwise.log.state.PartitionQueries;
+import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.Attribute;
@@ -289,7 +290,18 @@ final class PartitionPropertyTest {
             assertThat(batch.getThroughVersion())
                     .isBetween(Math.min(appliedVersion + 1, model.lastVersion), model.lastVersion);
             assertThat(batch.getChangesList()).allMatch(change -> change.getLogTimeMillis() >= logTimeMillis);
-            changes.forEach(change -> applyChange(documents, change));
+            for (Change change : batch.getChangesList()) {
+                if (!batch.getMayHaveSkipped()
+                        && appliedVersion >= barrier
+                        && change.getKind() != Change.Kind.WORKSPACE_DELETION) {
+                    Change stored = documents.getOrDefault(change.getKey(), Change.getDefaultInstance());
+                    assertThat(change.hasPrevious()).isTrue();
+                    assertThat(change.getPrevious().getVersion()).isEqualTo(stored.getVersion());
+                    assertThat(change.getPrevious().getChunkCount())
+                            .isEqualTo(ChunkList.countChunks(stored.getHeader().getChunkList()));
+                }
+                applyChange(documents, LogModel.normalizeChange(change));
+            }
             appliedVersion = batch.getThroughVersion();
             logTimeMillis = batch.getThroughLogTimeMillis();
             if (appliedVersion >= barrier) {

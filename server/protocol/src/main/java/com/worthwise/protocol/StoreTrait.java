@@ -11,6 +11,8 @@ public enum StoreTrait {
     TITLES,
     /** Its feed includes readers and attributes. */
     ACCESS_FIELDS,
+    /** It has a row for each chunk, so its feed includes the chunk list that a change replaced. */
+    CHUNK_ROWS,
     /** One replica of each shard, named in the shard table, does work on behalf of the others. */
     OWNER,
     /**
@@ -24,7 +26,7 @@ public enum StoreTrait {
     private static final Map<Role, Set<StoreTrait>> TRAITS_BY_STORE = new EnumMap<>(Map.of(
             Role.TEXT, Set.of(),
             Role.METADATA, Set.of(TITLES, ACCESS_FIELDS),
-            Role.VECTOR, Set.of(ACCESS_FIELDS, OWNER, PENDING_CHUNKS, SCANS)));
+            Role.VECTOR, Set.of(ACCESS_FIELDS, CHUNK_ROWS, OWNER, PENDING_CHUNKS, SCANS)));
 
     /** Returns false also if {@code role} is not a store. */
     public boolean appliesTo(Role role) {

@@ -9,10 +9,12 @@ import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.FetchChangesResponse;
 import com.worthwise.protocol.message.Freshness;
 import com.worthwise.protocol.message.KeyRange;
+import com.worthwise.protocol.message.PreviousDocument;
 import com.worthwise.protocol.message.ReplicaCheckpoint;
 import com.worthwise.runtime.disk.WriteBatch;
 import com.worthwise.store.ChangeBatch.DocumentChange;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -66,13 +68,14 @@ final class ChangeApplier {
             return;
         }
         Map<ByteString, Long> deletionVersions = new LinkedHashMap<>();
-        List<DocumentChange> changes = selectChanges(collapseChanges(batch, deletionVersions), deletionVersions);
+        // Behind the barrier, an earlier batch may have omitted the version that a change of this one replaces.
+        boolean catchingUp = batch.getMayHaveSkipped() || previous.getAppliedVersion() < previous.getBarrierVersion();
+        List<DocumentChange> changes =
+                selectChanges(collapseChanges(batch, deletionVersions), deletionVersions, catchingUp);
         List<ByteString> deletedWorkspaceKeys = List.copyOf(deletionVersions.keySet());
         WriteBatch mutations = new WriteBatch();
         Runnable afterDeletion = deleter.deleteWorkspaces(deletedWorkspaceKeys, mutations, next);
         next.setChunkCount(next.getChunkCount() + countAddedChunks(changes));
-        // Behind the barrier, an earlier batch may have omitted the version that a change of this one replaces.
-        boolean catchingUp = batch.getMayHaveSkipped() || previous.getAppliedVersion() < previous.getBarrierVersion();
         Runnable onCommit = store.applyChanges(
                 new ChangeBatch(deletedWorkspaceKeys, changes, previous.getFreshness(), catchingUp), mutations);
         database.commitBatch(mutations, next.build(), onCommit);
@@ -121,20 +124,31 @@ final class ChangeApplier {
         return spans.values();
     }
 
-    /** Reads the stored rows with one call, and returns the changes that are newer than those and than a deletion. */
-    private List<DocumentChange> selectChanges(Collection<ChangeSpan> spans, Map<ByteString, Long> deletionVersions) {
-        List<byte[]> keys = new ArrayList<>(spans.size());
-        for (ChangeSpan span : spans) {
-            keys.add(span.last().getKey().toByteArray());
-        }
-        List<byte @Nullable []> rows =
-                keys.isEmpty() ? List.of() : database.getDatabase().getValues(database.getDocumentTable(), keys);
-        List<DocumentChange> changes = new ArrayList<>(spans.size());
+    /** Returns the changes that are newer than the stored rows and than a deletion. It reads the rows that it needs with one call. */
+    private List<DocumentChange> selectChanges(
+            Collection<ChangeSpan> spans, Map<ByteString, Long> deletionVersions, boolean catchingUp) {
+        List<byte[]> readKeys = new ArrayList<>();
+        BitSet readIndexes = new BitSet();
         int index = 0;
         for (ChangeSpan span : spans) {
+            if (catchingUp || !describesStoredRow(span.first()) || store.needsPreviousRow(span.first())) {
+                readKeys.add(span.last().getKey().toByteArray());
+                readIndexes.set(index);
+            }
+            index++;
+        }
+        metrics.previousRowReads.increment(readKeys.size());
+        List<byte @Nullable []> rows = readKeys.isEmpty()
+                ? List.of()
+                : database.getDatabase().getValues(database.getDocumentTable(), readKeys);
+        List<DocumentChange> changes = new ArrayList<>(spans.size());
+        int spanIndex = 0;
+        int rowIndex = 0;
+        for (ChangeSpan span : spans) {
             Change change = span.last();
-            byte[] key = keys.get(index);
-            byte[] row = rows.get(index++);
+            boolean read = readIndexes.get(spanIndex++);
+            byte[] row = read ? rows.get(rowIndex++) : null;
+            PreviousDocument previous = read ? null : span.first().getPrevious();
             Long deletionVersion =
                     deletionVersions.isEmpty() ? null : deletionVersions.get(Keys.getWorkspaceKey(change.getKey()));
             if (deletionVersion != null) {
@@ -142,27 +156,38 @@ final class ChangeApplier {
                     continue;
                 }
                 row = null;
+                previous = null;
             }
+            DocumentChange selected = new DocumentChange(
+                    change,
+                    change.getKey().toByteArray(),
+                    row,
+                    previous,
+                    span.first().getVersion(),
+                    span.first().getLogTimeMillis());
             if (row != null && change.getVersion() <= DocumentRows.getVersion(row)) {
                 metrics.fencedChanges.increment();
-            } else if (row != null || change.getKind() == Change.Kind.DOCUMENT) {
-                changes.add(new DocumentChange(
-                        change,
-                        key,
-                        row,
-                        span.first().getVersion(),
-                        span.first().getLogTimeMillis()));
+            } else if (selected.replacesDocument() || !selected.isTombstone()) {
+                changes.add(selected);
             }
         }
         return changes;
     }
 
+    /** At or above the barrier, the rows are those of the log at the applied version, which {@code first} must directly follow. */
+    private boolean describesStoredRow(Change first) {
+        long appliedVersion = database.getCheckpoint().getAppliedVersion();
+        return first.hasPrevious()
+                && first.getPrevious().getVersion() <= appliedVersion
+                && first.getPrevious().getTombstoneVersion() <= appliedVersion
+                && appliedVersion < first.getVersion();
+    }
+
     private static long countAddedChunks(List<DocumentChange> changes) {
         long addedCount = 0;
         for (DocumentChange change : changes) {
-            byte[] previousRow = change.previousRow();
-            addedCount += ChunkList.countChunks(change.change().getHeader().getChunkList())
-                    - (previousRow == null ? 0 : DocumentRows.getChunkCount(previousRow));
+            addedCount +=
+                    ChunkList.countChunks(change.change().getHeader().getChunkList()) - change.getPreviousChunkCount();
         }
         return addedCount;
     }

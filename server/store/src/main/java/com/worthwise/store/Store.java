@@ -24,6 +24,11 @@ public interface Store {
      */
     void compareDocument(DatabaseReader snapshot, Change document, byte[] documentRow, VerificationReport report);
 
+    /** Returns false if {@link #applyChanges} can replace the document that {@code first.getPrevious()} describes without its row. {@code first} is the document's first change in a batch. */
+    default boolean needsPreviousRow(Change first) {
+        return true;
+    }
+
     /** Returns true if the next batch should carry page text. A batch in flight keeps the earlier choice. */
     default boolean needsPageText() {
         return false;

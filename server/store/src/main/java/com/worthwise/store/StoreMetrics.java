@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 final class StoreMetrics {
     final Counter appliedChanges;
     final Counter appliedBatches;
+    final Counter previousRowReads;
     final Counter fencedBatches;
     final Counter fencedChanges;
     final Counter fencedRequests;
@@ -31,6 +32,8 @@ final class StoreMetrics {
         storeName = ShardTables.formatRole(store);
         appliedChanges = registerCounter("applied.changes", "Documents, tombstones and workspace deletions applied");
         appliedBatches = registerCounter("applied.batches", "Feed batches that changed rows");
+        previousRowReads =
+                registerCounter("applied.row.reads", "Document rows that were read in order to apply a change");
         fencedBatches = registerCounter("fenced.batches", "Feed batches refused for their start position or range");
         fencedChanges = registerCounter("fenced.changes", "Changes refused because the stored version is not lower");
         fencedRequests = registerCounter("fenced.requests", "Reads refused for their epoch or range");

@@ -1,14 +1,17 @@
 package com.worthwise.store;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.TextDeltas;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.FetchChangesRequest;
 import com.worthwise.protocol.message.FetchChangesResponse;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.LostVersions;
 import com.worthwise.protocol.message.PartitionDescriptor;
+import com.worthwise.protocol.message.PreviousDocument;
 import com.worthwise.protocol.message.ScanDocumentsRequest;
 import com.worthwise.protocol.message.ScanDocumentsResponse;
 import java.util.ArrayList;
@@ -68,6 +71,19 @@ final class FakePartition {
     }
 
     long appendChange(Change.Builder change, long logTimeMillis) {
+        Change replaced = findDocument(change.getKey());
+        PreviousDocument.Builder previous = change.clearPrevious().getPreviousBuilder();
+        if (replaced != null) {
+            previous.setVersion(replaced.getVersion())
+                    .setChunkCount(ChunkList.countChunks(replaced.getHeader().getChunkList()))
+                    .setTextVersion(replaced.getTextVersion())
+                    .setBaseVersion(replaced.getTextVersion())
+                    .setBaseBytes(TextDeltas.getBaseBytes(replaced));
+        } else {
+            previous.setTombstoneVersion(latestChanges
+                    .getOrDefault(change.getKey(), Change.getDefaultInstance())
+                    .getVersion());
+        }
         Change stamped = change.setVersion(getVersion() + 1)
                 .setLogTimeMillis(logTimeMillis)
                 .build();

@@ -25,9 +25,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FeedTest {
@@ -56,6 +58,31 @@ class FeedTest {
         assertThat(cluster.readMetadata(1, X).getVersion()).isZero();
         cluster.log.putDocument(Y, "text");
         cluster.assertConverged();
+    }
+
+    @ParameterizedTest
+    @EnumSource(
+            value = Role.class,
+            names = {"TEXT", "METADATA"})
+    void caughtUpReplicaWritesWithoutReading(Role store) {
+        StoreCluster cluster = new StoreCluster(1, Settings.DEFAULTS, createShard(store, ALL_KEYS, 1));
+        String[] longText = IntStream.range(0, 100)
+                .mapToObj(index -> (index + " ").repeat(400))
+                .toArray(String[]::new);
+        List<Runnable> edits = List.of(
+                () -> cluster.log.putDocument(X, longText),
+                () -> cluster.log.patchTitle(X, "patched"),
+                () -> cluster.log.putDocument(X, "a", "b"),
+                () -> cluster.log.putDocument(X, longText),
+                () -> cluster.log.deleteDocument(X),
+                () -> cluster.log.deleteDocument(X));
+
+        for (Runnable edit : edits) {
+            edit.run();
+            cluster.assertConverged();
+        }
+
+        assertThat(cluster.getCounter(1, "applied.row.reads")).isZero();
     }
 
     @Test

@@ -11,6 +11,7 @@ import com.worthwise.log.state.PartitionState;
 import com.worthwise.protocol.HeapSizes;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.StoreTrait;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.DocumentHeader;
 import com.worthwise.protocol.message.FetchChangesRequest;
@@ -135,7 +136,7 @@ public final class FeedBatch {
     }
 
     private FetchChangesResponse.Builder addChange(Change change) {
-        Change selected = change.getKind() == Change.Kind.DOCUMENT ? selectFields(change) : change;
+        Change selected = selectFields(change);
         remainingBytes -= HeapSizes.estimateBytes(selected);
         return response.addChanges(selected);
     }
@@ -145,11 +146,20 @@ public final class FeedBatch {
         if (!request.getIncludeText()) {
             change.clearPageText().clearDelta();
         }
-        DocumentHeader header = document.getHeader();
-        if (request.getStore() == Role.TEXT) {
-            change.clearReaders().setHeader(DocumentHeader.newBuilder().setChunkList(header.getChunkList()));
-        } else if (request.getStore() == Role.VECTOR) {
-            change.setHeader(header.toBuilder().clearTitle());
+        Role store = request.getStore();
+        if (document.hasPrevious() && !StoreTrait.CHUNK_ROWS.appliesTo(store)) {
+            change.setPrevious(document.getPrevious().toBuilder().clearChunkList());
+        }
+        if (document.hasHeader()) {
+            DocumentHeader.Builder header = document.getHeader().toBuilder();
+            if (!StoreTrait.TITLES.appliesTo(store)) {
+                header.clearTitle();
+            }
+            if (!StoreTrait.ACCESS_FIELDS.appliesTo(store)) {
+                header.clearAttributes();
+                change.clearReaders();
+            }
+            change.setHeader(header);
         }
         return change.build();
     }

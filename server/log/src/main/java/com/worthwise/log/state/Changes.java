@@ -3,8 +3,10 @@ package com.worthwise.log.state;
 import com.google.protobuf.ByteString;
 import com.worthwise.log.message.DocumentRow;
 import com.worthwise.log.message.WorkspaceRow;
+import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.TextDeltas;
 import com.worthwise.protocol.message.Change;
+import com.worthwise.protocol.message.PreviousDocument;
 import com.worthwise.protocol.message.StringList;
 import com.worthwise.protocol.message.TextDelta;
 import com.worthwise.protocol.message.WorkspaceState;
@@ -71,6 +73,23 @@ public final class Changes {
                 .addAllReaders(row.getReaders().getValuesList())
                 .setTextVersion(row.getTextVersion())
                 .build();
+    }
+
+    /** Returns {@code change} with a description of {@code replaced}, the document's row before it. */
+    static Change addPrevious(Change change, DocumentRow replaced) {
+        PreviousDocument.Builder previous = PreviousDocument.newBuilder();
+        if (replaced.hasHeader()) {
+            ChunkList chunks = new ChunkList(replaced.getHeader().getChunkList());
+            previous.setVersion(replaced.getVersion())
+                    .setChunkCount(chunks.getChunkCount())
+                    .setChunkList(chunks.toBytes())
+                    .setTextVersion(replaced.getTextVersion())
+                    .setBaseVersion(getBaseVersion(replaced))
+                    .setBaseBytes(replaced.hasDelta() ? replaced.getDelta().getBaseBytes() : chunks.getEndByte());
+        } else {
+            previous.setTombstoneVersion(replaced.getVersion());
+        }
+        return change.toBuilder().setPrevious(previous).build();
     }
 
     public static Change createDeletionChange(ByteString workspaceKey, WorkspaceRow row) {

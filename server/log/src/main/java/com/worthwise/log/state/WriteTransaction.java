@@ -211,7 +211,8 @@ final class WriteTransaction {
                 .setChunkCount(workspace.getChunkCount() + countChunks(document.row) - countChunks(previous))
                 .build();
         StoredText text = putsText ? StoredText.fromPut(operation.getPut()) : StoredText.NONE;
-        changes.add(Changes.createDocumentChange(operation.getKey(), document.row, text));
+        changes.add(
+                Changes.addPrevious(Changes.createDocumentChange(operation.getKey(), document.row, text), previous));
         replacedChunkLists.add(previous.getHeader().getChunkList());
         return createResult(Outcome.APPLIED, lastVersion);
     }

@@ -60,6 +60,11 @@ final class MetadataStore implements Store {
     }
 
     @Override
+    public boolean needsPreviousRow(Change first) {
+        return false;
+    }
+
+    @Override
     public void compareDocument(
             DatabaseReader snapshot, Change document, byte[] documentRow, VerificationReport report) {
         if (!Arrays.equals(documentRow, encodeRow(document))) {

@@ -7,6 +7,7 @@ import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.TextDeltas;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.ChunkReference;
+import com.worthwise.protocol.message.PreviousDocument;
 import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.Table;
@@ -84,8 +85,20 @@ final class TextStore implements Store {
     }
 
     private static TextLayout getPreviousLayout(DocumentChange change) {
+        PreviousDocument previous = change.previous();
+        if (previous != null) {
+            return new TextLayout(
+                    previous.getTextVersion(),
+                    previous.getBaseVersion(),
+                    BaseRows.countBlocks(previous.getBaseBytes()));
+        }
         byte[] previousRow = change.previousRow();
         return previousRow == null ? TextLayout.ABSENT : TextLayout.parseRow(previousRow);
+    }
+
+    @Override
+    public boolean needsPreviousRow(Change first) {
+        return false;
     }
 
     @Override

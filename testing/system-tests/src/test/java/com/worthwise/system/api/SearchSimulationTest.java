@@ -7,6 +7,7 @@ import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.LogMethods;
 import com.worthwise.protocol.StoreMethods;
 import com.worthwise.protocol.message.FetchChangesResponse;
+import com.worthwise.protocol.message.PollChangesResponse;
 import com.worthwise.protocol.message.SearchVectorsRequest;
 import com.worthwise.protocol.message.SearchVectorsResponse;
 import com.worthwise.runtime.rpc.RpcMethod;
@@ -187,8 +188,7 @@ class SearchSimulationTest {
         workspace.putText("page", "apple");
         api.waitUntilSettled();
         Set<String> stalledNodes = new HashSet<>();
-        api.dropMessages(message -> message.payload() instanceof FetchChangesResponse batch
-                && batch.getChangesCount() > 0
+        api.dropMessages(message -> hasChanges(message.payload())
                 && message.receiver().startsWith("metadata")
                 && stalledNodes.add(message.receiver()));
         workspace.patchDocument("page", "{'title': 'new'}").requireSuccess();
@@ -311,5 +311,11 @@ class SearchSimulationTest {
             assertThat(api.getNowMillis() - startMillis).isLessThanOrEqualTo(maxMillis);
             api.simulation.runFor(Duration.ofMillis(50));
         }
+    }
+
+    private static boolean hasChanges(Object payload) {
+        return payload instanceof PollChangesResponse poll
+                ? poll.getBatchesList().stream().anyMatch(SearchSimulationTest::hasChanges)
+                : payload instanceof FetchChangesResponse batch && batch.getChangesCount() > 0;
     }
 }

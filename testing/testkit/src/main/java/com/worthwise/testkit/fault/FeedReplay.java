@@ -19,7 +19,7 @@ import java.util.Queue;
 public final class FeedReplay {
     private static final int MAX_BATCHES_PER_RANGE = 20;
 
-    private final Map<KeyRange, Queue<byte[]>> batchesByRange = new HashMap<>();
+    private final Map<KeyRange, Queue<FetchChangesResponse>> batchesByRange = new HashMap<>();
     private boolean replaying;
     private long replayedCount;
 
