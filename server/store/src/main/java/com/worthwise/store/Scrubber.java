@@ -1,16 +1,13 @@
 package com.worthwise.store;
 
-import com.worthwise.runtime.disk.DatabaseReader.Cursor;
+import com.worthwise.runtime.disk.ScrubPass;
 import java.time.Duration;
+import java.util.List;
 
-/**
- * Reads every row of a replica in small steps on the background pool. The database checks the checksums of what it
- * reads, so corruption in rows that no request touches is found while another replica still has them.
- */
+/** Runs a {@link ScrubPass} over a replica on the background pool. Any damage rebuilds the replica. */
 final class Scrubber {
-    private static final int STEP_BYTES = 1 << 20;
-    private static final Duration STEP_INTERVAL = Duration.ofMillis(250);
-    private static final byte[] EMPTY = {};
+    private static final Duration STEP_INTERVAL =
+            Duration.ofSeconds(ScrubPass.STEP_BYTES).dividedBy(ScrubPass.BYTES_PER_SECOND);
 
     private final ReplicaDatabase database;
     private final ReplicaLoop loop;
@@ -22,31 +19,23 @@ final class Scrubber {
 
     /** Runs {@code onCompletion} on the loop after the last row. */
     void startPass(Runnable onCompletion) {
-        scheduleStep(0, EMPTY, onCompletion);
+        scheduleStep(new ScrubPass(database.getDatabase(), database.getAllTables()), onCompletion);
     }
 
-    private void scheduleStep(int tableIndex, byte[] startKey, Runnable onCompletion) {
-        if (tableIndex == database.getAllTables().size()) {
-            loop.execute(onCompletion);
+    private void scheduleStep(ScrubPass pass, Runnable onCompletion) {
+        if (pass.isFinished()) {
+            onCompletion.run();
         } else {
             loop.schedule(
-                    STEP_INTERVAL, () -> loop.runInBackground(() -> readRows(tableIndex, startKey, onCompletion)));
+                    STEP_INTERVAL,
+                    () -> loop.runInBackground(() -> runStep(pass), () -> scheduleStep(pass, onCompletion)));
         }
     }
 
-    private void readRows(int tableIndex, byte[] startKey, Runnable onCompletion) {
-        try (Cursor cursor =
-                database.getDatabase().openCursor(database.getAllTables().get(tableIndex), startKey, EMPTY)) {
-            long byteCount = 0;
-            while (cursor.advance()) {
-                byte[] key = cursor.getKey();
-                if (byteCount >= STEP_BYTES) {
-                    scheduleStep(tableIndex, key, onCompletion);
-                    return;
-                }
-                byteCount += key.length + cursor.readValue(EMPTY);
-            }
+    private static void runStep(ScrubPass pass) {
+        List<ScrubPass.DamagedValue> damagedValues = pass.runStep();
+        if (!damagedValues.isEmpty()) {
+            throw damagedValues.getFirst().failure();
         }
-        scheduleStep(tableIndex + 1, EMPTY, onCompletion);
     }
 }
