@@ -113,7 +113,7 @@ final class OutageRecovery {
 
     /** Returns true if a cut-over or the shard's embedding waits for this replica. */
     private boolean isAwaited() {
-        return replica.isTransitionTarget() || replica.isOwner();
+        return replica.isTransitionTarget() || replica.getShard().getOwnerReplicaId() == replica.getReplicaId();
     }
 
     private CompletableFuture<StoreReplicaStatus> requestStatus(Replica peer) {

@@ -63,6 +63,7 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
 
     private volatile State state;
     private volatile boolean caughtUp;
+    private volatile boolean feedStarted;
     private volatile @Nullable Store store;
     private volatile @Nullable FeedFollower feed;
     private volatile StoreReplicaStatus status;
@@ -295,7 +296,9 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
 
     @Override
     public boolean isOwner() {
-        return tracker.getStartVersion() >= 0
+        // Before the first batch, the owner would work on pending rows that the log has since replaced.
+        return feedStarted
+                && tracker.getStartVersion() >= 0
                 && !tracker.isRetired()
                 && !isTransitionTarget()
                 && getShard().getOwnerReplicaId() == replicaId;
@@ -327,8 +330,10 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
         if (idle && getAppliedVersion() != status.getAppliedVersion()) {
             scheduleTick(false);
         }
-        if (state != State.SERVING) {
-            updateState(false);
+        boolean firstBatch = !feedStarted;
+        feedStarted = true;
+        if (state != State.SERVING || firstBatch) {
+            updateState(firstBatch);
         }
         waitingReads.resumeReads();
     }
