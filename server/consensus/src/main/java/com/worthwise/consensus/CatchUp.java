@@ -33,11 +33,11 @@ import org.slf4j.LoggerFactory;
 final class CatchUp {
     private static final Logger LOGGER = LoggerFactory.getLogger(CatchUp.class);
     private static final Duration LOG_TIMEOUT = Duration.ofSeconds(5);
-    private static final Duration STATE_TIMEOUT = Duration.ofSeconds(15);
 
     private final ReplicaContext context;
     private final LogContent content;
     private final ReplicaState state;
+    private final CopyPipeline pipeline;
     private final String logAddress;
     private final LogPosition target;
     private final Consumer<Boolean> resultListener;
@@ -59,6 +59,7 @@ final class CatchUp {
         this.context = context;
         this.content = context.getContent();
         this.state = state;
+        this.pipeline = new CopyPipeline(context);
         this.logAddress = logAddress;
         this.target = target;
         this.resultListener = resultListener;
@@ -180,6 +181,7 @@ final class CatchUp {
             continuation.run();
             return;
         }
+        pipeline.addSources(stateAddresses);
         int nextSourceIndex = (sourceIndex + 1) % stateAddresses.size();
         Consumer<Throwable> retry = _ -> context.loop()
                 .schedule(
@@ -193,10 +195,9 @@ final class CatchUp {
                 .setMinStateIndex(snapshot.getStateIndex())
                 .setCommitted(knownCommitted)
                 .setTerm(content.getTerm())
-                .setCopyRequest(state.machine.createCopyRequest())
                 .build();
         awaitResult(
-                context.getTransport().call(address, ConsensusMethods.FETCH_STATE, request, STATE_TIMEOUT),
+                pipeline.fetchFirst(address, request, state.machine.createCopyRequests()),
                 response -> awaitResult(
                         state.machine.completeCopyPage(response.getPage(), members),
                         page -> {

@@ -2,6 +2,7 @@ package com.worthwise.consensus;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.runtime.disk.ScrubPass;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -36,6 +37,14 @@ public interface StateMachine {
      * older consistent state.
      */
     ByteString createCopyRequest();
+
+    /**
+     * Returns the next request, followed by those that are expected after it. The host sends several at once, and uses
+     * a response when its request comes first in this list.
+     */
+    default List<ByteString> createCopyRequests() {
+        return List.of(createCopyRequest());
+    }
 
     /**
      * Answers a peer's {@link #createCopyRequest} with a page of a few MiB at most, unless one row is larger. Runs on a

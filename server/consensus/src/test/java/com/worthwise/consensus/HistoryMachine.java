@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /**
  * A state machine that stores the first line of every command in order, and returns its position. {@code split N} also
@@ -37,6 +38,7 @@ final class HistoryMachine implements StateMachine {
     private long commandCount;
     private CatchUpProgress copyProgress = new CatchUpProgress();
     private double copyBacklogShare;
+    private long copySourceCount;
     private boolean leading;
 
     HistoryMachine(RaftGroup group, Database database, ApplyListener listener) {
@@ -92,6 +94,17 @@ final class HistoryMachine implements StateMachine {
     }
 
     @Override
+    public List<ByteString> createCopyRequests() {
+        return LongStream.iterate(
+                        commandCount,
+                        position -> position == commandCount || position < copySourceCount,
+                        position -> position + PAGE_ROW_COUNT)
+                .limit(20)
+                .mapToObj(position -> ByteString.copyFrom(encodeLong(position)))
+                .toList();
+    }
+
+    @Override
     public ByteString readCopyPage(ByteString request) {
         return readCopyPage(database, request);
     }
@@ -120,8 +133,8 @@ final class HistoryMachine implements StateMachine {
     public boolean applyCopyPage(ByteString page) {
         List<String> lines = page.toStringUtf8().lines().toList();
         WriteBatch batch = new WriteBatch();
-        copyBacklogShare =
-                copyProgress.recordBatch(commandCount, commandCount + lines.size() - 2, Long.parseLong(lines.get(1)));
+        copySourceCount = Long.parseLong(lines.get(1));
+        copyBacklogShare = copyProgress.recordBatch(commandCount, commandCount + lines.size() - 2, copySourceCount);
         for (String name : lines.subList(2, lines.size())) {
             batch.put(TABLE, encodeLong(commandCount++), name.getBytes(StandardCharsets.UTF_8));
         }

@@ -75,6 +75,29 @@ final class MessageCostTest {
     }
 
     @Test
+    void stateCopyKeepsSeveralRequestsInFlightToEveryLivePeer() {
+        cluster.writeCommands(GROUP, 1000);
+        cluster.runFor(2000);
+        cluster.network.isolateMachine(C);
+        List<String> sourceAddresses = new ArrayList<>();
+        List<Integer> inFlightCounts = new ArrayList<>(List.of(0));
+        cluster.network.setInterceptor((message, deliver) -> {
+            if (message.method().equals(ConsensusMethods.FETCH_STATE)) {
+                inFlightCounts.add(inFlightCounts.getLast() + (message.response() ? -1 : 1));
+                sourceAddresses.add(message.response() ? message.sender() : message.receiver());
+            }
+            deliver.accept(message.payload());
+        });
+        cluster.startNode(RaftCluster.D);
+        cluster.addVoter(GROUP, RaftCluster.D);
+
+        assertThat(sourceAddresses).containsOnly(A, B);
+        assertThat(inFlightCounts).contains(8).doesNotContain(9);
+        cluster.network.healPartitions();
+        assertThat(cluster.awaitConvergence(GROUP)).hasSize(1000);
+    }
+
+    @Test
     void repeatsALostCommitIndex() {
         cluster.writeCommands(GROUP, 1);
         cluster.runFor(10);

@@ -11,6 +11,7 @@ import com.worthwise.log.message.LogCommand;
 import com.worthwise.log.message.PositionRow;
 import com.worthwise.log.state.AppliedState;
 import com.worthwise.log.state.AppliedWrites;
+import com.worthwise.log.state.CopyPlan;
 import com.worthwise.log.state.CopyRepair;
 import com.worthwise.log.state.LogTables;
 import com.worthwise.log.state.LossPolicy;
@@ -50,6 +51,7 @@ final class PartitionReplica implements StateMachine {
 
     private final LogContext context;
     private final RaftGroup group;
+    private final CopyPlan copyPlan = new CopyPlan();
     private final Database database;
     private final PartitionState state;
     private final LogClock logClock;
@@ -169,6 +171,11 @@ final class PartitionReplica implements StateMachine {
     }
 
     @Override
+    public List<ByteString> createCopyRequests() {
+        return copyPlan.createRequests(createCopyRequest());
+    }
+
+    @Override
     public ByteString readCopyPage(ByteString request) {
         return state.readCopyPage(request);
     }
@@ -189,6 +196,7 @@ final class PartitionReplica implements StateMachine {
     @Override
     public boolean applyCopyPage(ByteString page) {
         tail.clear();
+        copyPlan.recordResponse(page);
         boolean complete = state.applyCopyPage(page);
         if (complete) {
             logClock.observePosition(state.getApplied().position());

@@ -4,6 +4,7 @@ import static com.worthwise.log.Operations.WORKSPACES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.log.state.CopyPlan;
 import com.worthwise.log.state.ListingQueries;
 import com.worthwise.log.state.PartitionQueries;
 import com.worthwise.protocol.ChunkList;
@@ -26,7 +27,9 @@ import com.worthwise.protocol.message.WriteResult;
 import com.worthwise.runtime.disk.Disk;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -130,6 +133,47 @@ final class PartitionPropertyTest {
             assertThat(copy.dumpRows()).isEqualTo(replica.dumpRows());
         }
         assertThat(pageCount).isPositive();
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void copyOfRangesThatAreReadInAnyOrderEqualsItsSource(long seed) {
+        random = new SplittableRandom(seed);
+        byte[] bytes = new byte[LARGE_TEXT_BYTES];
+        random.nextBytes(bytes);
+        largeText = ByteString.copyFrom(bytes);
+        TestReplica copy = new TestReplica(disk, "copy", Operations.PARTITION_ID);
+        CopyPlan plan = new CopyPlan();
+        Map<ByteString, ByteString> responsesByRequest = new HashMap<>();
+        int maxRequestCount = 0;
+        for (int round = 0; round < 4; round++) {
+            IntStream.range(0, 40).forEach(_ -> runRandomStep());
+            boolean complete = false;
+            for (int step = 0; !complete; step++) {
+                List<ByteString> requests = plan.createRequests(copy.state.createCopyRequest());
+                maxRequestCount = Math.max(maxRequestCount, requests.size());
+                responsesByRequest.keySet().retainAll(requests);
+                responsesByRequest.computeIfAbsent(
+                        requests.get(random.nextInt(requests.size())), replica.state::readCopyPage);
+                ByteString response = responsesByRequest.remove(requests.getFirst());
+                if (response != null) {
+                    plan.recordResponse(response);
+                    // A response that was read early can end the copy at an earlier state of the source.
+                    complete = copy.state.applyCopyPage(response)
+                            && copy.state
+                                    .getApplied()
+                                    .position()
+                                    .equals(replica.state.getApplied().position());
+                }
+                if (!complete && step < 6) {
+                    runRandomStep();
+                }
+            }
+            replica.finishPurging();
+            copy.finishPurging();
+            assertThat(copy.dumpRows()).isEqualTo(replica.dumpRows());
+        }
+        assertThat(maxRequestCount).isGreaterThan(1);
     }
 
     private void runRandomStep() {

@@ -7,6 +7,7 @@ import com.worthwise.consensus.replica.Memberships;
 import com.worthwise.consensus.replica.PeerContacts;
 import com.worthwise.consensus.replica.ReplicaContext;
 import com.worthwise.runtime.EventLoop;
+import com.worthwise.runtime.timing.RetryPolicy;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
@@ -28,8 +29,7 @@ public final class Elections {
     /** Voters that lose their leader at the same moment campaign this far apart, so that they do not split the vote. */
     private static final long STAGGER_MILLIS = 30;
 
-    private static final long RETRY_DELAY_MILLIS = 100;
-    private static final int MAX_BACKOFF_EXPONENT = 5;
+    private static final RetryPolicy RETRY_POLICY = RetryPolicy.ofMillis(100, 3200);
 
     private final ReplicaContext context;
     private final RaftNodeImpl node;
@@ -133,7 +133,8 @@ public final class Elections {
 
     /** The delay doubles with each term that elected nobody, so slow disks or busy cores cannot cause a livelock. */
     private long drawRetryDelayMillis() {
-        long minimumMillis = RETRY_DELAY_MILLIS << Math.min(MAX_BACKOFF_EXPONENT, state.term() - lastTermWithLeader);
+        long minimumMillis =
+                RETRY_POLICY.getDelay(1L + state.term() - lastTermWithLeader).toMillis();
         return minimumMillis + context.random().nextLong(minimumMillis);
     }
 

@@ -36,6 +36,7 @@ public final class CopyReader {
 
     private static final int MAX_ENTRY_COUNT = 2048;
     private static final int MAX_INCOMPLETE_COUNT = 64;
+    private static final int MAX_RANGE_COUNT = 64;
 
     private final DatabaseReader snapshot;
     private final PartitionReader reader;
@@ -80,8 +81,23 @@ public final class CopyReader {
         page.setSourcePosition(position);
         if (!hasChanges || addChanges(partition.getRange())) {
             page.setThroughVersion(position.getAppliedVersion()).setPartition(partition);
+        } else if (cursor.getThroughVersion() == 0 && !damaged) {
+            addNextRangeEnds();
         }
         return page.build();
+    }
+
+    /** A range has fewer entries than this response, because one that does not fit costs a further round trip. */
+    private void addNextRangeEnds() {
+        int rangeEntryCount = Math.max(1, entryCount * 3 / 4);
+        try (DatabaseReader.Cursor index = snapshot.openCursor(
+                LogTables.CHANGES, LogTables.encodeLong(page.getThroughVersion() + 1), LogTables.UNBOUNDED)) {
+            for (int count = 1; page.getNextRangeEndsCount() < MAX_RANGE_COUNT && index.advance(); count++) {
+                if (count % rangeEntryCount == 0) {
+                    page.addNextRangeEnds(LogTables.decodeLong(index.getKey()));
+                }
+            }
+        }
     }
 
     /** Returns true if the page reaches the end of the change index. */
@@ -138,8 +154,12 @@ public final class CopyReader {
         return List.of(new IndexEntry(row.getVersion(), row.getLogTimeMillis(), key));
     }
 
-    /** Returns false, without adding {@code entry}, if the page is full. */
+    /** Returns false, without adding {@code entry}, if the page is full or the requested range has ended. */
     private boolean addEntry(IndexEntry entry, KeyRange range) {
+        if (cursor.getThroughVersion() != 0 && entry.version() > cursor.getThroughVersion()) {
+            page.setThroughVersion(cursor.getThroughVersion());
+            return false;
+        }
         if (pageBytes >= PAGE_BYTES || entryCount == MAX_ENTRY_COUNT || incompleteCount >= MAX_INCOMPLETE_COUNT) {
             return false;
         }
