@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,7 @@ final class CandidateJoin {
     private final ShardPlan plan;
     private final SearchContext context;
     private final DocumentFilter filter;
+    private final SearchMemory memory;
     private final long deadlineMillis;
     private final boolean hasSeveralShards;
     private final Map<ByteString, DocumentState> documentsByKey = new HashMap<>();
@@ -99,7 +101,8 @@ final class CandidateJoin {
         }
     }
 
-    CandidateJoin(ShardPlan plan, DocumentFilter filter, long deadlineMillis) {
+    CandidateJoin(ShardPlan plan, DocumentFilter filter, SearchMemory memory, long deadlineMillis) {
+        this.memory = memory;
         this.plan = plan;
         this.filter = filter;
         this.deadlineMillis = deadlineMillis;
@@ -202,19 +205,36 @@ final class CandidateJoin {
                             .max()
                             .orElse(0)
                     : 0;
-            reads.add(readShard(
+            reads.add(readRows(
                     entry.getKey(),
-                    ShardRequest.forMetadata(listKeys(group), filter),
+                    group,
                     minVersion,
                     readDeadlineMillis,
-                    response -> {
-                        for (int index = 0; index < group.size(); index++) {
-                            group.get(index).row = response.getRows(index);
-                            group.get(index).freshness = response.getFreshness();
-                        }
-                    }));
+                    SearchMemory.estimateMetadataBytes(group.size())));
         }
         return CompletableFuture.allOf(reads.toArray(new CompletableFuture<?>[0]));
+    }
+
+    /** Reserves {@code maxBytes} before the rows arrive, and asks again if they are larger. */
+    private CompletableFuture<?> readRows(
+            ShardDescriptor shard, List<DocumentState> group, long minVersion, long readDeadlineMillis, long maxBytes) {
+        memory.reserveMetadata(maxBytes);
+        AtomicLong requiredBytes = new AtomicLong();
+        return readShard(
+                        shard,
+                        ShardRequest.forMetadata(listKeys(group), filter, maxBytes),
+                        minVersion,
+                        readDeadlineMillis,
+                        response -> {
+                            requiredBytes.set(response.getRequiredBytes());
+                            for (int index = 0; index < response.getRowsCount(); index++) {
+                                group.get(index).row = response.getRows(index);
+                                group.get(index).freshness = response.getFreshness();
+                            }
+                        })
+                .thenCompose(_ -> requiredBytes.get() == 0
+                        ? CompletableFuture.completedFuture(null)
+                        : readRows(shard, group, minVersion, readDeadlineMillis, requiredBytes.get() * 9 / 8));
     }
 
     private CompletableFuture<?> readTexts(List<ChunkState> chunks, long readDeadlineMillis, boolean waiting) {

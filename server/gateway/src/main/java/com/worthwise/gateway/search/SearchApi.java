@@ -61,7 +61,7 @@ public final class SearchApi {
                 .setModel(model)
                 .setExact(query.isExact());
         Admission admission = request.getAdmission();
-        // Parsing has charged the filter, but not its matcher.
+        // Parsing has charged the filter, but not its serialized copies.
         admission.reserveBytes(HeapSizes.estimateBytes(template.getFilter()) / 2 + 2L * Float.BYTES * dimensions);
         throttle.admitSearch(admission.isLightWorkspace(), context.getNowMillis());
         return resolveVector(query, deadlineMillis)

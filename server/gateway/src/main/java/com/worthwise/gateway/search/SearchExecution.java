@@ -52,7 +52,7 @@ final class SearchExecution {
         this.deadlineMillis = deadlineMillis;
         context = plan.context();
         vectorShards = plan.listShards(Role.VECTOR);
-        join = new CandidateJoin(plan, template.getFilter(), deadlineMillis);
+        join = new CandidateJoin(plan, template.getFilter(), query.getMemory(), deadlineMillis);
     }
 
     CompletableFuture<SearchResult> start() {

@@ -2,6 +2,7 @@ package com.worthwise.gateway.search;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.gateway.http.Admission;
+import com.worthwise.gateway.http.ApiException;
 import com.worthwise.protocol.Keys;
 
 /** Charges the candidates, texts and metadata of one search before they arrive. Thread-safe. */
@@ -11,9 +12,16 @@ final class SearchMemory {
     /** A chunk of the maximum length, the objects of its join, and its part of a small response. */
     private static final int CHUNK_BYTES = 2500;
 
+    private static final int TYPICAL_METADATA_BYTES = 1024;
+    /** Covers the chunk list of one long document among the typical ones. */
+    private static final int SPARE_METADATA_BYTES = 16 << 10;
+    /** 1,000 documents with all titles and attributes at their limits take 20 MiB, and a MiB of text adds 30 KiB. */
+    private static final int MAX_METADATA_BYTES = 60 << 20;
+
     private final Admission admission;
     private long reservedBytes;
     private long usedBytes;
+    private long metadataBytes;
 
     SearchMemory(Admission admission) {
         this.admission = admission;
@@ -22,6 +30,7 @@ final class SearchMemory {
     /** Makes what an earlier execution of the search has reserved available again. */
     synchronized void startExecution() {
         usedBytes = 0;
+        metadataBytes = 0;
     }
 
     void reserveCandidates(int candidateCount, ByteString workspaceKey) {
@@ -32,8 +41,21 @@ final class SearchMemory {
         reserveBytes((long) chunkCount * CHUNK_BYTES);
     }
 
+    static long estimateMetadataBytes(int documentCount) {
+        return SPARE_METADATA_BYTES + (long) documentCount * TYPICAL_METADATA_BYTES;
+    }
+
+    synchronized void reserveMetadata(long byteCount) {
+        metadataBytes += byteCount;
+        if (metadataBytes > MAX_METADATA_BYTES) {
+            throw ApiException.ofExceededLimit(
+                    "the metadata of the matching documents", MAX_METADATA_BYTES, "bytes; lower top_k");
+        }
+        reserveBytes(byteCount);
+    }
+
     /** Throws a refusal if the workspace holds its share of the memory. */
-    synchronized void reserveBytes(long byteCount) {
+    private synchronized void reserveBytes(long byteCount) {
         usedBytes += byteCount;
         if (usedBytes > reservedBytes) {
             admission.reserveBytes(usedBytes - reservedBytes);

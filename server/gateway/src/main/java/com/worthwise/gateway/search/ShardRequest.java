@@ -41,20 +41,21 @@ record ShardRequest<Q extends MessageLite, R extends MessageLite>(
                         .setWorkspaceKey(workspaceKey)
                         .setTimeoutMillis(timeoutMillis)
                         .build());
-            case METADATA -> forMetadata(List.of(), DocumentFilter.getDefaultInstance());
+            case METADATA -> forMetadata(List.of(), DocumentFilter.getDefaultInstance(), 0);
             case TEXT -> forTexts(List.of());
             default -> throw new IllegalArgumentException("role " + store + " is not a store");
         };
     }
 
     static ShardRequest<GetMetadataRequest, GetMetadataResponse> forMetadata(
-            List<ByteString> documentKeys, DocumentFilter filter) {
+            List<ByteString> documentKeys, DocumentFilter filter, long maxResponseBytes) {
         return new ShardRequest<>(
                 StoreMethods.GET_METADATA,
                 target -> GetMetadataRequest.newBuilder()
                         .setTarget(target)
                         .addAllDocumentKeys(documentKeys)
                         .setFilter(filter)
+                        .setMaxResponseBytes(maxResponseBytes)
                         .build(),
                 GetMetadataResponse::getFreshness,
                 false);
