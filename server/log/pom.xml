@@ -11,6 +11,10 @@
   <description>Log partitions: version map, compacted state, change feed and shard table</description>
   <dependencies>
     <dependency>
+      <groupId>org.roaringbitmap</groupId>
+      <artifactId>RoaringBitmap</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.worthwise</groupId>
       <artifactId>worthwise-consensus</artifactId>
       <version>${project.version}</version>

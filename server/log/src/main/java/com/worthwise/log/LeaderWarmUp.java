@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.worthwise.consensus.RaftHost;
 import com.worthwise.log.state.PartitionState;
-import com.worthwise.log.write.TextEncoder;
+import com.worthwise.log.write.WritePreparer;
 import com.worthwise.protocol.DocumentText;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.Change;
@@ -67,6 +67,7 @@ final class LeaderWarmUp {
             CheckVersionsRequest check = CheckVersionsRequest.newBuilder()
                     .setWorkspaceKey(Keys.getWorkspaceKey(change.getKey()))
                     .addDocumentKeys(change.getKey())
+                    .addCandidateVersions(change.getVersion())
                     .build();
             resultBytes += state.checkVersions(CheckVersionsRequest.parseFrom(check.toByteArray()))
                     .build()
@@ -87,10 +88,12 @@ final class LeaderWarmUp {
             }
         }
         WriteRequest request = WriteRequest.parseFrom(write.build().toByteArray());
-        resultBytes += new TextEncoder(state)
-                .encodeTexts(request, CompletableFuture.completedFuture(true))
-                .toByteArray()
-                .length;
+        resultBytes += new WritePreparer(state)
+                        .prepareWrite(request.getOperationsList(), CompletableFuture.completedFuture(true))
+                        .operations()
+                        .stream()
+                        .mapToInt(operation -> operation.toByteArray().length)
+                        .sum();
         LOGGER.trace("a warm-up round finished: resultBytes={}", resultBytes);
     }
 }

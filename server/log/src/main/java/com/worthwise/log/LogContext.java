@@ -1,9 +1,16 @@
 package com.worthwise.log;
 
+import com.worthwise.log.state.VersionMap;
+import com.worthwise.log.state.VersionMapLoader;
 import com.worthwise.log.write.LogClock;
 import com.worthwise.log.write.WriteContext;
+import com.worthwise.log.write.WriteMemory;
 import com.worthwise.runtime.NodeEnvironment;
+import com.worthwise.runtime.Throttle;
+import com.worthwise.runtime.memory.HeapBudget;
+import com.worthwise.runtime.memory.OffHeapBudget;
 import com.worthwise.runtime.settings.Settings;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
@@ -11,10 +18,12 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** What the partition replicas of one node share. Thread-safe. */
 final class LogContext {
     private static final int MAX_QUEUED_COMPACTION_COUNT = 256;
+    private static final long VERSION_MAP_LOAD_BYTES_PER_SECOND = 64 << 20;
 
     private final NodeEnvironment environment;
     private final LogMetrics metrics;
@@ -22,6 +31,8 @@ final class LogContext {
     private final LeaderWarmUp leaderWarmUp;
     private final Executor backlogExecutor;
     private final long feedCacheBytes;
+    private final AtomicLong freeVersionMapBytes;
+    private final Throttle versionMapThrottle;
     private final long minFreeDiskBytes;
     private final Set<PartitionReplica> openReplicas = ConcurrentHashMap.newKeySet();
     private final Map<Long, LogClock> childClocksByPartition = new ConcurrentHashMap<>();
@@ -33,6 +44,8 @@ final class LogContext {
         this.environment = environment;
         backlogExecutor = environment.createWorkerPool(0.375);
         leaderWarmUp = new LeaderWarmUp(backlogExecutor);
+        freeVersionMapBytes = new AtomicLong(environment.getMemoryPlan().getBytes(OffHeapBudget.VERSION_MAP));
+        versionMapThrottle = new Throttle(environment.getClock(), VERSION_MAP_LOAD_BYTES_PER_SECOND);
         Settings settings = environment.getSettings();
         feedCacheBytes = settings.get(LogSettings.FEED_CACHE_BYTES);
         minFreeDiskBytes = settings.get(LogSettings.MIN_FREE_DISK_BYTES);
@@ -40,11 +53,15 @@ final class LogContext {
                 environment.getMeterRegistry(),
                 () -> openReplicas.stream()
                         .mapToLong(PartitionReplica::getBacklogChunkCount)
+                        .sum(),
+                () -> openReplicas.stream()
+                        .mapToLong(PartitionReplica::getVersionMapBytes)
                         .sum());
         writeContext = new WriteContext(
                 environment.getClock(),
                 environment.getWorkerExecutor(),
                 LogSettings.readWriteLimits(settings),
+                new WriteMemory(environment.getMemoryPlan().getBytes(HeapBudget.LOG_WRITES)),
                 () -> diskNearlyFull,
                 metrics);
     }
@@ -80,6 +97,16 @@ final class LogContext {
 
     long getFeedCacheBytesPerReplica() {
         return feedCacheBytes / Math.max(1, openReplicas.size());
+    }
+
+    VersionMap createVersionMap() {
+        return new VersionMap(freeVersionMapBytes);
+    }
+
+    /** Returns the delay before a replica may read the next rows for its version map. */
+    Duration reserveVersionMapStep() {
+        return versionMapThrottle.chargeUnits(
+                VersionMapLoader.STEP_BYTES, environment.getClock().getMonotonicNanos());
     }
 
     void checkDiskSpace() {

@@ -3,7 +3,6 @@ package com.worthwise.log;
 import com.worthwise.log.state.TextRepair;
 import com.worthwise.log.write.WriteContext;
 import com.worthwise.protocol.message.FetchChangesResponse;
-import com.worthwise.protocol.message.WriteOperation;
 import com.worthwise.protocol.message.WriteResult.Outcome;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.DistributionSummary;
@@ -26,7 +25,7 @@ final class LogMetrics implements WriteContext.Metrics {
     private final Counter completeFeedBatches;
     private final Counter compactedFeedBatches;
 
-    LogMetrics(MeterRegistry registry, Supplier<Number> backlogChunkCount) {
+    LogMetrics(MeterRegistry registry, Supplier<Number> backlogChunkCount, Supplier<Number> versionMapBytes) {
         operationsByOutcome = Arrays.stream(Outcome.values())
                 .filter(outcome -> outcome != Outcome.UNRECOGNIZED)
                 .map(outcome -> Counter.builder("worthwise.log.operations")
@@ -46,19 +45,18 @@ final class LogMetrics implements WriteContext.Metrics {
         movedRequests = createRefusalCounter(registry, "moved");
         completeFeedBatches = createFeedCounter(registry, "complete");
         compactedFeedBatches = createFeedCounter(registry, "compacted");
+        Gauge.builder("worthwise.log.version.map.bytes", versionMapBytes)
+                .description("Memory of the version maps of the partition replicas on this node")
+                .register(registry);
         Gauge.builder("worthwise.log.backlog.chunks", backlogChunkCount)
                 .description("Chunks that wait for the embedder, in the partitions that this node leads")
                 .register(registry);
     }
 
     @Override
-    public void recordEntry(List<WriteOperation> operations) {
-        entryOperations.record(operations.size());
-        for (WriteOperation operation : operations) {
-            if (operation.getPut().hasDelta()) {
-                deltas.increment();
-            }
-        }
+    public void recordEntry(int operationCount, int deltaCount) {
+        entryOperations.record(operationCount);
+        deltas.increment(deltaCount);
     }
 
     @Override

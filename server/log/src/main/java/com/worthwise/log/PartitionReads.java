@@ -85,23 +85,35 @@ final class PartitionReads {
     }
 
     CompletableFuture<CheckVersionsResponse> checkVersions(CheckVersionsRequest request) {
-        return readAfterBarrier(() -> {
-            CheckVersionsResponse.Builder response = state.checkVersions(request);
-            if (response.getMinChangeLogTimeMillis() == 0
-                    && response.getWorkspace().getLatestVersion() > 0) {
-                if (oldestLogTimeMillis == 0) {
-                    oldestLogTimeMillis = state.readSnapshot(_ -> {}, PartitionReader::readOldestLogTimeMillis);
-                }
-                response.setMinChangeLogTimeMillis(oldestLogTimeMillis);
+        return readAfterBarrier(
+                () -> {
+                    CheckVersionsResponse.Builder response = state.checkVersionsInMemory(request);
+                    return response == null || (lacksCreationTime(response) && oldestLogTimeMillis == 0)
+                            ? null
+                            : completeCheck(request, response);
+                },
+                () -> completeCheck(request, state.checkVersions(request)));
+    }
+
+    private static boolean lacksCreationTime(CheckVersionsResponse.Builder response) {
+        return response.getMinChangeLogTimeMillis() == 0
+                && response.getWorkspace().getLatestVersion() > 0;
+    }
+
+    private CheckVersionsResponse completeCheck(CheckVersionsRequest request, CheckVersionsResponse.Builder response) {
+        if (lacksCreationTime(response)) {
+            if (oldestLogTimeMillis == 0) {
+                oldestLogTimeMillis = state.readSnapshot(_ -> {}, PartitionReader::readOldestLogTimeMillis);
             }
-            AppliedState applied = state.getApplied();
-            // A split that was applied during the read has taken the workspace's shards out of this descriptor.
-            applied.requireKey(request.getWorkspaceKey());
-            if (applied.partition().getEpoch() > request.getKnownEpoch()) {
-                response.setPartition(applied.partition());
-            }
-            return response.setLogTimeMillis(logClock.getLogTimeMillis()).build();
-        });
+            response.setMinChangeLogTimeMillis(oldestLogTimeMillis);
+        }
+        AppliedState applied = state.getApplied();
+        // A split that was applied during the read has taken the workspace's shards out of this descriptor.
+        applied.requireKey(request.getWorkspaceKey());
+        if (applied.partition().getEpoch() > request.getKnownEpoch()) {
+            response.setPartition(applied.partition());
+        }
+        return response.setLogTimeMillis(logClock.getLogTimeMillis()).build();
     }
 
     CompletableFuture<GetDocumentResponse> getDocument(GetDocumentRequest request) {
@@ -229,13 +241,27 @@ final class PartitionReads {
     }
 
     private <R> CompletableFuture<R> readAfterBarrier(Supplier<R> read) {
+        return readAfterBarrier(() -> null, read);
+    }
+
+    /** {@code memoryRead} runs on the thread that completes the barrier. If it returns null, a worker runs {@code read}. */
+    private <R> CompletableFuture<R> readAfterBarrier(Supplier<@Nullable R> memoryRead, Supplier<R> read) {
         CompletableFuture<R> result = admitRead();
         group.awaitReadBarrier().whenComplete((_, failure) -> {
             if (failure != null) {
                 result.completeExceptionally(RpcException.fromFailure(failure));
                 return;
             }
-            context.getEnvironment().getWorkerExecutor().execute(() -> runRead(result, read));
+            try {
+                R response = memoryRead.get();
+                if (response == null) {
+                    context.getEnvironment().getWorkerExecutor().execute(() -> runRead(result, read));
+                } else {
+                    result.complete(response);
+                }
+            } catch (RuntimeException e) {
+                result.completeExceptionally(e);
+            }
         });
         return result;
     }

@@ -18,6 +18,8 @@ import com.worthwise.log.state.LossPolicy;
 import com.worthwise.log.state.PartitionState;
 import com.worthwise.log.state.RowPurger;
 import com.worthwise.log.state.TextRepair;
+import com.worthwise.log.state.VersionMap;
+import com.worthwise.log.state.VersionMapLoader;
 import com.worthwise.log.write.LeaderWriter;
 import com.worthwise.log.write.LogClock;
 import com.worthwise.log.write.WriteStatistics;
@@ -27,6 +29,7 @@ import com.worthwise.protocol.message.ChangePartitionRequest;
 import com.worthwise.protocol.message.PartitionDescriptor;
 import com.worthwise.protocol.message.PartitionReplicaStatus;
 import com.worthwise.protocol.message.Replica;
+import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DiskException;
@@ -59,6 +62,7 @@ final class PartitionReplica implements StateMachine {
     private final StateWaiters waiters;
     private final PartitionReads reads;
     private final RowPurger purger;
+    private final VersionMap versionMap;
     private final PartitionEraser eraser;
     private final LossPolicy lossPolicy;
     private final TextRepair textRepair;
@@ -66,20 +70,23 @@ final class PartitionReplica implements StateMachine {
     private volatile long sizeBytes;
     private boolean purgeScheduled;
     private int commandBytes;
+    private @Nullable VersionMapLoader versionMapLoader;
     private boolean repairUnflushed;
 
     PartitionReplica(LogContext context, RaftGroup group, Database database) {
         this.context = context;
         this.group = group;
         this.database = database;
-        state = new PartitionState(group.getGroupId(), database, new StateListener());
+        versionMap = context.createVersionMap();
+        state = new PartitionState(group.getGroupId(), database, versionMap, new StateListener());
         logClock = context.takeClock(group.getGroupId());
         logClock.observePosition(state.getApplied().position());
         waiters = new StateWaiters(context.getEnvironment(), state::getApplied);
         lossPolicy = new LossPolicy(context.getEnvironment().getClock());
         textRepair = new TextRepair(group, database, state, lossPolicy, this::handleRepair);
         reads = new PartitionReads(context, group, state, tail, waiters, logClock, textRepair);
-        purger = new RowPurger(database, compaction -> context.submitCompaction(() -> runOnDatabase(compaction)));
+        purger = new RowPurger(
+                database, versionMap, compaction -> context.submitCompaction(() -> runOnDatabase(compaction)));
         sizeBytes = database.getSizeBytes();
         eraser = new PartitionEraser(context.getEnvironment(), group, database, state, () -> purgeScheduled);
         context.addReplica(this);
@@ -110,6 +117,10 @@ final class PartitionReplica implements StateMachine {
             throw group.createNotLeaderException();
         }
         return current;
+    }
+
+    long getVersionMapBytes() {
+        return versionMap.getSizeBytes();
     }
 
     long getBacklogChunkCount() {
@@ -231,8 +242,17 @@ final class PartitionReplica implements StateMachine {
     }
 
     @Override
+    public void onServingChanged(boolean serving) {
+        if (serving && versionMapLoader == null) {
+            loadVersionMap();
+        }
+    }
+
+    @Override
     public void onClosed() {
         waiters.close();
+        versionMap.close();
+        textRepair.close();
         eraser.close();
         context.removeReplica(this);
     }
@@ -275,6 +295,33 @@ final class PartitionReplica implements StateMachine {
         }
     }
 
+    private void loadVersionMap() {
+        versionMapLoader = new VersionMapLoader(state, versionMap);
+        scheduleLoadStep(versionMapLoader);
+    }
+
+    /** A step fails while the partition is being copied, which ends with another load, or has no rows yet. */
+    private void scheduleLoadStep(VersionMapLoader loader) {
+        EventLoop loop = group.getEventLoop();
+        loop.schedule(
+                context.reserveVersionMapStep(),
+                () -> Futures.handleOnLoop(
+                        CompletableFuture.supplyAsync(loader::runStep, context.getBacklogExecutor()),
+                        loop,
+                        unfinished -> {
+                            if (unfinished && loader.equals(versionMapLoader)) {
+                                scheduleLoadStep(loader);
+                            }
+                        },
+                        failure -> {
+                            if (failure instanceof DiskException diskFailure) {
+                                group.reportDiskFailure(diskFailure);
+                            } else if (!(failure instanceof RpcException)) {
+                                throw new IllegalStateException(failure);
+                            }
+                        }));
+    }
+
     private void schedulePurge() {
         if (purgeScheduled) {
             return;
@@ -308,6 +355,7 @@ final class PartitionReplica implements StateMachine {
                     position.getLogTimeMillis(),
                     writes.changes(),
                     commandBytes);
+            tail.evictChanges(position.getLogTimeMillis(), context.getFeedCacheBytesPerReplica());
             LeaderWriter current = writer;
             if (current != null) {
                 current.recordWrites(writes);
@@ -319,6 +367,11 @@ final class PartitionReplica implements StateMachine {
         @Override
         public void onPurgeQueued() {
             schedulePurge();
+        }
+
+        @Override
+        public void onVersionMapReset() {
+            loadVersionMap();
         }
 
         @Override

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import com.worthwise.log.state.CopyPlan;
 import com.worthwise.log.state.ListingQueries;
 import com.worthwise.log.state.PartitionQueries;
+import com.worthwise.log.write.PreparedWrite;
 import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
@@ -184,11 +185,22 @@ final class PartitionPropertyTest {
             expected.add(model.applyOperation(operations.getLast()));
             outcomes.add(expected.getLast().getOutcome());
         }
-        assertThat(replica.write(operations)).isEqualTo(expected);
+        // The hints of the second entry are read before the first applies.
+        int firstCount = random.nextInt(operations.size());
+        PreparedWrite second = replica.prepareWrite(operations.subList(firstCount, operations.size()));
+        List<WriteResult> results = new ArrayList<>(replica.write(operations.subList(0, firstCount)));
+        runRandomMaintenance();
+        results.addAll(replica.applyWrite(second));
+        assertThat(results).isEqualTo(expected);
+        runRandomMaintenance();
+    }
+
+    private void runRandomMaintenance() {
         switch (random.nextInt(30)) {
             case 0 -> replica.reload();
             case 1, 2 -> replica.tail.evictChanges(0, random.nextInt(10_000));
             case 3, 4 -> replica.runPurgeStep();
+            case 5 -> replica.loadVersionMap();
             default -> {}
         }
     }
@@ -273,6 +285,8 @@ final class PartitionPropertyTest {
         CheckVersionsRequest check = CheckVersionsRequest.newBuilder()
                 .setWorkspaceKey(workspaceKey)
                 .addAllDocumentKeys(keys)
+                .addAllCandidateVersions(
+                        keys.stream().map(this::pickCandidateVersion).toList())
                 .build();
         CheckVersionsResponse versions = replica.state.checkVersions(check).build();
         assertThat(versions.getWorkspace()).isEqualTo(model.getWorkspaceState(workspaceKey));
@@ -286,6 +300,17 @@ final class PartitionPropertyTest {
                     .isEqualTo(expected.containsKey(key) ? model.getSourceVersion(key) : -1);
         }
         assertThat(listDocumentKeys(workspaceKey)).containsExactlyElementsOf(expected.keySet());
+    }
+
+    /** Returns one of the last versions at which the document was live, as a store that can lag would. */
+    private long pickCandidateVersion(ByteString key) {
+        return model.history.reversed().stream()
+                .filter(change -> change.getKind() == Change.Kind.DOCUMENT
+                        && change.getKey().equals(key))
+                .skip(random.nextInt(4) / 3)
+                .mapToLong(Change::getVersion)
+                .findFirst()
+                .orElse(0);
     }
 
     private List<ByteString> listDocumentKeys(ByteString workspaceKey) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.log.state.PartitionQueries;
+import com.worthwise.log.write.PreparedWrite;
 import com.worthwise.protocol.message.Attribute;
 import com.worthwise.protocol.message.AttributeList;
 import com.worthwise.protocol.message.Change;
@@ -73,7 +74,10 @@ final class SourceOrderTest {
         List<WriteOperation> operations =
                 List.of(addSourceVersion(Operations.createPut(key, "new"), 3), createPublicPut(key, 2));
 
-        assertThat(replica.write(operations, false).getLast().getOutcome()).isEqualTo(Outcome.STALE_SOURCE_VERSION);
+        assertThat(replica.applyWrite(new PreparedWrite(operations, List.of(), 0))
+                        .getLast()
+                        .getOutcome())
+                .isEqualTo(Outcome.STALE_SOURCE_VERSION);
     }
 
     private void deliverInRandomOrder(SplittableRandom random, ByteString key, List<WriteOperation> operations) {

@@ -11,6 +11,10 @@ import com.worthwise.log.state.PartitionQueries;
 import com.worthwise.log.state.PartitionReader;
 import com.worthwise.log.state.PartitionState;
 import com.worthwise.log.state.RowPurger;
+import com.worthwise.log.state.VersionMap;
+import com.worthwise.log.state.VersionMapLoader;
+import com.worthwise.log.write.PreparedWrite;
+import com.worthwise.log.write.WritePreparer;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.ChangePartitionRequest;
 import com.worthwise.protocol.message.FetchChangesRequest;
@@ -32,6 +36,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -46,17 +52,18 @@ final class TestReplica implements PartitionState.Listener {
     final Database database;
     final ChangeTail tail = new ChangeTail();
     PartitionState state;
+    final VersionMap versionMap = new VersionMap(new AtomicLong(1 << 20));
     TestReplica child;
 
     TestReplica(Disk disk, String path, long partitionId) {
         this(disk, disk.openDatabase(path, LogTables.ALL), partitionId);
     }
 
-    private TestReplica(Disk disk, Database database, long partitionId) {
+    TestReplica(Disk disk, Database database, long partitionId) {
         this.disk = disk;
         this.database = database;
         this.partitionId = partitionId;
-        state = new PartitionState(partitionId, database, this);
+        state = new PartitionState(partitionId, database, versionMap, this);
     }
 
     static Disk createSimulatedDisk() {
@@ -72,7 +79,7 @@ final class TestReplica implements PartitionState.Listener {
     /** Drops everything that is only in memory. */
     void reload() {
         tail.clear();
-        state = new PartitionState(partitionId, database, this);
+        state = new PartitionState(partitionId, database, versionMap, this);
     }
 
     long getAppliedVersion() {
@@ -88,15 +95,29 @@ final class TestReplica implements PartitionState.Listener {
     }
 
     List<WriteResult> write(List<WriteOperation> operations) {
-        return write(operations, true);
+        return applyWrite(prepareWrite(operations));
     }
 
-    List<WriteResult> write(List<WriteOperation> operations, boolean ordersFields) {
-        LogCommand command = createCommand()
-                .setOrdersFields(ordersFields)
-                .addAllOperations(operations)
-                .build();
-        return state.applyWrites(getNextIndex(), command).results();
+    PreparedWrite prepareWrite(List<WriteOperation> operations) {
+        return new WritePreparer(state).prepareWrite(operations, CompletableFuture.completedFuture(true));
+    }
+
+    /** Without hints, the entry is one of format version 1. */
+    List<WriteResult> applyWrite(PreparedWrite write) {
+        LogCommand.Builder command = createCommand()
+                .setOrdersFields(!write.hints().isEmpty())
+                .addAllHints(write.hints())
+                .setHintVersion(write.hintVersion());
+        write.operations().forEach(operation -> command.addOperations(operation.toByteString()));
+        return state.applyWrites(getNextIndex(), command.build()).getResultsList();
+    }
+
+    void loadVersionMap() {
+        VersionMapLoader loader = new VersionMapLoader(state, versionMap);
+        boolean unfinished = true;
+        while (unfinished) {
+            unfinished = loader.runStep();
+        }
     }
 
     PartitionDescriptor change(ChangePartitionRequest request) {
@@ -139,7 +160,8 @@ final class TestReplica implements PartitionState.Listener {
     }
 
     boolean runPurgeStep() {
-        return new RowPurger(database, Runnable::run).runStep(getPartition().getRange());
+        return new RowPurger(database, versionMap, Runnable::run)
+                .runStep(getPartition().getRange());
     }
 
     void finishPurging() {
@@ -182,6 +204,9 @@ final class TestReplica implements PartitionState.Listener {
     }
 
     @Override
+    public void onVersionMapReset() {}
+
+    @Override
     public void onPurgeQueued() {}
 
     @Override
@@ -197,7 +222,6 @@ final class TestReplica implements PartitionState.Listener {
     }
 
     private LogCommand.Builder createCommand() {
-        return LogCommand.newBuilder()
-                .setLogTimeMillis(state.getApplied().position().getLogTimeMillis() + 1);
+        return LogCommand.newBuilder().setLogTimeMillis(getNextIndex());
     }
 }

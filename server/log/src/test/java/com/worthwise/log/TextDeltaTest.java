@@ -7,14 +7,13 @@ import com.google.protobuf.ByteString;
 import com.worthwise.log.message.CopyPage;
 import com.worthwise.log.state.BaseTextEraser;
 import com.worthwise.log.state.PartitionQueries;
-import com.worthwise.log.write.TextEncoder;
+import com.worthwise.log.write.WritePreparer;
 import com.worthwise.protocol.DocumentText;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.PageText;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.FetchChangesRequest;
 import com.worthwise.protocol.message.WriteOperation;
-import com.worthwise.protocol.message.WriteRequest;
 import com.worthwise.protocol.message.WriteResult.Outcome;
 import com.worthwise.runtime.disk.Disk;
 import com.worthwise.runtime.disk.DiskException;
@@ -32,7 +31,7 @@ final class TextDeltaTest {
 
     private final Disk disk = TestReplica.createSimulatedDisk();
     private final TestReplica replica = TestReplica.createInitialized(disk);
-    private final TextEncoder encoder = new TextEncoder(replica.state);
+    private final WritePreparer preparer = new WritePreparer(replica.state);
     private final long baseVersion = replica.write(encodePut(BASE)).getVersion();
 
     @Test
@@ -255,9 +254,9 @@ final class TextDeltaTest {
     private WriteOperation encodePut(String text, CompletableFuture<?> response) {
         WriteOperation.Builder operation = Operations.createPut(KEY, text).toBuilder();
         operation.getPutBuilder().setPlainText(ByteString.copyFromUtf8(text));
-        return encoder.encodeTexts(
-                        WriteRequest.newBuilder().addOperations(operation).build(), response)
-                .getOperations(0);
+        return preparer.prepareWrite(List.of(operation.build()), response)
+                .operations()
+                .getFirst();
     }
 
     private BaseTextEraser.Step prepareErasure() {

@@ -123,7 +123,7 @@ public final class ListingApi {
     }
 
     private CompletableFuture<ListWorkspacesResponse.Entry> readWorkspace(ByteString key) {
-        return reader.checkVersions(key, List.of(), PartitionReader.DEFAULT_TIMEOUT_MILLIS)
+        return reader.checkVersions(key, List.of(), List.of(), PartitionReader.DEFAULT_TIMEOUT_MILLIS)
                 .thenApply(check -> ListWorkspacesResponse.Entry.newBuilder()
                         .setWorkspaceKey(key)
                         .setWorkspace(check.getWorkspace())

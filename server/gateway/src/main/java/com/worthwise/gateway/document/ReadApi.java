@@ -68,7 +68,7 @@ public final class ReadApi {
     public CompletableFuture<HttpResponse> getWorkspace(ApiRequest request) {
         request.requireEmptyBody();
         ByteString workspaceKey = request.createWorkspaceKey();
-        return reader.checkVersions(workspaceKey, List.of(), PartitionReader.DEFAULT_TIMEOUT_MILLIS)
+        return reader.checkVersions(workspaceKey, List.of(), List.of(), PartitionReader.DEFAULT_TIMEOUT_MILLIS)
                 .thenCompose(check -> {
                     WorkspaceState workspace = check.getWorkspace();
                     requireLive(workspace);

@@ -38,13 +38,14 @@ public final class PartitionReader {
 
     /** Reads the workspace's state and the versions of {@code documentKeys}, and learns of a newer descriptor. */
     public CompletableFuture<CheckVersionsResponse> checkVersions(
-            ByteString workspaceKey, List<ByteString> documentKeys, long timeoutMillis) {
+            ByteString workspaceKey, List<ByteString> documentKeys, List<Long> candidateVersions, long timeoutMillis) {
         return readFromLeader(workspaceKey, LogMethods.CHECK_VERSIONS, timeoutMillis, route -> {
                     PartitionDescriptor known = route.getDescriptor();
                     return CheckVersionsRequest.newBuilder()
                             .setPartitionId(route.getPartitionId())
                             .setWorkspaceKey(workspaceKey)
                             .addAllDocumentKeys(documentKeys)
+                            .addAllCandidateVersions(candidateVersions)
                             .setKnownEpoch(known == null ? 0 : known.getEpoch())
                             .build();
                 })

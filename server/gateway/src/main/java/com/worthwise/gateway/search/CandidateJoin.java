@@ -59,6 +59,7 @@ final class CandidateJoin {
     /** A row and the freshness that was read before it. The freshness is null if the shard did not answer. */
     private static final class DocumentState {
         final ByteString key;
+        final long candidateVersion;
         long liveVersion;
         DocumentMetadata row = DocumentMetadata.getDefaultInstance();
 
@@ -68,7 +69,8 @@ final class CandidateJoin {
         @Nullable
         ChunkList visibleChunks;
 
-        DocumentState(ByteString key) {
+        DocumentState(ByteString key, long candidateVersion) {
+            this.candidateVersion = candidateVersion;
             this.key = key;
         }
 
@@ -148,7 +150,7 @@ final class CandidateJoin {
         for (Candidate candidate : candidates) {
             DocumentState document = documentsByKey.get(candidate.getDocumentKey());
             if (document == null) {
-                document = new DocumentState(candidate.getDocumentKey());
+                document = new DocumentState(candidate.getDocumentKey(), candidate.getVersion());
                 documentsByKey.put(document.key, document);
                 newDocuments.add(document);
             }
@@ -183,6 +185,9 @@ final class CandidateJoin {
                 .checkVersions(
                         plan.workspaceKey(),
                         listKeys(documents),
+                        documents.stream()
+                                .map(document -> document.candidateVersion)
+                                .toList(),
                         Math.max(MIN_READ_MILLIS, deadlineMillis - sentMillis))
                 .thenAccept(check -> {
                     latestCheck = check;

@@ -4,12 +4,17 @@ import com.google.protobuf.ByteString;
 import com.worthwise.log.message.DocumentRow;
 import com.worthwise.log.message.WorkspaceRow;
 import com.worthwise.protocol.ChunkList;
+import com.worthwise.protocol.DocumentText;
+import com.worthwise.protocol.PageText;
 import com.worthwise.protocol.TextDeltas;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.PreviousDocument;
+import com.worthwise.protocol.message.PutDocument;
 import com.worthwise.protocol.message.StringList;
 import com.worthwise.protocol.message.TextDelta;
 import com.worthwise.protocol.message.WorkspaceState;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Converts stored rows to the messages that other roles receive. */
 public final class Changes {
@@ -33,6 +38,26 @@ public final class Changes {
     /** Returns true if {@code change}, which was read for {@code row}, is a tombstone only because of damage. */
     static boolean isLost(DocumentRow row, Change change) {
         return row.getLost() || (row.hasHeader() && !change.hasHeader());
+    }
+
+    /** Returns true if {@code row} is a live document with the chunks of {@code put}. */
+    public static boolean hasChunks(DocumentRow row, PutDocument put) {
+        return row.hasHeader()
+                && row.getHeader().getChunkList().equals(put.getHeader().getChunkList());
+    }
+
+    /** Returns true if {@code text}, that of {@code row}, equals the page of {@code put}, also between the chunks. */
+    static boolean hasText(DocumentRow row, @Nullable StoredText text, PutDocument put) {
+        if (text == null || !text.isCompleteAfter(row, 0)) {
+            return false;
+        }
+        // Equal texts give equal pages.
+        return !row.hasDelta()
+                ? put.getPageText().equals(text.page())
+                : Arrays.equals(
+                        new PageText(put.getPageText()).readText(),
+                        DocumentText.fromChange(createDocumentChange(ByteString.EMPTY, row, text))
+                                .readText());
     }
 
     static boolean hasPageAfter(DocumentRow row, long version) {
@@ -117,7 +142,7 @@ public final class Changes {
     }
 
     /** Returns {@code row}, or the absent row if a deletion of {@code workspace} has removed it. */
-    static DocumentRow hideIfDeleted(DocumentRow row, WorkspaceRow workspace) {
+    public static DocumentRow hideIfDeleted(DocumentRow row, WorkspaceRow workspace) {
         return row.getVersion() > workspace.getDeletedVersion() ? row : DocumentRow.getDefaultInstance();
     }
 }

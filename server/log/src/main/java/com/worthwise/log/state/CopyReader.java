@@ -70,7 +70,7 @@ public final class CopyReader {
         PositionRow position = reader.readPosition();
         boolean hasChanges = position.getAppliedVersion() > cursor.getAfterVersion();
         // A damaged database never catches up, and can have the only intact copy of a part of the index.
-        boolean useful = position.getAppliedIndex() >= cursor.getMinSourceIndex() || (damaged && hasChanges);
+        boolean useful = StateCopy.canFinishCopy(position, cursor) || (damaged && hasChanges);
         if (StateCopy.isUnfinished(snapshot) || !useful) {
             throw new RpcException(
                     RpcStatus.UNAVAILABLE,

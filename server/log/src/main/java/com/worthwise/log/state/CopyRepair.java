@@ -139,5 +139,7 @@ public final class CopyRepair {
     /** The page now reflects {@code state}, so the copy must not end before it. */
     private void requireState(RepairRows state) {
         page.setRepairIndex(Math.max(page.getRepairIndex(), state.getPosition().getAppliedIndex()));
+        page.setRepairVersion(
+                Math.max(page.getRepairVersion(), state.getPosition().getAppliedVersion()));
     }
 }

@@ -1,12 +1,9 @@
 package com.worthwise.log.state;
 
-import com.google.protobuf.ByteString;
 import com.worthwise.log.message.DocumentRow;
 import com.worthwise.log.message.SourceVersion;
 import com.worthwise.log.state.SourceOrder.Field;
 import com.worthwise.protocol.Attributes;
-import com.worthwise.protocol.DocumentText;
-import com.worthwise.protocol.PageText;
 import com.worthwise.protocol.message.DocumentHeader;
 import com.worthwise.protocol.message.FieldSource;
 import com.worthwise.protocol.message.PutDocument;
@@ -14,9 +11,8 @@ import com.worthwise.protocol.message.Restore;
 import com.worthwise.protocol.message.WriteOperation;
 import com.worthwise.protocol.message.WriteResult;
 import com.worthwise.protocol.message.WriteResult.Outcome;
-import java.util.Arrays;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,10 +44,9 @@ final class DocumentRestore {
     /**
      * Returns the result of a restore that must not change {@code stored}, or null.
      *
-     * @param storedText is called only for a live document with the chunks of the operation
+     * @param textEqual is called only for a live document with the chunks of the operation
      */
-    static @Nullable WriteResult checkRestore(
-            WriteOperation operation, DocumentRow stored, Supplier<@Nullable StoredText> storedText) {
+    static @Nullable WriteResult checkRestore(WriteOperation operation, DocumentRow stored, BooleanSupplier textEqual) {
         Restore restore = operation.getRestore();
         boolean unchanged = stored.getVersion() != 0;
         for (Field field : Field.values()) {
@@ -59,7 +54,7 @@ final class DocumentRestore {
             long storedVersion = SourceOrder.getSourceVersion(stored, field);
             if (restoredVersion > storedVersion) {
                 unchanged = false;
-            } else if (!hasEqualValue(operation, field, stored, storedText)) {
+            } else if (!hasEqualValue(operation, field, stored, textEqual)) {
                 if (restore.getSourcesCount() > 0 && storedVersion != SourceOrder.NONE && !restore.getOverwrite()) {
                     return WriteResult.newBuilder()
                             .setOutcome(
@@ -111,11 +106,14 @@ final class DocumentRestore {
     }
 
     private static boolean hasEqualValue(
-            WriteOperation operation, Field field, DocumentRow stored, Supplier<@Nullable StoredText> storedText) {
+            WriteOperation operation, Field field, DocumentRow stored, BooleanSupplier textEqual) {
         PutDocument restored =
                 operation.hasPut() ? operation.getPut() : operation.getRestore().getTombstone();
         return switch (field) {
-            case TEXT -> operation.hasPut() ? hasEqualText(restored, stored, storedText) : !stored.hasHeader();
+            case TEXT ->
+                operation.hasPut()
+                        ? Changes.hasChunks(stored, restored) && textEqual.getAsBoolean()
+                        : !stored.hasHeader();
             case TITLE ->
                 restored.getHeader().getTitle().equals(getFields(stored).getTitle());
             case READERS ->
@@ -130,21 +128,5 @@ final class DocumentRestore {
                 Attributes.normalizeList(restored.getHeader().getAttributesList())
                         .equals(Attributes.normalizeList(getFields(stored).getAttributesList()));
         };
-    }
-
-    /** Equal chunk lists can still differ in the whitespace between chunks. */
-    private static boolean hasEqualText(
-            PutDocument put, DocumentRow stored, Supplier<@Nullable StoredText> storedText) {
-        StoredText text = stored.hasHeader()
-                        && stored.getHeader()
-                                .getChunkList()
-                                .equals(put.getHeader().getChunkList())
-                ? storedText.get()
-                : null;
-        return text != null
-                && Arrays.equals(
-                        new PageText(put.getPageText()).readText(),
-                        DocumentText.fromChange(Changes.createDocumentChange(ByteString.EMPTY, stored, text))
-                                .readText());
     }
 }

@@ -75,15 +75,22 @@ public final class LogTables {
 
     /** Parses a stored value. An absent one gives the default message. */
     static <M> M parseValue(Parser<M> parser, byte @Nullable [] value) {
-        return parseMessage(parser, value == null ? ByteString.EMPTY : UnsafeByteOperations.unsafeWrap(value));
+        return parseMessage(parser, wrapValue(value));
+    }
+
+    /** Returns {@code value} without a copy, or the empty string for an absent row. */
+    static ByteString wrapValue(byte @Nullable [] value) {
+        return value == null ? ByteString.EMPTY : UnsafeByteOperations.unsafeWrap(value);
     }
 
     static DocumentRow decodeDocument(byte @Nullable [] value) {
-        return value == null
+        return decodeDocument(wrapValue(value));
+    }
+
+    public static DocumentRow decodeDocument(ByteString value) {
+        return value.isEmpty()
                 ? DocumentRow.getDefaultInstance()
-                : parseMessage(
-                        DocumentRow.parser(),
-                        UnsafeByteOperations.unsafeWrap(value, Long.BYTES, value.length - Long.BYTES));
+                : parseMessage(DocumentRow.parser(), value.substring(Long.BYTES));
     }
 
     /** Decodes a key of the change index, the log time of its value, or the live version of a document row. */

@@ -7,8 +7,6 @@ import com.worthwise.log.message.WorkspaceRow;
 import com.worthwise.protocol.HeapSizes;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.Change;
-import com.worthwise.protocol.message.CheckVersionsRequest;
-import com.worthwise.protocol.message.CheckVersionsResponse;
 import com.worthwise.protocol.message.FetchDocumentsRequest;
 import com.worthwise.protocol.message.FetchDocumentsResponse;
 import com.worthwise.protocol.message.GetDocumentResponse;
@@ -16,8 +14,6 @@ import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.ScanDocumentsRequest;
 import com.worthwise.protocol.message.ScanDocumentsResponse;
 import com.worthwise.runtime.disk.DatabaseReader;
-import java.util.ArrayList;
-import java.util.List;
 
 /** Answers reads by key from one state. The caller has checked the range. Each answer takes bounded work. */
 public final class PartitionQueries {
@@ -32,22 +28,6 @@ public final class PartitionQueries {
         return requestedBytes == 0
                 ? DEFAULT_RESPONSE_BYTES
                 : Math.min(Integer.toUnsignedLong(requestedBytes), MAX_RESPONSE_BYTES);
-    }
-
-    static CheckVersionsResponse.Builder checkVersions(PartitionReader reader, CheckVersionsRequest request) {
-        WorkspaceRow workspace = reader.readWorkspace(request.getWorkspaceKey());
-        List<byte[]> keys = new ArrayList<>(request.getDocumentKeysCount());
-        for (int index = 0; index < request.getDocumentKeysCount(); index++) {
-            keys.add(request.getDocumentKeys(index).toByteArray());
-        }
-        CheckVersionsResponse.Builder response = CheckVersionsResponse.newBuilder()
-                .setWorkspace(Changes.createWorkspaceState(workspace))
-                .setMinChangeLogTimeMillis(workspace.getCreatedLogTimeMillis());
-        for (byte[] value : reader.getDatabase().getValues(LogTables.ROWS, keys)) {
-            long version = value == null ? 0 : LogTables.decodeLong(value);
-            response.addVersions(version > workspace.getDeletedVersion() ? version : 0);
-        }
-        return response;
     }
 
     public static GetDocumentResponse getDocument(PartitionReader reader, ByteString key) {

@@ -6,6 +6,8 @@ import com.worthwise.log.message.CopyPage;
 import com.worthwise.log.message.DocumentRow;
 import com.worthwise.log.message.LogCommand;
 import com.worthwise.log.message.PositionRow;
+import com.worthwise.log.message.RowHint;
+import com.worthwise.log.message.WorkspaceRow;
 import com.worthwise.protocol.DocumentText;
 import com.worthwise.protocol.TextDeltas;
 import com.worthwise.protocol.message.Change;
@@ -14,7 +16,10 @@ import com.worthwise.protocol.message.CheckVersionsRequest;
 import com.worthwise.protocol.message.CheckVersionsResponse;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.PartitionDescriptor;
+import com.worthwise.protocol.message.PutDocument;
 import com.worthwise.protocol.message.Replica;
+import com.worthwise.protocol.message.WriteOperation;
+import com.worthwise.protocol.message.WriteResponse;
 import com.worthwise.runtime.CatchUpProgress;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DatabaseReader;
@@ -28,9 +33,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The deterministic state machine of one partition replica. Each command is one write batch that includes the applied
- * index. The group's event loop calls the methods that write; those that read are thread-safe, except for
- * {@link #createLoopReader}.
+ * The deterministic state machine of one partition replica. Each write batch includes the applied position. A command is one batch, or
+ * several if its rows are large. The group's event loop calls the methods that write; those that read are thread-safe.
  */
 public final class PartitionState {
     /** More versions than a replica can be behind by, and few enough for 2^17 forced recoveries below 2^53. */
@@ -41,6 +45,7 @@ public final class PartitionState {
     private final long partitionId;
     private final Database database;
     private final Listener listener;
+    private final VersionMap versionMap;
     private volatile AppliedState applied;
     private volatile boolean hasLostTexts;
     private CatchUpProgress copyProgress = new CatchUpProgress();
@@ -54,11 +59,15 @@ public final class PartitionState {
         /** There is work for the {@link RowPurger}. */
         void onPurgeQueued();
 
+        /** The {@link VersionMap} was emptied. */
+        void onVersionMapReset();
+
         /** Must pass a copy of the database to {@code initializer} and make it the child's replica, durably. */
         void createChild(long childPartitionId, List<Replica> members, Consumer<Database> initializer);
     }
 
-    public PartitionState(long partitionId, Database database, Listener listener) {
+    public PartitionState(long partitionId, Database database, VersionMap versionMap, Listener listener) {
+        this.versionMap = versionMap;
         this.partitionId = partitionId;
         this.database = database;
         this.listener = listener;
@@ -69,35 +78,72 @@ public final class PartitionState {
         return applied;
     }
 
-    /** Applies a command without a partition change. */
-    public AppliedWrites applyWrites(long index, LogCommand command) {
-        long afterVersion = applied.getAppliedVersion();
-        PositionRow.Builder position = advancePosition(index, command);
-        WriteBatch batch = new WriteBatch();
-        AppliedWrites writes = AppliedWrites.NONE;
-        PartitionDescriptor partition = applied.partition();
-        boolean purgeQueued = false;
+    /** Applies a command without a partition change, and returns the results of the operations that this call applied. */
+    public WriteResponse applyWrites(long index, LogCommand command) {
+        PositionRow position = advancePosition(index, command).build();
+        WriteResponse.Builder response = WriteResponse.newBuilder();
         if (command.getOperationsCount() > 0) {
-            WriteTransaction transaction = new WriteTransaction(
-                    database, afterVersion, position.getLogTimeMillis(), command.getOrdersFields());
-            writes = transaction.applyOperations(command.getOperationsList(), partition.getRange());
-            purgeQueued = transaction.writeRows(batch);
-            position.setAppliedVersion(transaction.getLastVersion());
+            int doneCount = applied.position().getPartialIndex() == index
+                    ? applied.position().getPartialOperationCount()
+                    : 0;
+            while (doneCount < command.getOperationsCount()) {
+                doneCount = applyOperations(command, doneCount, position, response);
+            }
         } else if (command.getSkipVersions()) {
-            position.setAppliedVersion(afterVersion + SKIPPED_VERSION_COUNT);
-            partition = new ShardTableEditor(partition).recordLostVersions(afterVersion, position.getAppliedVersion());
-            batch.put(LogTables.CONTROL, LogTables.PARTITION_KEY, partition.toByteArray());
+            skipVersions(position);
+        } else {
+            writeBatch(database, new WriteBatch(), position);
+            publishState(position, applied.partition());
         }
-        PositionRow newPosition = position.build();
+        return response.build();
+    }
+
+    /** Applies operations from {@code startIndex} in one write batch, and returns the index after the last. */
+    private int applyOperations(
+            LogCommand command, int startIndex, PositionRow entryPosition, WriteResponse.Builder response) {
+        long afterVersion = applied.getAppliedVersion();
+        PositionRow.Builder position = entryPosition.toBuilder().setAppliedVersion(afterVersion);
+        WriteTransaction transaction = new WriteTransaction(database, versionMap, command, position.build());
+        int endIndex = startIndex;
+        for (; endIndex < command.getOperationsCount() && !transaction.isFull(); endIndex++) {
+            response.addResults(transaction.applyOperation(
+                    LogTables.parseMessage(WriteOperation.parser(), command.getOperations(endIndex)),
+                    command.getHintsCount() == 0 ? RowHint.getDefaultInstance() : command.getHints(endIndex),
+                    applied.partition().getRange()));
+        }
+        if (endIndex < command.getOperationsCount()) {
+            position.setAppliedIndex(applied.position().getAppliedIndex())
+                    .setPartialIndex(entryPosition.getAppliedIndex())
+                    .setPartialOperationCount(endIndex);
+        }
+        WriteBatch batch = new WriteBatch();
+        boolean purgeQueued = transaction.writeRows(batch);
+        PositionRow newPosition =
+                position.setAppliedVersion(transaction.getLastVersion()).build();
         writeBatch(database, batch, newPosition);
         if (newPosition.getAppliedVersion() != afterVersion) {
-            listener.onVersionsAssigned(afterVersion, newPosition, writes);
+            transaction.updateVersionMap();
+            listener.onVersionsAssigned(afterVersion, newPosition, transaction.getWrites());
         }
-        publishState(newPosition, partition);
+        publishState(newPosition, applied.partition());
         if (purgeQueued) {
             listener.onPurgeQueued();
         }
-        return writes;
+        return endIndex;
+    }
+
+    private void skipVersions(PositionRow position) {
+        long afterVersion = position.getAppliedVersion();
+        PositionRow skipped = position.toBuilder()
+                .setAppliedVersion(afterVersion + SKIPPED_VERSION_COUNT)
+                .build();
+        PartitionDescriptor partition =
+                new ShardTableEditor(applied.partition()).recordLostVersions(afterVersion, skipped.getAppliedVersion());
+        WriteBatch batch = new WriteBatch();
+        batch.put(LogTables.CONTROL, LogTables.PARTITION_KEY, partition.toByteArray());
+        writeBatch(database, batch, skipped);
+        listener.onVersionsAssigned(afterVersion, skipped, new AppliedWrites(List.of(), List.of()));
+        publishState(skipped, partition);
     }
 
     /** Applies a partition change and returns the new descriptor. It throws REJECTED after applying a refused one. */
@@ -127,6 +173,8 @@ public final class PartitionState {
         writeBatch(database, batch, position);
         if (child != null) {
             listener.onPurgeQueued();
+            versionMap.resetState(position.getAppliedVersion());
+            listener.onVersionMapReset();
         }
         return result.partition();
     }
@@ -152,14 +200,21 @@ public final class PartitionState {
         Consumer<AppliedState> rangeCheck = state -> state.requireKey(workspaceKey);
         AppliedState before = applied;
         before.requireReadable();
-        // Every change of a document raises its workspace's latest version, so equal versions enclose a single state.
-        CheckVersionsResponse.Builder response = PartitionQueries.checkVersions(new PartitionReader(database), request);
-        long latestVersion =
-                new PartitionReader(database).readWorkspace(workspaceKey).getLatestVersion();
+        VersionCheck check = new VersionCheck(request, versionMap);
+        if (!check.isAnsweredFromMemory() && !check.readRows(database, before.getAppliedVersion())) {
+            readSnapshot(rangeCheck, reader -> check.readRows(reader.getDatabase(), before.getAppliedVersion()));
+        }
         checkStateSince(before, rangeCheck);
-        return latestVersion == response.getWorkspace().getLatestVersion()
-                ? response
-                : readSnapshot(rangeCheck, reader -> PartitionQueries.checkVersions(reader, request));
+        return check.createResponse();
+    }
+
+    /** Like {@link #checkVersions}, but never blocks: it returns null if the answer needs a row. */
+    public CheckVersionsResponse.@Nullable Builder checkVersionsInMemory(CheckVersionsRequest request) {
+        AppliedState before = applied;
+        before.requireReadable();
+        VersionCheck check = new VersionCheck(request, versionMap);
+        checkStateSince(before, state -> state.requireKey(request.getWorkspaceKey()));
+        return check.isAnsweredFromMemory() ? check.createResponse() : null;
     }
 
     /**
@@ -204,14 +259,29 @@ public final class PartitionState {
         database.write(batch);
     }
 
-    /** Returns recent rows as hints. They can be of different states, and of deleted workspaces. */
-    public List<DocumentRow> readStoredDocuments(List<ByteString> documentKeys) {
-        List<byte[]> keys = documentKeys.stream().map(ByteString::toByteArray).toList();
-        List<DocumentRow> rows = new ArrayList<>(keys.size());
-        for (byte[] value : database.getValues(LogTables.ROWS, keys)) {
-            rows.add(LogTables.decodeDocument(value));
+    /** Returns the stored values of document or workspace rows, empty for an absent one. They can be of different states. */
+    public List<ByteString> readStoredRows(List<ByteString> keys) {
+        List<ByteString> values = new ArrayList<>(keys.size());
+        for (byte[] value : database.getValues(
+                LogTables.ROWS, keys.stream().map(ByteString::toByteArray).toList())) {
+            values.add(LogTables.wrapValue(value));
         }
-        return rows;
+        return values;
+    }
+
+    /** Like {@link #readStoredRows}, for one workspace, and from memory if possible. */
+    public ByteString readStoredWorkspace(ByteString workspaceKey) {
+        WorkspaceRow row = versionMap.findWorkspace(workspaceKey);
+        return row != null
+                ? row.toByteString()
+                : readStoredRows(List.of(workspaceKey)).getFirst();
+    }
+
+    /** Returns true if {@code row} is still stored at {@code key} and has the text of {@code put}, a put of a page. */
+    public boolean hasText(ByteString key, DocumentRow row, PutDocument put) {
+        PartitionReader reader = new PartitionReader(database);
+        StoredText text = reader.readIntactText(key, row, 0);
+        return reader.readDocument(key).getTextVersion() == row.getTextVersion() && Changes.hasText(row, text, put);
     }
 
     /** Returns the version of the rows of {@code range}, which can be above that of {@link #getApplied}. */
@@ -223,9 +293,11 @@ public final class PartitionState {
         return version;
     }
 
-    /** Returns a reader of the current rows, for use within one task of the group's event loop. */
-    public PartitionReader createLoopReader() {
-        return new PartitionReader(database);
+    /** Returns the stored value of a document row: that of {@code hint} if it still holds. Call it on the event loop. */
+    public ByteString resolveHint(ByteString key, RowHint hint, long hintVersion) {
+        return hint.hasDocument() && versionMap.isUnchangedSince(key, hintVersion)
+                ? hint.getDocument()
+                : readStoredRows(List.of(key)).getFirst();
     }
 
     public ByteString createCopyRequest() {
@@ -239,6 +311,7 @@ public final class PartitionState {
     /** Writes a page of a state copy, and returns true if it was the last. */
     public boolean applyCopyPage(ByteString page) {
         applied = new AppliedState(applied.position(), applied.partition(), true, applied.copyPageCount() + 1);
+        versionMap.close();
         CopyPage parsed = LogTables.parseMessage(CopyPage.parser(), page);
         copyBacklogShare = copyProgress.recordBatch(
                 StateCopy.readCursor(database).getAfterVersion(),
@@ -249,6 +322,7 @@ public final class PartitionState {
         if (!applied.copying()) {
             copyProgress = new CatchUpProgress();
             listener.onPurgeQueued();
+            listener.onVersionMapReset();
         }
         return !applied.copying();
     }
@@ -272,11 +346,15 @@ public final class PartitionState {
             hasLostTexts = lostTexts.advance();
         }
         PartitionReader reader = new PartitionReader(database);
-        return new AppliedState(
+        AppliedState loaded = new AppliedState(
                 reader.readPosition(),
                 reader.readPartition().toBuilder().setPartitionId(partitionId).build(),
                 StateCopy.isUnfinished(database),
                 copyPageCount);
+        if (!loaded.copying()) {
+            versionMap.resetState(loaded.getAppliedVersion());
+        }
+        return loaded;
     }
 
     private PositionRow.Builder advancePosition(long index, LogCommand command) {
@@ -284,7 +362,10 @@ public final class PartitionState {
             throw new IllegalStateException(
                     "partitionId=" + partitionId + " cannot apply index=" + index + " during a state copy");
         }
-        PositionRow position = applied.position();
+        PositionRow position = applied.position().toBuilder()
+                .clearPartialIndex()
+                .clearPartialOperationCount()
+                .build();
         if (command.getSkipVersions()) {
             // No leader has stamped this command, so the clocks of the previous one remain.
             return position.toBuilder().setAppliedIndex(index);

@@ -29,10 +29,12 @@ public final class RowPurger {
     private static final int MAX_INDEX_BYTES_PER_PURGED_ROW = 500;
 
     private final Database database;
+    private final VersionMap versionMap;
     private final Consumer<Runnable> compactionQueue;
 
     /** {@code compactionQueue} runs blocking compactions off the event loop. */
-    public RowPurger(Database database, Consumer<Runnable> compactionQueue) {
+    public RowPurger(Database database, VersionMap versionMap, Consumer<Runnable> compactionQueue) {
+        this.versionMap = versionMap;
         this.database = database;
         this.compactionQueue = compactionQueue;
     }
@@ -81,6 +83,7 @@ public final class RowPurger {
                 }
                 DocumentRow row = LogTables.decodeDocument(rows.getValue());
                 if (row.getVersion() <= deletedVersion) {
+                    versionMap.removeVersion(row.getVersion());
                     batch.delete(LogTables.ROWS, key);
                     batch.delete(LogTables.CHANGES, LogTables.encodeLong(row.getVersion()));
                     if (row.hasHeader()) {

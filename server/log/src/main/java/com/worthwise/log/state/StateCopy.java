@@ -36,7 +36,18 @@ final class StateCopy {
             return LogTables.parseValue(CopyCursor.parser(), stored);
         }
         PositionRow position = new PartitionReader(database).readPosition();
-        return createCursor(position.getAppliedVersion(), position.getAppliedIndex(), position.getAppliedVersion());
+        return CopyCursor.newBuilder()
+                .setAfterVersion(position.getAppliedVersion())
+                .setCompleteVersion(position.getAppliedVersion())
+                .setMinSourceIndex(position.getAppliedIndex())
+                .setMinSourceVersion(position.getAppliedVersion())
+                .build();
+    }
+
+    /** An older source could end the copy below rows that the receiver has, or before a split whose rows it lacks. */
+    static boolean canFinishCopy(PositionRow source, CopyCursor cursor) {
+        return source.getAppliedIndex() >= cursor.getMinSourceIndex()
+                && source.getAppliedVersion() >= cursor.getMinSourceVersion();
     }
 
     static void writePage(Database database, CopyPage page) {
@@ -70,10 +81,8 @@ final class StateCopy {
             }
         }
         reconstructions.forEach((key, reconstruction) -> reconstruction.writeRow(batch, key));
-        long minSourceIndex = Math.max(readCursor(database).getMinSourceIndex(), page.getRepairIndex());
-        long sourceIndex = page.getSourcePosition().getAppliedIndex();
-        // An older source could end the copy below rows that the receiver has, or before a split whose rows it lacks.
-        if (page.hasPartition() && sourceIndex >= minSourceIndex) {
+        CopyCursor cursor = advanceCursor(readCursor(database), page);
+        if (page.hasPartition() && canFinishCopy(page.getSourcePosition(), cursor)) {
             if (!page.getPartition().getRange().equals(reader.readPartition().getRange())) {
                 LogTables.deleteForeignRows(batch, page.getPartition().getRange());
             }
@@ -87,10 +96,7 @@ final class StateCopy {
                     page.getSourcePosition().toByteArray());
             batch.delete(LogTables.CONTROL, LogTables.COPY_KEY);
         } else {
-            CopyCursor cursor = createCursor(
-                    page.getThroughVersion(),
-                    Math.max(minSourceIndex, sourceIndex),
-                    reader.readPosition().getAppliedVersion());
+
             batch.put(LogTables.CONTROL, LogTables.COPY_KEY, cursor.toByteArray());
         }
         database.write(batch);
@@ -134,11 +140,14 @@ final class StateCopy {
                 && stored.getTextVersion() != document.getRow().getTextVersion();
     }
 
-    private static CopyCursor createCursor(long afterVersion, long minSourceIndex, long completeVersion) {
-        return CopyCursor.newBuilder()
-                .setAfterVersion(afterVersion)
-                .setCompleteVersion(completeVersion)
-                .setMinSourceIndex(minSourceIndex)
+    private static CopyCursor advanceCursor(CopyCursor cursor, CopyPage page) {
+        PositionRow source = page.getSourcePosition();
+        return cursor.toBuilder()
+                .setAfterVersion(page.getThroughVersion())
+                .setMinSourceIndex(
+                        Math.max(cursor.getMinSourceIndex(), Math.max(source.getAppliedIndex(), page.getRepairIndex())))
+                .setMinSourceVersion(Math.max(
+                        cursor.getMinSourceVersion(), Math.max(source.getAppliedVersion(), page.getRepairVersion())))
                 .build();
     }
 }

@@ -2,6 +2,9 @@ package com.worthwise.log.state;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.log.message.DocumentRow;
+import com.worthwise.log.message.LogCommand;
+import com.worthwise.log.message.PositionRow;
+import com.worthwise.log.message.RowHint;
 import com.worthwise.log.message.SourceVersion;
 import com.worthwise.log.message.WorkspaceRow;
 import com.worthwise.log.state.SourceOrder.Field;
@@ -29,14 +32,22 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Evaluates the operations of one command. It reads all rows with one call, and writes each changed row once, however
- * many operations touch it.
+ * Evaluates consecutive operations of one command, until their rows reach a size limit. It takes the rows from the
+ * leader's hints where those still hold, and writes each changed row once, however many operations touch it.
  */
 final class WriteTransaction {
     private static final StringList DEFAULT_READERS =
             StringList.newBuilder().addValues("*").build();
 
+    /** Of serialized rows and operations without their text. Parsed, they can take 25 times as much. */
+    private static final int MAX_ROW_BYTES = 512 << 10;
+
+    private static final int CHANGE_OVERHEAD_BYTES = 16;
+
     private final DatabaseReader database;
+    private final VersionMap versionMap;
+    private final long hintVersion;
+    private final boolean hasHints;
     private final long logTimeMillis;
     private final boolean ordersFields;
     private final Map<ByteString, Workspace> workspaces = new LinkedHashMap<>();
@@ -44,42 +55,81 @@ final class WriteTransaction {
     private final List<Change> changes = new ArrayList<>();
     private final List<ByteString> replacedChunkLists = new ArrayList<>();
     private long lastVersion;
+    private long rowBytes;
 
-    WriteTransaction(DatabaseReader database, long lastVersion, long logTimeMillis, boolean ordersFields) {
+    WriteTransaction(DatabaseReader database, VersionMap versionMap, LogCommand command, PositionRow position) {
         this.database = database;
-        this.lastVersion = lastVersion;
-        this.logTimeMillis = logTimeMillis;
-        this.ordersFields = ordersFields;
+        this.versionMap = versionMap;
+        lastVersion = position.getAppliedVersion();
+        logTimeMillis = position.getLogTimeMillis();
+        ordersFields = command.getOrdersFields();
+        hintVersion = command.getHintVersion();
+        hasHints = command.getHintsCount() > 0;
     }
 
     long getLastVersion() {
         return lastVersion;
     }
 
-    /** Applies {@code operations} in order, in memory. A key outside {@code range} gets MOVED. */
-    AppliedWrites applyOperations(List<WriteOperation> operations, KeyRange range) {
-        List<@Nullable Target> targets = loadTargets(operations, range);
-        List<WriteResult> results = new ArrayList<>(operations.size());
-        for (int index = 0; index < operations.size(); index++) {
-            WriteOperation operation = operations.get(index);
-            results.add(
-                    switch (targets.get(index)) {
-                        case Document document -> applyToDocument(operation, document);
-                        case Workspace workspace ->
-                            operation.hasPutWorkspace()
-                                    ? openWorkspace(operation, workspace)
-                                    : deleteWorkspace(operation, workspace);
-                        case null -> createResult(Outcome.MOVED, 0);
-                    });
+    boolean isFull() {
+        return rowBytes >= MAX_ROW_BYTES;
+    }
+
+    AppliedWrites getWrites() {
+        return new AppliedWrites(changes, replacedChunkLists);
+    }
+
+    /** Applies {@code operation} in memory. A key outside {@code range} gets MOVED. */
+    WriteResult applyOperation(WriteOperation operation, RowHint hint, KeyRange range) {
+        ByteString key = operation.getKey();
+        if (!KeyRanges.containsKey(range, key)) {
+            return createResult(Outcome.MOVED, 0);
         }
-        return new AppliedWrites(results, changes, replacedChunkLists);
+        PutDocument put = operation.getPut();
+        rowBytes += operation.getSerializedSize()
+                - put.getPageText().size()
+                - put.getDelta().getLiterals().size();
+        Workspace workspace = workspaces.computeIfAbsent(
+                Keys.getWorkspaceKey(key), workspaceKey -> loadWorkspace(workspaceKey, hint));
+        if (workspace.key.size() == key.size()) {
+            return operation.hasPutWorkspace()
+                    ? openWorkspace(operation, workspace)
+                    : deleteWorkspace(operation, workspace);
+        }
+        Document document = documents.computeIfAbsent(key, _ -> loadDocument(key, workspace, hint));
+        // The changes of one document share its header, but each has a list of the readers.
+        rowBytes += CHANGE_OVERHEAD_BYTES
+                + document.row.getReaders().getValuesCount()
+                + document.row.getHeader().getAttributesCount();
+        return applyToDocument(operation, hint, document);
+    }
+
+    /** Call it once the batch of {@link #writeRows} is in the database. */
+    void updateVersionMap() {
+        List<VersionMap.DocumentUpdate> updates = new ArrayList<>(documents.size());
+        for (Document document : documents.values()) {
+            if (document.row.getVersion() != document.stored.getVersion()) {
+                updates.add(new VersionMap.DocumentUpdate(
+                        document.key,
+                        document.stored.getVersion(),
+                        document.row.hasHeader() ? document.row.getVersion() : 0));
+            }
+        }
+        Map<ByteString, WorkspaceRow> workspaceRows = LinkedHashMap.newLinkedHashMap(workspaces.size());
+        for (Workspace workspace : workspaces.values()) {
+            if (workspace.row.getLatestVersion() != workspace.stored.getLatestVersion()) {
+                workspaceRows.put(workspace.key, workspace.row);
+            }
+        }
+        versionMap.applyUpdates(lastVersion, updates, workspaceRows);
     }
 
     /** Adds the changed rows to {@code batch}, and returns true if that queued a purge. */
     boolean writeRows(WriteBatch batch) {
         for (Document document : documents.values()) {
             if (document.row.getVersion() != document.stored.getVersion()) {
-                LogTables.putDocument(batch, document.key, document.stored, document.row, document.newText);
+                LogTables.putDocument(
+                        batch, document.key.toByteArray(), document.stored, document.row, document.newText);
             }
         }
         boolean purgeQueued = false;
@@ -91,48 +141,32 @@ final class WriteTransaction {
                             .setCreatedLogTimeMillis(logTimeMillis)
                             .build();
                 }
-                purgeQueued |= LogTables.putWorkspace(batch, workspace.key, workspace.stored, workspace.row);
+                purgeQueued |=
+                        LogTables.putWorkspace(batch, workspace.key.toByteArray(), workspace.stored, workspace.row);
             }
         }
         return purgeQueued;
     }
 
-    private List<@Nullable Target> loadTargets(List<WriteOperation> operations, KeyRange range) {
-        List<@Nullable Target> targets = new ArrayList<>(operations.size());
-        List<Target> unloaded = new ArrayList<>();
-        for (WriteOperation operation : operations) {
-            ByteString key = operation.getKey();
-            targets.add(KeyRanges.containsKey(range, key) ? findTarget(key, unloaded) : null);
-        }
-        if (!unloaded.isEmpty()) {
-            List<byte[]> keys = new ArrayList<>(unloaded.size());
-            unloaded.forEach(target -> keys.add(target.key));
-            List<byte @Nullable []> values = database.getValues(LogTables.ROWS, keys);
-            for (int index = 0; index < keys.size(); index++) {
-                unloaded.get(index).loadRow(values.get(index));
-            }
-        }
-        return targets;
+    private Workspace loadWorkspace(ByteString key, RowHint hint) {
+        ByteString value = hint.hasWorkspace() && versionMap.isUnchangedSince(key, hintVersion)
+                ? hint.getWorkspace()
+                : readRow(key);
+        return new Workspace(key, LogTables.parseMessage(WorkspaceRow.parser(), value));
     }
 
-    private Target findTarget(ByteString key, List<Target> unloaded) {
-        ByteString workspaceKey = Keys.getWorkspaceKey(key);
-        Workspace workspace = workspaces.get(workspaceKey);
-        if (workspace == null) {
-            workspace = new Workspace(workspaceKey);
-            workspaces.put(workspaceKey, workspace);
-            unloaded.add(workspace);
-        }
-        if (workspaceKey.size() == key.size()) {
-            return workspace;
-        }
-        Document document = documents.get(key);
-        if (document == null) {
-            document = new Document(key, workspace);
-            documents.put(key, document);
-            unloaded.add(document);
-        }
-        return document;
+    private Document loadDocument(ByteString key, Workspace workspace, RowHint hint) {
+        // The leader can have purged a row of a deleted workspace whose text and index entry this replica still has.
+        boolean mayBePurged = hint.getDocument().isEmpty() && workspace.row.getDeletedVersion() != 0;
+        ByteString value = hint.hasDocument() && !mayBePurged && versionMap.isUnchangedSince(key, hintVersion)
+                ? hint.getDocument()
+                : readRow(key);
+        rowBytes += value.size();
+        return new Document(key, workspace, LogTables.decodeDocument(value));
+    }
+
+    private ByteString readRow(ByteString key) {
+        return LogTables.wrapValue(database.getValue(LogTables.ROWS, key.toByteArray()));
     }
 
     private WriteResult openWorkspace(WriteOperation operation, Workspace workspace) {
@@ -174,7 +208,7 @@ final class WriteTransaction {
         return createResult(Outcome.APPLIED, lastVersion);
     }
 
-    private WriteResult applyToDocument(WriteOperation operation, Document document) {
+    private WriteResult applyToDocument(WriteOperation operation, RowHint hint, Document document) {
         WorkspaceRow workspace = document.workspace.row;
         if (Changes.isDeleted(workspace)) {
             return createResult(Outcome.WORKSPACE_DELETED, workspace.getDeletedVersion());
@@ -185,11 +219,22 @@ final class WriteTransaction {
             return createResult(Outcome.WORKSPACE_REOPENED, deletedVersion);
         }
         DocumentRow previous = Changes.hideIfDeleted(document.row, workspace);
-        Set<Field> fields = SourceOrder.selectFields(operation, previous);
+        // The redelivery of the put whose text is lost restores it.
+        boolean restoresLostText = hint.getTextLost()
+                && isCompared(hint, previous)
+                && operation.hasSourceVersion()
+                && operation.getSourceVersion() == previous.getSource().getSourceVersion()
+                && operation.getOperationDigest().equals(previous.getSource().getOperationDigest());
+        Set<Field> fields = restoresLostText ? EnumSet.of(Field.TEXT) : SourceOrder.selectFields(operation, previous);
         WriteResult earlyResult = operation.hasRestore()
-                ? DocumentRestore.checkRestore(operation, previous, () -> readCurrentText(document))
+                ? DocumentRestore.checkRestore(
+                        operation,
+                        previous,
+                        () -> isCompared(hint, previous)
+                                ? hint.getTextEqual()
+                                : Changes.hasText(previous, readCurrentText(document), operation.getPut()))
                 : checkConditions(operation, fields, previous);
-        if (earlyResult != null) {
+        if (earlyResult != null && !restoresLostText) {
             return earlyResult;
         }
         DocumentRow.Builder row =
@@ -201,7 +246,7 @@ final class WriteTransaction {
         }
         boolean putsText = operation.hasPut() && fields.contains(Field.TEXT);
         if (putsText) {
-            applyText(operation.getPut(), document, previous, row);
+            applyText(operation.getPut(), hint, document, previous, row);
         }
         document.row = row.build();
         document.workspace.row = workspace.toBuilder()
@@ -252,7 +297,8 @@ final class WriteTransaction {
         return operation.hasSourceVersion() && fields.isEmpty() ? createResult(Outcome.APPLIED, liveVersion) : null;
     }
 
-    private void applyText(PutDocument put, Document document, DocumentRow previous, DocumentRow.Builder row) {
+    private void applyText(
+            PutDocument put, RowHint hint, Document document, DocumentRow previous, DocumentRow.Builder row) {
         if (put.hasDelta()) {
             document.newText =
                     new StoredText(document.newText.page(), put.getDelta().getLiterals());
@@ -264,11 +310,18 @@ final class WriteTransaction {
         boolean textUnchanged = previous.hasHeader()
                 && !previous.hasDelta()
                 && previous.getHeader().getChunkList().equals(put.getHeader().getChunkList())
-                && put.getPageText().equals(findPage(document));
+                && (hasHints
+                        ? isCompared(hint, previous) && hint.getTextEqual()
+                        : put.getPageText().equals(findPage(document)));
         if (!textUnchanged) {
             document.newText = StoredText.fromPut(put);
             row.clearDelta().setTextVersion(lastVersion);
         }
+    }
+
+    /** Returns true if the leader compared the text that {@code row} has. */
+    private static boolean isCompared(RowHint hint, DocumentRow row) {
+        return row.hasHeader() && hint.getComparedTextVersion() == row.getTextVersion();
     }
 
     /** Copies {@code fields} from {@code operation} to the header and the readers of {@code row}. */
@@ -327,7 +380,7 @@ final class WriteTransaction {
     /** Throws CORRUPT if the page is damaged here only, because the other replicas would compare it. */
     private @Nullable StoredText readStoredText(Document document) {
         PartitionReader reader = new PartitionReader(database);
-        StoredText text = reader.readIntactText(ByteString.copyFrom(document.key), document.stored, 0);
+        StoredText text = reader.readIntactText(document.key, document.stored, 0);
         if (text.isCompleteAfter(document.stored, 0)) {
             return text;
         }
@@ -350,47 +403,31 @@ final class WriteTransaction {
         return WriteResult.newBuilder().setOutcome(outcome).setVersion(version).build();
     }
 
-    /** A row as it is stored and as the operations so far have left it. */
-    private abstract static sealed class Target permits Workspace, Document {
-        final byte[] key;
+    /** A workspace's row as it is stored and as the operations so far have left it. */
+    private static final class Workspace {
+        final ByteString key;
+        final WorkspaceRow stored;
+        WorkspaceRow row;
 
-        Target(ByteString key) {
-            this.key = key.toByteArray();
-        }
-
-        abstract void loadRow(byte @Nullable [] value);
-    }
-
-    private static final class Workspace extends Target {
-        WorkspaceRow stored = WorkspaceRow.getDefaultInstance();
-        WorkspaceRow row = stored;
-
-        Workspace(ByteString key) {
-            super(key);
-        }
-
-        @Override
-        void loadRow(byte @Nullable [] value) {
-            stored = LogTables.parseValue(WorkspaceRow.parser(), value);
+        Workspace(ByteString key, WorkspaceRow stored) {
+            this.key = key;
+            this.stored = stored;
             row = stored;
         }
     }
 
-    private static final class Document extends Target {
+    /** A document's row as it is stored and as the operations so far have left it. */
+    private static final class Document {
+        final ByteString key;
         final Workspace workspace;
-        DocumentRow stored = DocumentRow.getDefaultInstance();
-        DocumentRow row = stored;
-
+        final DocumentRow stored;
+        DocumentRow row;
         StoredText newText = StoredText.NONE;
 
-        Document(ByteString key, Workspace workspace) {
-            super(key);
+        Document(ByteString key, Workspace workspace, DocumentRow stored) {
+            this.key = key;
             this.workspace = workspace;
-        }
-
-        @Override
-        void loadRow(byte @Nullable [] value) {
-            stored = LogTables.decodeDocument(value);
+            this.stored = stored;
             row = stored;
         }
     }

@@ -2,8 +2,10 @@ package com.worthwise.log.write;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.log.message.DocumentRow;
+import com.worthwise.log.message.RowHint;
+import com.worthwise.log.message.WorkspaceRow;
 import com.worthwise.log.state.Changes;
-import com.worthwise.log.state.PartitionReader;
+import com.worthwise.log.state.LogTables;
 import com.worthwise.log.state.PartitionState;
 import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.KeyRanges;
@@ -51,7 +53,7 @@ final class BacklogAdmission {
     }
 
     /** Starts the admission of one entry. Release the result when the entry has applied or failed. */
-    Reservation openReservation(long nowMillis) {
+    Reservation openReservation(long nowMillis, long hintVersion) {
         long partitionChunkCount = tracker.getChunkCount();
         long version = state.getApplied().getAppliedVersion();
         for (Reservation reservation : reservations) {
@@ -59,8 +61,8 @@ final class BacklogAdmission {
             version += reservation.operationCount;
         }
         long minVersion = state.getApplied().getAppliedVersion() - limits.maxStoreLagVersions() + 1;
-        Reservation reservation =
-                new Reservation(partitionChunkCount, version, tracker.listLaggingRanges(minVersion), nowMillis);
+        Reservation reservation = new Reservation(
+                partitionChunkCount, version, tracker.listLaggingRanges(minVersion), nowMillis, hintVersion);
         reservations.addLast(reservation);
         return reservation;
     }
@@ -83,13 +85,20 @@ final class BacklogAdmission {
         private final long earlierVersion;
         private final List<KeyRange> laggingRanges;
         private final long nowMillis;
+        private final long hintVersion;
         private final List<ShardBacklog> congestedShards;
         private final Map<ByteString, Long> chunkCountsByWorkspace = new HashMap<>();
         private final Map<ByteString, ByteString> chunkListsByDocument = new HashMap<>();
         private long chunkCount;
         private int operationCount;
 
-        private Reservation(long earlierChunkCount, long earlierVersion, List<KeyRange> laggingRanges, long nowMillis) {
+        private Reservation(
+                long earlierChunkCount,
+                long earlierVersion,
+                List<KeyRange> laggingRanges,
+                long nowMillis,
+                long hintVersion) {
+            this.hintVersion = hintVersion;
             this.earlierVersion = earlierVersion;
             this.nowMillis = nowMillis;
             congestedShards = tracker.listCongestedShards(nowMillis);
@@ -99,11 +108,11 @@ final class BacklogAdmission {
 
         /** Returns the refusal of {@code operation}, or null after counting it. */
         @Nullable
-        Outcome admitOperation(WriteOperation operation) {
+        Outcome admitOperation(WriteOperation operation, RowHint hint) {
             if (operation.hasPut() && !fitsCongestionWindows(operation)) {
                 return Outcome.STORE_LAGGING;
             }
-            if (!reserveChunks(operation)) {
+            if (!reserveChunks(operation, hint)) {
                 return Outcome.BACKLOG_FULL;
             }
             operationCount++;
@@ -132,7 +141,7 @@ final class BacklogAdmission {
         }
 
         /** Returns false if {@code operation} is a put that adds a chunk to a full backlog. */
-        private boolean reserveChunks(WriteOperation operation) {
+        private boolean reserveChunks(WriteOperation operation, RowHint hint) {
             if (!operation.hasPut() && !operation.hasDelete()) {
                 return true;
             }
@@ -148,7 +157,7 @@ final class BacklogAdmission {
             long headroom = isLagging(key) ? 0 : workspaceLimit - countWorkspaceChunks(workspaceKey);
             long addedCount = ChunkList.countChunks(chunkList);
             if (addedCount > 0 && headroom <= EXACT_HEADROOM_CHUNK_COUNT) {
-                addedCount = countAddedChunks(operation, workspaceKey);
+                addedCount = countAddedChunks(operation, hint, workspaceKey);
                 if (addedCount < 0) {
                     return true;
                 }
@@ -179,15 +188,17 @@ final class BacklogAdmission {
         }
 
         /** Returns the chunks that {@code put} adds, or -1 if the state machine will leave the document unchanged. */
-        private int countAddedChunks(WriteOperation put, ByteString workspaceKey) {
+        private int countAddedChunks(WriteOperation put, RowHint hint, ByteString workspaceKey) {
             ByteString chunkList = put.getPut().getHeader().getChunkList();
-            PartitionReader reader = state.createLoopReader();
-            DocumentRow stored = reader.readDocument(put.getKey());
+            WorkspaceRow workspace =
+                    LogTables.parseMessage(WorkspaceRow.parser(), state.readStoredWorkspace(workspaceKey));
+            DocumentRow stored = Changes.hideIfDeleted(
+                    LogTables.decodeDocument(state.resolveHint(put.getKey(), hint, hintVersion)), workspace);
             boolean superseded = put.hasSourceVersion()
                     && stored.hasSource()
                     && put.getSourceVersion() <= stored.getSource().getSourceVersion();
             boolean mismatched = put.hasIfVersion() && put.getIfVersion() < stored.getVersion();
-            if (superseded || mismatched || Changes.isDeleted(reader.readWorkspace(workspaceKey))) {
+            if (superseded || mismatched || Changes.isDeleted(workspace)) {
                 return -1;
             }
             for (Reservation reservation : reservations.reversed()) {

@@ -3,6 +3,7 @@ package com.worthwise.log.write;
 import com.google.protobuf.ByteString;
 import com.worthwise.consensus.RaftGroup;
 import com.worthwise.log.message.LogCommand;
+import com.worthwise.log.message.RowHint;
 import com.worthwise.log.state.AppliedState;
 import com.worthwise.log.state.AppliedWrites;
 import com.worthwise.log.state.PartitionState;
@@ -22,6 +23,7 @@ import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
+import com.worthwise.runtime.timing.LingerPolicy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -48,7 +50,8 @@ public final class LeaderWriter {
     private final PartitionState state;
     private final Clock clock;
     private final LogClock logClock;
-    private final TextEncoder encoder;
+    private final WritePreparer preparer;
+    private final LingerPolicy linger;
     private final WriteQueue queue;
     private final WriteStatistics statistics;
     private final BacklogTracker tracker;
@@ -67,7 +70,8 @@ public final class LeaderWriter {
         this.state = state;
         this.logClock = logClock;
         clock = context.clock();
-        encoder = new TextEncoder(state);
+        preparer = new WritePreparer(state);
+        linger = new LingerPolicy(group.getEventLoop(), clock, context.limits().linger(), this::proposeQueuedWrites);
         queue = new WriteQueue(context.limits().maxQueuedBytes());
         statistics = new WriteStatistics(clock.getMonotonicMillis());
         tracker = new BacklogTracker(state.getApplied(), context.limits().maxStoreLag());
@@ -78,17 +82,20 @@ public final class LeaderWriter {
         }
     }
 
-    /** Queues {@code request}, after a worker has encoded its plain texts. It can throw a definite refusal. */
+    /** Queues {@code request}, after a worker has prepared it. It can throw a definite refusal. */
     public CompletableFuture<WriteResponse> submitWrite(WriteRequest request) {
         state.getApplied().requireReadable();
         request.getOperationsList().forEach(LeaderWriter::requireWellFormed);
         CompletableFuture<WriteResponse> response = new CompletableFuture<>();
-        if (!TextEncoder.hasPlainText(request)) {
-            queueWrite(request, response);
-            return response;
+
+        long requestBytes = queue.reserveWrite(request, response, clock.getMonotonicMillis());
+        try {
+            context.memory().reserveBytes(requestBytes, WriteQueue.isBulk(request), response);
+        } catch (RpcException refusal) {
+            queue.releaseReservation(response);
+            throw refusal;
         }
-        queue.reserveWrite(request, response, clock.getMonotonicMillis());
-        context.workers().execute(() -> encodeAndQueueWrite(request, response));
+        context.workers().execute(() -> prepareAndQueueWrite(request, response));
         return response;
     }
 
@@ -125,9 +132,9 @@ public final class LeaderWriter {
     /** Accounts for a partition change that has just been applied. */
     public void recordChange() {
         // The shards that a split creates inherit a backlog that only their first reports show.
-        boolean backlogMatters = tracker.getChunkCount() > 0 && tracker.hasAllReports() && admission.isNearBound();
+        boolean needsReports = tracker.getChunkCount() > 0 && tracker.hasAllReports() && admission.isNearBound();
         tracker.updateShards(state.getApplied());
-        if (backlogMatters) {
+        if (needsReports) {
             collectMissingReports();
         }
     }
@@ -137,7 +144,7 @@ public final class LeaderWriter {
         statistics.advanceWindow(clock.getMonotonicMillis());
         backlogChunkCount = tracker.getChunkCount();
         if (unappliedEntryCount == 0 && clock.getMonotonicNanos() - lastProposalNanos >= MIN_TICK_INTERVAL_NANOS) {
-            proposeCommand(LogCommand.newBuilder(), AppliedWrites.class);
+            proposeCommand(LogCommand.newBuilder(), WriteResponse.class);
         }
     }
 
@@ -146,12 +153,12 @@ public final class LeaderWriter {
         queue.close(group.createNotLeaderException());
     }
 
-    private void encodeAndQueueWrite(WriteRequest request, CompletableFuture<WriteResponse> response) {
+    private void prepareAndQueueWrite(WriteRequest request, CompletableFuture<WriteResponse> response) {
         try {
-            queueWrite(encoder.encodeTexts(request, response), response);
+            queueWrite(preparer.prepareWrite(request.getOperationsList(), response), response);
         } catch (DiskException e) {
             response.completeExceptionally(
-                    new RpcException(RpcStatus.UNAVAILABLE, "encoding failed: " + e.getMessage()));
+                    new RpcException(RpcStatus.UNAVAILABLE, "cannot read the rows of a write: " + e.getMessage()));
             group.reportDiskFailure(e);
         } catch (RuntimeException e) {
             response.completeExceptionally(e);
@@ -160,9 +167,13 @@ public final class LeaderWriter {
         }
     }
 
-    private void queueWrite(WriteRequest request, CompletableFuture<WriteResponse> response) {
-        if (queue.addWrite(request, response, clock.getMonotonicMillis())) {
+    private void queueWrite(PreparedWrite prepared, CompletableFuture<WriteResponse> response) {
+        context.memory().chargeBytes(prepared.getHintBytes(), response);
+        queue.addWrite(prepared, response, clock.getMonotonicMillis());
+        if (queue.hasFullEntry()) {
             group.getEventLoop().execute(this::proposeQueuedWrites);
+        } else {
+            linger.scheduleFlush();
         }
     }
 
@@ -185,31 +196,37 @@ public final class LeaderWriter {
     }
 
     private void proposeQueuedWrites() {
-        do {
+        while (true) {
             blocked = collectingReports || unappliedEntryCount >= MAX_UNAPPLIED_ENTRY_COUNT;
             List<QueuedWrite> writes = blocked ? List.of() : queue.takeEntry();
             if (writes.isEmpty()) {
                 return;
             }
             proposeEntry(writes);
-        } while (queue.hasFullEntry());
-        long lingerNanos = Math.max(1, context.limits().linger().toNanos());
-        long delayNanos = lingerNanos - Math.floorMod(clock.getMonotonicNanos(), lingerNanos);
-        group.getEventLoop().schedule(Duration.ofNanos(delayNanos), this::proposeQueuedWrites);
+        }
     }
 
     private void proposeEntry(List<QueuedWrite> writes) {
-        BacklogAdmission.Reservation reservation = admission.openReservation(clock.getMonotonicMillis());
-        LogCommand.Builder command = LogCommand.newBuilder().setOrdersFields(true);
+        long hintVersion = writes.stream()
+                .mapToLong(write -> write.prepared().hintVersion())
+                .min()
+                .orElseThrow();
+        BacklogAdmission.Reservation reservation = admission.openReservation(clock.getMonotonicMillis(), hintVersion);
+        LogCommand.Builder command =
+                LogCommand.newBuilder().setOrdersFields(true).setHintVersion(hintVersion);
         // For each operation in order, its refusal, or null if it is in the command.
         List<@Nullable Outcome> refusals = new ArrayList<>();
+        int deltaCount = 0;
         try {
             for (QueuedWrite write : writes) {
-                for (WriteOperation operation : write.request().getOperationsList()) {
-                    Outcome refusal = findRefusal(operation, reservation);
+                Iterator<RowHint> hints = write.prepared().hints().iterator();
+                for (WriteOperation operation : write.prepared().operations()) {
+                    RowHint hint = hints.next();
+                    Outcome refusal = findRefusal(operation, hint, reservation);
                     refusals.add(refusal);
                     if (refusal == null) {
-                        command.addOperations(operation);
+                        command.addOperations(operation.toByteString()).addHints(hint);
+                        deltaCount += operation.getPut().hasDelta() ? 1 : 0;
                     }
                 }
             }
@@ -224,15 +241,15 @@ public final class LeaderWriter {
             completeWrites(writes, refusals, List.of(), reservation);
             return;
         }
-        context.metrics().recordEntry(command.getOperationsList());
+        context.metrics().recordEntry(command.getOperationsCount(), deltaCount);
         unappliedEntryCount++;
-        CompletableFuture<AppliedWrites> proposal = proposeCommand(command, AppliedWrites.class);
+        CompletableFuture<WriteResponse> proposal = proposeCommand(command, WriteResponse.class);
         // Not a task of the loop, which discards its tasks when the replica closes.
         proposal.whenComplete((applied, failure) -> {
             if (failure == null) {
                 // The tracker has just counted these chunks, and no admission may count them twice.
                 reservation.release();
-                completeWrites(writes, refusals, applied.results(), reservation);
+                completeWrites(writes, refusals, applied.getResultsList(), reservation);
             } else {
                 failWrites(writes, RpcException.fromFailure(failure));
             }
@@ -247,7 +264,8 @@ public final class LeaderWriter {
         resumeProposing();
     }
 
-    private @Nullable Outcome findRefusal(WriteOperation operation, BacklogAdmission.Reservation reservation) {
+    private @Nullable Outcome findRefusal(
+            WriteOperation operation, RowHint hint, BacklogAdmission.Reservation reservation) {
         // The state machine checks the range again, because a split can be ordered before this entry.
         if (!KeyRanges.containsKey(state.getApplied().partition().getRange(), operation.getKey())) {
             return Outcome.MOVED;
@@ -255,7 +273,7 @@ public final class LeaderWriter {
         if (operation.hasPut() && context.diskNearlyFull().getAsBoolean()) {
             return Outcome.DISK_FULL;
         }
-        return reservation.admitOperation(operation);
+        return reservation.admitOperation(operation, hint);
     }
 
     private <R> CompletableFuture<R> proposeCommand(LogCommand.Builder command, Class<R> resultType) {
@@ -276,7 +294,7 @@ public final class LeaderWriter {
         Iterator<WriteResult> nextResult = results.iterator();
         for (QueuedWrite write : writes) {
             WriteResponse.Builder response = WriteResponse.newBuilder();
-            for (int index = 0; index < write.request().getOperationsCount(); index++) {
+            for (int index = 0; index < write.prepared().operations().size(); index++) {
                 Outcome refusal = nextRefusal.next();
                 WriteResult result = refusal == null
                         ? nextResult.next()

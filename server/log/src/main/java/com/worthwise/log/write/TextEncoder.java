@@ -10,10 +10,6 @@ import com.worthwise.protocol.TextDeltas;
 import com.worthwise.protocol.message.PutDocument;
 import com.worthwise.protocol.message.TextDelta;
 import com.worthwise.protocol.message.WriteOperation;
-import com.worthwise.protocol.message.WriteRequest;
-import java.util.ArrayList;
-import java.util.Iterator;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -22,38 +18,17 @@ import java.util.concurrent.ConcurrentHashMap;
  * Replaces the plain text of puts by a delta or a compressed page, before they enter the log. Thread-safe. It reads the
  * applied rows without ordering, so the state machine checks the base of each delta again.
  */
-public final class TextEncoder {
+final class TextEncoder {
     private final PartitionState state;
     /** A delta for one of these documents would be refused, because its base is about to be replaced. */
     private final Map<ByteString, Integer> unappliedPageCounts = new ConcurrentHashMap<>();
 
-    public TextEncoder(PartitionState state) {
+    TextEncoder(PartitionState state) {
         this.state = state;
     }
 
-    static boolean hasPlainText(WriteRequest request) {
-        return request.getOperationsList().stream()
-                .anyMatch(operation -> operation.getPut().hasPlainText());
-    }
-
-    /** Returns {@code request} without plain text. {@code response} must complete when its outcome is decided. */
-    public WriteRequest encodeTexts(WriteRequest request, CompletableFuture<?> response) {
-        List<ByteString> keys = new ArrayList<>();
-        for (WriteOperation operation : request.getOperationsList()) {
-            if (operation.getPut().hasPlainText()) {
-                keys.add(operation.getKey());
-            }
-        }
-        Iterator<DocumentRow> nextRow = state.readStoredDocuments(keys).iterator();
-        WriteRequest.Builder encoded = WriteRequest.newBuilder().setPartitionId(request.getPartitionId());
-        for (WriteOperation operation : request.getOperationsList()) {
-            encoded.addOperations(
-                    operation.getPut().hasPlainText() ? encodePut(operation, nextRow.next(), response) : operation);
-        }
-        return encoded.build();
-    }
-
-    private WriteOperation encodePut(WriteOperation operation, DocumentRow row, CompletableFuture<?> response) {
+    /** Encodes a put of plain text for the stored {@code row}. {@code response} must complete when its outcome is decided. */
+    WriteOperation encodePut(WriteOperation operation, DocumentRow row, CompletableFuture<?> response) {
         ByteString key = operation.getKey();
         PutDocument put = operation.getPut();
         TextDelta delta = row.hasHeader() && !unappliedPageCounts.containsKey(key) && !state.isTextLost(row)

@@ -1,6 +1,7 @@
 package com.worthwise.log.write;
 
 import com.worthwise.protocol.HeapSizes;
+import com.worthwise.protocol.message.WriteOperation;
 import com.worthwise.protocol.message.WriteRequest;
 import com.worthwise.protocol.message.WriteResponse;
 import com.worthwise.runtime.rpc.RpcException;
@@ -21,59 +22,59 @@ final class WriteQueue {
     private static final long MAX_AGE_MILLIS = 2000;
     private static final int MAX_ENTRY_BYTES = 1 << 20;
 
+    private static final PreparedWrite UNPREPARED = new PreparedWrite(List.of(), List.of(), 0);
+
     private final long maxBytes;
     private final Deque<QueuedWrite> writes = new ArrayDeque<>();
-    /** The requests that a worker has yet to encode, by their response. */
+    /** The requests that a worker has yet to prepare, by their response. */
     private final SequencedMap<CompletableFuture<WriteResponse>, QueuedWrite> reservedWrites = new LinkedHashMap<>();
 
     private long sizeBytes;
     private long reservedBytes;
-    private boolean consumerNotified;
+
     private @Nullable RpcException closeReason;
 
     record QueuedWrite(
-            WriteRequest request, CompletableFuture<WriteResponse> response, long sizeBytes, long enqueuedMillis) {}
+            PreparedWrite prepared, CompletableFuture<WriteResponse> response, long sizeBytes, long enqueuedMillis) {}
 
     WriteQueue(long maxBytes) {
         this.maxBytes = maxBytes;
     }
 
-    /** Counts a request against the bounds until {@link #addWrite} or {@link #releaseReservation}, or throws a refusal. */
-    void reserveWrite(WriteRequest request, CompletableFuture<WriteResponse> response, long nowMillis) {
-        long requestBytes = estimateHeapBytes(request);
+    /** Counts a request against the bounds until {@link #addWrite} or {@link #releaseReservation}, and returns its size. */
+    long reserveWrite(WriteRequest request, CompletableFuture<WriteResponse> response, long nowMillis) {
+        long requestBytes = estimateHeapBytes(request.getOperationsList());
         synchronized (this) {
             requireCapacity(request, nowMillis);
-            reservedWrites.put(response, new QueuedWrite(request, response, requestBytes, nowMillis));
+            reservedWrites.put(response, new QueuedWrite(UNPREPARED, response, requestBytes, nowMillis));
             reservedBytes += requestBytes;
         }
+        return requestBytes;
     }
 
-    /** Returns false if {@code response} has no reservation. */
-    synchronized boolean releaseReservation(CompletableFuture<WriteResponse> response) {
+    synchronized void releaseReservation(CompletableFuture<WriteResponse> response) {
         QueuedWrite write = reservedWrites.remove(response);
         reservedBytes -= write == null ? 0 : write.sizeBytes();
-        return write != null;
     }
 
-    /**
-     * Adds a request or, unless {@code response} has a reservation, throws a definite refusal. Returns true if the caller
-     * must notify the consumer, which then calls {@link #takeEntry} until that returns nothing.
-     */
-    boolean addWrite(WriteRequest request, CompletableFuture<WriteResponse> response, long nowMillis) {
-        long requestBytes = estimateHeapBytes(request);
+    /** Replaces the reservation of {@code response} by {@code prepared}. It throws a definite refusal after {@link #close}. */
+    void addWrite(PreparedWrite prepared, CompletableFuture<WriteResponse> response, long nowMillis) {
+        long requestBytes = estimateHeapBytes(prepared.operations()) + prepared.getHintBytes();
         synchronized (this) {
-            if (!releaseReservation(response)) {
-                requireCapacity(request, nowMillis);
+            if (closeReason != null) {
+                throw closeReason;
             }
-            writes.addLast(new QueuedWrite(request, response, requestBytes, nowMillis));
+            releaseReservation(response);
+            writes.addLast(new QueuedWrite(prepared, response, requestBytes, nowMillis));
             sizeBytes += requestBytes;
-            boolean notify = !consumerNotified;
-            consumerNotified = true;
-            return notify;
         }
     }
 
-    /** Removes the requests of the next entry. After an empty result, the next {@link #addWrite} returns true. */
+    static boolean isBulk(WriteRequest request) {
+        return request.getOperationsCount() > 0 && request.getOperations(0).getBulk();
+    }
+
+    /** Removes the requests of the next entry. */
     synchronized List<QueuedWrite> takeEntry() {
         List<QueuedWrite> entry = new ArrayList<>();
         long entryBytes = 0;
@@ -83,7 +84,7 @@ final class WriteQueue {
             entry.add(writes.removeFirst());
         }
         sizeBytes -= entryBytes;
-        consumerNotified = !entry.isEmpty();
+
         return entry;
     }
 
@@ -130,10 +131,10 @@ final class WriteQueue {
         return !queue.isEmpty() && queue.getFirst().enqueuedMillis() < oldestMillis;
     }
 
-    private static long estimateHeapBytes(WriteRequest request) {
+    private static long estimateHeapBytes(List<WriteOperation> operations) {
         long heapBytes = 0;
-        for (int index = 0; index < request.getOperationsCount(); index++) {
-            heapBytes += HeapSizes.estimateBytes(request.getOperations(index));
+        for (WriteOperation operation : operations) {
+            heapBytes += HeapSizes.estimateBytes(operation);
         }
         return heapBytes;
     }

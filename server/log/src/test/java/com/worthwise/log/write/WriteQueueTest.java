@@ -8,6 +8,7 @@ import com.worthwise.protocol.message.WriteRequest;
 import com.worthwise.protocol.message.WriteResponse;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
@@ -18,20 +19,22 @@ final class WriteQueueTest {
             .addOperations(WriteOperation.getDefaultInstance())
             .build();
 
+    private static final PreparedWrite PREPARED = new PreparedWrite(REQUEST.getOperationsList(), List.of(), 0);
+
     private final WriteQueue queue = new WriteQueue(800);
     private final CompletableFuture<WriteResponse> response = new CompletableFuture<>();
 
     @Test
     void reservedAndQueuedRequestsShareTheByteLimit() {
         queue.reserveWrite(REQUEST, response, 0);
-        queue.addWrite(REQUEST, new CompletableFuture<>(), 0);
+        queueWrite(0);
         assertOverloaded(0);
 
-        queue.addWrite(REQUEST, response, 0);
+        queue.addWrite(PREPARED, response, 0);
 
         assertThat(queue.takeEntry()).hasSize(2);
-        queue.addWrite(REQUEST, new CompletableFuture<>(), 0);
-        queue.addWrite(REQUEST, new CompletableFuture<>(), 0);
+        queueWrite(0);
+        queueWrite(0);
         assertOverloaded(0);
     }
 
@@ -42,7 +45,8 @@ final class WriteQueueTest {
 
         queue.releaseReservation(response);
 
-        assertThat(queue.addWrite(REQUEST, new CompletableFuture<>(), 2001)).isTrue();
+        queueWrite(2001);
+        assertThat(queue.takeEntry()).hasSize(1);
     }
 
     @Test
@@ -53,13 +57,18 @@ final class WriteQueueTest {
         queue.close(reason);
 
         assertThat(response.exceptionNow()).isSameAs(reason);
-        assertThatThrownBy(() -> queue.addWrite(REQUEST, response, 0)).isSameAs(reason);
+        assertThatThrownBy(() -> queue.addWrite(PREPARED, response, 0)).isSameAs(reason);
         assertThat(queue.takeEntry()).isEmpty();
+    }
+
+    private void queueWrite(long nowMillis) {
+        CompletableFuture<WriteResponse> other = new CompletableFuture<>();
+        queue.reserveWrite(REQUEST, other, nowMillis);
+        queue.addWrite(PREPARED, other, nowMillis);
     }
 
     private void assertOverloaded(long nowMillis) {
         assertOverloaded(() -> queue.reserveWrite(REQUEST, new CompletableFuture<>(), nowMillis));
-        assertOverloaded(() -> queue.addWrite(REQUEST, new CompletableFuture<>(), nowMillis));
     }
 
     private static void assertOverloaded(ThrowingCallable call) {

@@ -1,0 +1,86 @@
+package com.worthwise.log.write;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.log.message.DocumentRow;
+import com.worthwise.log.message.RowHint;
+import com.worthwise.log.state.Changes;
+import com.worthwise.log.state.LogTables;
+import com.worthwise.log.state.PartitionState;
+import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.message.PutDocument;
+import com.worthwise.protocol.message.WriteOperation;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Does the disk reads and the text encoding of a write request, on a worker of the leader. The rows travel in the log
+ * entry as hints, so no replica reads them on its event loop. Thread-safe.
+ */
+public final class WritePreparer {
+    /** The rows that are read in one call. It bounds the memory, because a row can have hundreds of KiB. */
+    private static final int READ_ROW_COUNT = 16;
+
+    private static final int HINT_BYTES_PER_REQUEST = 16 << 10;
+    private static final int HINT_BYTES_PER_OPERATION = 1 << 10;
+
+    private final PartitionState state;
+    private final TextEncoder encoder;
+
+    public WritePreparer(PartitionState state) {
+        this.state = state;
+        encoder = new TextEncoder(state);
+    }
+
+    /** Blocks on the disk. {@code response} must complete when the outcome of the operations is decided. */
+    public PreparedWrite prepareWrite(List<WriteOperation> operations, CompletableFuture<?> response) {
+        PreparedWrite prepared = new PreparedWrite(
+                new ArrayList<>(), new ArrayList<>(), state.getApplied().getAppliedVersion());
+        // Beyond this allowance, the replicas read a row themselves, or small patches would make huge entries.
+        long allowedBytes = HINT_BYTES_PER_REQUEST;
+        ByteString previousWorkspaceKey = ByteString.EMPTY;
+        for (int startIndex = 0; startIndex < operations.size(); startIndex += READ_ROW_COUNT) {
+            List<WriteOperation> group =
+                    operations.subList(startIndex, Math.min(operations.size(), startIndex + READ_ROW_COUNT));
+            Iterator<ByteString> rows = state.readStoredRows(
+                            group.stream().map(WriteOperation::getKey).toList())
+                    .iterator();
+            for (WriteOperation operation : group) {
+                ByteString row = rows.next();
+                ByteString workspaceKey = Keys.getWorkspaceKey(operation.getKey());
+                RowHint.Builder hint = RowHint.newBuilder();
+                if (!workspaceKey.equals(previousWorkspaceKey)) {
+                    hint.setWorkspace(state.readStoredWorkspace(workspaceKey));
+                    previousWorkspaceKey = workspaceKey;
+                }
+                allowedBytes += HINT_BYTES_PER_OPERATION
+                        + operation.getPut().getHeader().getChunkList().size();
+                if (workspaceKey.size() < operation.getKey().size() && row.size() <= allowedBytes) {
+                    hint.setDocument(row);
+                    allowedBytes -= row.size();
+                }
+                prepared.operations()
+                        .add(
+                                operation.hasPut()
+                                        ? preparePut(operation, LogTables.decodeDocument(row), hint, response)
+                                        : operation);
+                prepared.hints().add(hint.build());
+            }
+        }
+        return prepared;
+    }
+
+    private WriteOperation preparePut(
+            WriteOperation operation, DocumentRow row, RowHint.Builder hint, CompletableFuture<?> response) {
+        WriteOperation encoded =
+                operation.getPut().hasPlainText() ? encoder.encodePut(operation, row, response) : operation;
+        PutDocument put = encoded.getPut();
+        if (put.hasPageText() && Changes.hasChunks(row, put)) {
+            hint.setComparedTextVersion(row.getTextVersion())
+                    .setTextEqual(state.hasText(operation.getKey(), row, put))
+                    .setTextLost(state.isTextLost(row));
+        }
+        return encoded;
+    }
+}

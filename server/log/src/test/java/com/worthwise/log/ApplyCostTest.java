@@ -1,0 +1,178 @@
+package com.worthwise.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.log.message.RowHint;
+import com.worthwise.log.state.LogTables;
+import com.worthwise.log.write.PreparedWrite;
+import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.message.CheckVersionsRequest;
+import com.worthwise.protocol.message.StringList;
+import com.worthwise.protocol.message.WriteOperation;
+import com.worthwise.runtime.disk.Database;
+import com.worthwise.runtime.disk.Disk;
+import com.worthwise.runtime.disk.WriteBatch;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Counts the rows that a replica reads, and the bytes that it writes at once. */
+final class ApplyCostTest {
+    private static final int LARGE_DOCUMENT_COUNT = 40;
+
+    private final Disk disk = TestReplica.createSimulatedDisk();
+    private final TestReplica leader = TestReplica.createInitialized(disk);
+    private final List<Long> batchSizes = new ArrayList<>();
+    private final TestReplica follower = new TestReplica(
+            disk, observeDatabase(disk.openDatabase("follower", LogTables.ALL)), Operations.PARTITION_ID);
+    private int readCount;
+    private int allowedBatchCount = Integer.MAX_VALUE;
+
+    ApplyCostTest() {
+        follower.change(Operations.createInitialization());
+    }
+
+    @Test
+    void followerAppliesEveryKindOfWriteWithoutReading() {
+        List<ByteString> keys = createKeys(4);
+        replicateWrite(
+                keys.stream().map(key -> Operations.createPut(key, "a b")).toList());
+        readCount = 0;
+
+        replicateWrite(List.of(
+                Operations.createPut(keys.get(0), "a c"),
+                Operations.createPut(keys.get(1), "a b"),
+                Operations.createPatch(keys.get(2), "title"),
+                Operations.createDelete(keys.get(3)),
+                Operations.createPut(Operations.createKey(1, "new"), "d"),
+                Operations.createWorkspaceDeletion(2)));
+
+        assertThat(readCount).isZero();
+        assertThat(follower.dumpRows()).isEqualTo(leader.dumpRows());
+    }
+
+    @Test
+    void followerRemovesARowThatTheLeaderHasAlreadyPurged() {
+        ByteString key = Operations.createKey(0, "d");
+        replicateWrite(List.of(Operations.createPut(key, "old text"), Operations.createWorkspaceDeletion(0)));
+        replicateWrite(List.of(Operations.createReopening(0, leader.getAppliedVersion())));
+        leader.finishPurging();
+
+        replicateWrite(List.of(Operations.createDelete(key)));
+        follower.finishPurging();
+
+        assertThat(follower.dumpRows()).isEqualTo(leader.dumpRows());
+    }
+
+    @Test
+    void versionCheckReadsRowsOnlyForAnOutdatedCandidate() {
+        List<ByteString> keys = createKeys(50);
+        replicateWrite(keys.stream().map(key -> Operations.createPut(key, "a")).toList());
+        follower.reload();
+        follower.loadVersionMap();
+        List<Long> versions = LongStream.rangeClosed(1, 50).boxed().toList();
+        CheckVersionsRequest check = CheckVersionsRequest.newBuilder()
+                .setWorkspaceKey(Operations.WORKSPACES.getFirst())
+                .addAllDocumentKeys(keys)
+                .addAllCandidateVersions(versions)
+                .build();
+        readCount = 0;
+        assertThat(follower.state.checkVersionsInMemory(check).getVersionsList())
+                .isEqualTo(versions);
+        assertThat(readCount).isZero();
+
+        replicateWrite(List.of(Operations.createPatch(keys.get(0), "title"), Operations.createDelete(keys.get(1))));
+
+        assertThat(follower.state.checkVersionsInMemory(check)).isNull();
+        assertThat(follower.state.checkVersions(check).getVersionsList()).startsWith(51L, 0L, 3L);
+    }
+
+    @Test
+    void workspacesBeyondTheMemoryBudgetAreReadFromTheirRows() {
+        List<ByteString> workspaceKeys = IntStream.range(0, 4000)
+                .mapToObj(index -> Keys.createWorkspaceKey("w".repeat(250) + index))
+                .toList();
+        replicateWrite(workspaceKeys.stream()
+                .map(key -> Operations.createDelete(Keys.createDocumentKey(key, "d")))
+                .toList());
+
+        int inMemoryCount = 0;
+        for (int index = 0; index < workspaceKeys.size(); index++) {
+            CheckVersionsRequest check = CheckVersionsRequest.newBuilder()
+                    .setWorkspaceKey(workspaceKeys.get(index))
+                    .build();
+            inMemoryCount += follower.state.checkVersionsInMemory(check) == null ? 0 : 1;
+            assertThat(follower.state.checkVersions(check).getWorkspace().getLatestVersion())
+                    .isEqualTo(index + 1);
+        }
+        assertThat(inMemoryCount).isBetween(3000, 3300);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void smallPatchesOfLargeRowsApplyInBoundedBatchesAndResumeAfterACrash(boolean hinted) {
+        StringList readers = StringList.newBuilder()
+                .addAllValues(IntStream.range(0, 1000)
+                        .mapToObj(index -> "r".repeat(250) + index)
+                        .toList())
+                .build();
+        List<ByteString> keys = createKeys(LARGE_DOCUMENT_COUNT);
+        for (ByteString key : keys) {
+            WriteOperation.Builder put = Operations.createPut(key, "a").toBuilder();
+            put.getPutBuilder().setReaders(readers);
+            replicateWrite(List.of(put.build()));
+        }
+        List<WriteOperation> patches =
+                keys.stream().map(key -> Operations.createPatch(key, "title")).toList();
+        PreparedWrite write = hinted ? leader.prepareWrite(patches) : new PreparedWrite(patches, List.of(), 0);
+        assertThat(write.hints().stream().mapToLong(RowHint::getSerializedSize).sum())
+                .isLessThan(64 << 10);
+        assertThat(leader.applyWrite(write)).hasSize(LARGE_DOCUMENT_COUNT);
+
+        allowedBatchCount = 3;
+        assertThatThrownBy(() -> follower.applyWrite(write)).hasMessage("crash");
+        allowedBatchCount = Integer.MAX_VALUE;
+        follower.reload();
+        assertThat(follower.getAppliedVersion())
+                .isStrictlyBetween((long) LARGE_DOCUMENT_COUNT, 2L * LARGE_DOCUMENT_COUNT);
+        follower.applyWrite(write);
+
+        assertThat(follower.dumpRows()).isEqualTo(leader.dumpRows());
+        assertThat(batchSizes).allMatch(batchBytes -> batchBytes < 1 << 20);
+    }
+
+    private void replicateWrite(List<WriteOperation> operations) {
+        PreparedWrite write = leader.prepareWrite(operations);
+        assertThat(follower.applyWrite(write)).isEqualTo(leader.applyWrite(write));
+    }
+
+    private static List<ByteString> createKeys(int count) {
+        return IntStream.range(0, count)
+                .mapToObj(index -> Operations.createKey(0, "d" + index))
+                .toList();
+    }
+
+    private Database observeDatabase(Database database) {
+        return (Database) Proxy.newProxyInstance(
+                Database.class.getClassLoader(), new Class<?>[] {Database.class}, (_, method, arguments) -> {
+                    if (method.getName().matches("getValues?|openCursor|create.*Snapshot")) {
+                        readCount++;
+                    } else if (arguments != null && arguments[0] instanceof WriteBatch batch) {
+                        if (allowedBatchCount-- == 0) {
+                            throw new IllegalStateException("crash");
+                        }
+                        batchSizes.add(batch.getMutations().stream()
+                                .mapToLong(mutation -> mutation instanceof WriteBatch.Put put ? put.value().length : 0)
+                                .sum());
+                    }
+                    return method.invoke(database, arguments);
+                });
+    }
+}
