@@ -1,6 +1,6 @@
 # Bottlenecks on separate machines
 
-The hardware and the method are in [docs/performance-cluster.md](../docs/performance-cluster.md). Each figure is from
+The hardware and the method are in [the runs of 0.1.0](runs/0.1.0-separate-machines.md). Each figure is from
 one run. The code changed between runs, so a comparison across commits includes other changes too.
 
 ## Fixed

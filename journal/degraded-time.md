@@ -111,7 +111,7 @@ from the database, so cold caches do matter at this size and rate. We have no pr
 | **Report one scan in 16 to the standby, which loads while its cache is under half full** | The fourth run. Its vector nodes used 4.25 cores, against 4.39 |
 
 The second run had no degraded window at that pause either, so one clean run does not prove the fix. With a cache that is over half full,
-the standby stays cold. The one run at size `medium` and the peak after this change [failed](../docs/performance.md#size-medium-on-32-cores).
+the standby stays cold. The one run at size `medium` and the peak after this change [failed](runs/0.1.0-one-machine.md#size-medium-on-32-cores).
 Its CPU was unchanged and its stalls coincided with steal time, but we have not excluded the change as a cause.
 
 ## Open

@@ -55,5 +55,5 @@ exact searches, recall 0.979 at 10 and 0.973 at 100, no chunk embedded again, an
 were partial or refused. We did not profile it. Each split starts right after an import of 1.3 million chunks, clustering runs on
 one thread, and a replica may cut over with a million unclustered codes, so flat scans are the first suspect.
 
-The runs on several machines are in [performance-cluster.md](../docs/performance-cluster.md) and
+The runs on several machines are in [the runs of 0.1.0](runs/0.1.0-separate-machines.md) and
 [cluster-bottlenecks.md](cluster-bottlenecks.md).

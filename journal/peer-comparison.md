@@ -80,7 +80,7 @@ artifact has no native libraries, and conda-forge's package no plugins), and gRP
 
 ## Result
 
-`docs/performance-peers.md` has the current runs. The first alternating runs, of `2e14934`, gave 1,343 edits/s per core against 468 for PostgreSQL and
+[The runs of 0.1.0](runs/0.1.0-peers.md) has the later runs. The first alternating runs, of `2e14934`, gave 1,343 edits/s per core against 468 for PostgreSQL and
 231 for OpenSearch. That is 2.9 times the best peer, short of the target of 4. PostgreSQL's 468 is below the 561 of its
 tuning run, although it reranks fewer rows in the large workspace. Its exact scans of small workspaces were slower too
 (search p50 3.8 ms against 2.9 ms), and the runs were longer and on another machine; the cause was not isolated. Against

@@ -63,7 +63,7 @@ the bytes written, compactions 29%, collections 14% and flushes 8%. So at this r
 ## Power loss
 
 The simulator replaces the blob files and `kill -9` keeps the page cache, so no whole-cluster test had depended on their fsyncs.
-One run at `832b78f` with `be2ac4e` did, on three machines of 2 cores; [the manual](../docs/performance-cluster.md#durability) has the
+One run at `832b78f` with `be2ac4e` did, on three machines of 2 cores; [the manual](runs/0.1.0-separate-machines.md#durability) has the
 command. The scenario requested 29 splits and 28 compactions, which run collections, and the log grew from 2 partitions to 7.
 The nodes restarted 6 s after each power loss.
 

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 
 /**
  * One large workspace, and small ones that are spread evenly over the key space. The costs are rounded from
- * docs/performance-cluster.md.
+ * journal/runs/0.1.0-separate-machines.md.
  */
 final class WorkloadModel {
     static final ByteString LARGE_WORKSPACE_KEY = Keys.createWorkspaceKey("large");

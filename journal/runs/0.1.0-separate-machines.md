@@ -1,4 +1,4 @@
-# Performance on separate machines
+# Release 0.1.0: performance on separate machines
 
 | Target | Result |
 |---|---|
@@ -11,7 +11,7 @@
 | Power loss loses no acknowledged write | Met, on one machine and on all at once |
 | `hot-split` at 60 million chunks, with a machine destroyed | **Not passed**: no write failed, but search p99 during splits is 1,286 ms, and the final audit did not finish |
 
-No finished run on this page had a wrong answer. [The journal](../journal/cluster-bottlenecks.md) has the causes and the other runs.
+No finished run on this page had a wrong answer. [The journal](../cluster-bottlenecks.md) has the causes and the other runs.
 
 ## Method
 
@@ -20,12 +20,12 @@ Their network is tunnelled, with a round trip of 2 to 3 ms, and the tunnel takes
 Single machines at times lost over 40% of their CPU to the host (steal time), and their speeds can differ by a factor of two.
 Each figure is from one run.
 
-Except for the last power-loss run, all runs precede [deltas](internals/log.md#deltas), the throttled catch-up and the current
-[collection budget](internals/runtime.md#blob-files), which uses more disk on a busy node.
+Except for the last power-loss run, all runs precede [deltas](../../docs/internals/log.md#deltas), the throttled catch-up and the current
+[collection budget](../../docs/internals/runtime.md#blob-files), which uses more disk on a busy node.
 
 Each machine runs one `worthwise node` without TLS, and with default settings unless stated. The runs at `45cc391`, `00993c6` and
 `95e1b72` had `-Xms` equal to `-Xmx`, and `-XX:+AlwaysPreTouch`. A fake embedder runs beside each node. The generators have their
-own machines, and run [`bench`](benchmark.md#several-machines):
+own machines, and run [`bench`](../../docs/benchmark.md#several-machines):
 
 ```sh
 bin/worthwise bench --url $GATEWAYS --worker-index $I --worker-count 5 --state-file bench.state --size 102000000 --load-only
@@ -75,7 +75,7 @@ The remaining 37 machines at `00993c6` and 25,000 edits/s. A pause or partition 
 power loss, which here kept its unsynced writes. The faults followed each other in this order, so later ones include the recovery
 from earlier ones. Each of the three vector machines held a replica of the largest workspace.
 
-| Machine | Fault | [Degraded](benchmark.md#figures) searches in the first 5 s | Until the next fault, or the end | Degraded writes |
+| Machine | Fault | [Degraded](../../docs/benchmark.md#figures) searches in the first 5 s | Until the next fault, or the end | Degraded writes |
 |---|---|---|---|---|
 | Log | Paused | 1.0 s | 1.5 s of 15 | 0.2 s |
 | Log | Cut off | 2.4 | 3.1 of 15 | 0.3 |
@@ -111,7 +111,7 @@ role, while power losses dropped their unsynced writes.
 | `01183f4` | One machine once, and all three in quick succession twice. One machine was lost after the first of those, and an empty one replaced it | 288,431 | 0 | 0 |
 | `832b78f` with `be2ac4e` | One machine twice, all three at once three times | 370,856 | 0 | 0 |
 
-Only the last run has the current [blob files](internals/runtime.md#blob-files) and [deltas](internals/log.md#deltas). It used machines
+Only the last run has the current [blob files](../../docs/internals/runtime.md#blob-files) and [deltas](../../docs/internals/log.md#deltas). It used machines
 of 2 cores, `--write-rate 700 --duration 6m --dimensions 64`, `log.initial_partition_count=2`, `raft.wal_checkpoint_bytes=32MiB` and
 `store.flush_interval=10s`. A third of its 155,979 acknowledged writes were deltas. Each power loss dropped 4 to 9 MB from a
 machine's blob files, and no replica was found corrupt or rebuilt. The final audit compared the text of every page.
@@ -133,7 +133,7 @@ At `9d3d846`, with a manual split, 24 machines were within limits at 15,600 edit
 
 The limit is CPU on all machines alike. At 24,000 edits/s the mean machine spent 1.5 of its 4 cores in the kernel and had 0.9 idle.
 More peers mean smaller messages, and each packet crosses the tunnel: a gateway's write batch held 4.0, 1.5 and 1.2 edits at the three
-sizes. From 38,400 edits/s the generators were overloaded too. `benchmarks/plot-scaling` draws the plot from
+sizes. From 38,400 edits/s the generators were overloaded too. `plot-scaling` draws the plot from
 [cluster-scaling.csv](cluster-scaling.csv).
 
 ## 30 million workspaces
