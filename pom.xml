@@ -14,6 +14,7 @@
 
   <modules>
     <module>server/runtime</module>
+    <module>server/storage</module>
     <module>server/protocol</module>
     <module>server/routing</module>
     <module>server/consensus</module>

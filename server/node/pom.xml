@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>com.worthwise</groupId>
+      <artifactId>worthwise-storage</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.worthwise</groupId>
       <artifactId>worthwise-log</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -2,8 +2,8 @@ package com.worthwise.node;
 
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.DurableFiles;
-import com.worthwise.runtime.disk.LocalDisk;
 import com.worthwise.runtime.format.StoredFormat;
+import com.worthwise.storage.LocalDisk;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -72,7 +72,7 @@ final class DataDirectory {
             if (identity.size() == 2) {
                 checkNoPrereleaseData(directory.toFile());
             }
-            disk.deleteTemporaryFiles();
+            disk.recoverFiles();
         }
         List<String> currentIdentity = new ArrayList<>(List.of(clusterId, address));
         for (StoredFormat format : StoredFormat.values()) {

@@ -12,6 +12,7 @@ import com.worthwise.runtime.memory.OffHeapBudget;
 import com.worthwise.runtime.network.Addresses;
 import com.worthwise.runtime.server.NodeServer;
 import com.worthwise.runtime.settings.Settings;
+import com.worthwise.storage.LocalDisk;
 import com.worthwise.vector.VectorStoreFactory;
 import java.lang.ref.Reference;
 import java.nio.ByteBuffer;
@@ -47,8 +48,10 @@ public final class NodeProcess {
         ClusterSecret secret = loadSecret(settings);
         ClusterSecret nodeSecret = secret.deriveNodeSecret(settings.get(RuntimeSettings.CLUSTER_NAME));
         FileLock directoryLock = DataDirectory.lockDirectory(options.dataDirectory());
-        ProcessEnvironment environment = new ProcessEnvironment(
-                options.advertiseAddress(), planMemory(options), options.dataDirectory(), nodeSecret);
+        MemoryPlan memoryPlan = planMemory(options);
+        LocalDisk disk = new LocalDisk(options.dataDirectory(), memoryPlan.getBytes(OffHeapBudget.STORAGE_ENGINE));
+        ProcessEnvironment environment =
+                new ProcessEnvironment(options.advertiseAddress(), memoryPlan, disk, nodeSecret);
         NodeDescriptor descriptor = NodeDescriptor.newBuilder()
                 .setName(options.name())
                 .addAllRoles(options.roles())
@@ -56,10 +59,7 @@ public final class NodeProcess {
                 .setCoreCount(Runtime.getRuntime().availableProcessors())
                 .build();
         DataDirectory.claimDirectory(
-                environment.getDisk(),
-                options.dataDirectory(),
-                nodeSecret.deriveClusterId(),
-                options.advertiseAddress());
+                disk, options.dataDirectory(), nodeSecret.deriveClusterId(), options.advertiseAddress());
         if (options.roles().contains(Role.VECTOR)) {
             Thread.ofPlatform()
                     .name("kernel-selection")
@@ -67,7 +67,7 @@ public final class NodeProcess {
                     .start(() -> VectorStoreFactory.selectKernels(environment));
         }
         Node node = new Node(environment, descriptor, options.seedAddresses(), secret.deriveAdministratorKey(settings));
-        ProcessMetrics.registerMeters(environment, node);
+        ProcessMetrics.registerMeters(environment, disk, node);
         node.addHeartbeatParticipant(new TrafficReporter(environment.getMeterRegistry(), environment.getClock()));
         DiskIoMetrics.registerMeters(environment.getMeterRegistry(), options.dataDirectory());
         NodeServer server = environment.startServer(

@@ -3,7 +3,7 @@ package com.worthwise.node;
 import com.worthwise.runtime.ProcessEnvironment;
 import com.worthwise.runtime.ProcessResources;
 import com.worthwise.runtime.RuntimeSettings;
-import com.worthwise.runtime.disk.LocalDisk;
+import com.worthwise.storage.LocalDisk;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -22,9 +22,8 @@ final class ProcessMetrics {
 
     private ProcessMetrics() {}
 
-    static void registerMeters(ProcessEnvironment environment, Node node) {
+    static void registerMeters(ProcessEnvironment environment, LocalDisk disk, Node node) {
         MeterRegistry registry = environment.getMeterRegistry();
-        LocalDisk disk = environment.getDisk();
         Gauge.builder("worthwise.node.ready", () -> node.areReplicasReady() ? 1 : 0)
                 .description("1 while /readyz/replicas answers 200")
                 .register(registry);

@@ -1,11 +1,10 @@
 package com.worthwise.runtime;
 
-import com.worthwise.runtime.disk.LocalDisk;
+import com.worthwise.runtime.disk.Disk;
 import com.worthwise.runtime.http.HttpClient;
 import com.worthwise.runtime.http.HttpHandler;
 import com.worthwise.runtime.http.NettyHttpClient;
 import com.worthwise.runtime.memory.MemoryPlan;
-import com.worthwise.runtime.memory.OffHeapBudget;
 import com.worthwise.runtime.network.HttpProxy;
 import com.worthwise.runtime.network.NetworkThreads;
 import com.worthwise.runtime.network.TlsContexts;
@@ -47,7 +46,7 @@ public final class ProcessEnvironment implements NodeEnvironment {
     private final NetworkThreads networkThreads;
     private final @Nullable SslContext serverTls;
     private final NettyTransport transport;
-    private final LocalDisk disk;
+    private final Disk disk;
     private final EventLoop timer = new ThreadEventLoop("timer", failure -> halt("a timer task failed", failure));
     // A task of an event loop can block on the disk, so this pool has no limit below the number of loops.
     private final Executor loopPool = new WorkerPool(
@@ -57,7 +56,7 @@ public final class ProcessEnvironment implements NodeEnvironment {
     // Callers bound their own number of background tasks, and a limit here would let a compaction delay an fsync.
     private final Executor backgroundPool = Executors.newCachedThreadPool(new DefaultThreadFactory("background", true));
 
-    public ProcessEnvironment(String address, MemoryPlan memoryPlan, Path dataDirectory, ClusterSecret nodeSecret) {
+    public ProcessEnvironment(String address, MemoryPlan memoryPlan, Disk disk, ClusterSecret nodeSecret) {
         this.address = address;
         this.memoryPlan = memoryPlan;
         settings = memoryPlan.resolveSettings();
@@ -66,7 +65,7 @@ public final class ProcessEnvironment implements NodeEnvironment {
         transport =
                 new NettyTransport(address, networkThreads, nodeSecret, TlsContexts.createNodeClientContext(settings));
         transport.registerMeters(meterRegistry);
-        disk = new LocalDisk(dataDirectory, memoryPlan.getBytes(OffHeapBudget.STORAGE_ENGINE));
+        this.disk = disk;
     }
 
     /** Serves RPC and HTTP on {@code listenAddress}. */
@@ -150,7 +149,7 @@ public final class ProcessEnvironment implements NodeEnvironment {
     }
 
     @Override
-    public LocalDisk getDisk() {
+    public Disk getDisk() {
         return disk;
     }
 

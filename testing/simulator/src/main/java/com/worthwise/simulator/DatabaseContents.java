@@ -2,14 +2,23 @@ package com.worthwise.simulator;
 
 import com.worthwise.runtime.disk.Table;
 import com.worthwise.runtime.disk.WriteBatch;
+import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.pcollections.TreePMap;
 
 /** The flushed rows of a database. */
-final class DatabaseContents implements SimulatedDisk.Entry {
+final class DatabaseContents implements SimulatedDisk.Contents {
     Rows flushedRows = new Rows(TreePMap.empty(), 0);
     boolean corrupt;
+    /** Each put stores a new array, so the identity of a value stands for one version of one row. */
+    final Set<byte[]> damagedValues = Collections.newSetFromMap(new IdentityHashMap<>());
 
     /** An immutable state of all tables, so that a snapshot or a flush is one reference. */
     record Rows(TreePMap<String, TreePMap<byte[], byte[]>> tables, long sizeBytes) {
@@ -17,6 +26,10 @@ final class DatabaseContents implements SimulatedDisk.Entry {
 
         TreePMap<byte[], byte[]> getTable(Table table) {
             return tables.getOrDefault(table.name(), EMPTY_TABLE);
+        }
+
+        Stream<Map.Entry<byte[], byte[]>> streamRows() {
+            return tables.values().stream().flatMap(table -> table.entrySet().stream());
         }
 
         TreePMap<byte[], byte[]> getRange(Table table, byte[] startKey, byte[] endKey) {
@@ -57,6 +70,7 @@ final class DatabaseContents implements SimulatedDisk.Entry {
         DatabaseContents copy = new DatabaseContents();
         copy.flushedRows = flushedRows;
         copy.corrupt = corrupt;
+        copy.damagedValues.addAll(damagedValues);
         return copy;
     }
 
@@ -68,5 +82,22 @@ final class DatabaseContents implements SimulatedDisk.Entry {
     @Override
     public void corruptContents(RandomGenerator random) {
         corrupt = true;
+    }
+
+    @Override
+    public byte[] readBytes() {
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        flushedRows.streamRows().forEach(row -> {
+            output.writeBytes(row.getKey());
+            output.writeBytes(row.getValue());
+        });
+        return output.toByteArray();
+    }
+
+    void corruptRow(RandomGenerator random) {
+        List<byte[]> values = flushedRows.streamRows().map(Map.Entry::getValue).toList();
+        if (!values.isEmpty()) {
+            damagedValues.add(values.get(random.nextInt(values.size())));
+        }
     }
 }

@@ -8,8 +8,9 @@ import java.util.random.RandomGenerator;
 import org.pcollections.TreePMap;
 
 /** The cached and the durable pages of a file. Pages are immutable, and a page of zeros is not stored. */
-final class FileContents implements SimulatedDisk.Entry {
+final class FileContents implements SimulatedDisk.Contents {
     private static final int PAGE_BYTES = 4096;
+    private static final int SECTOR_BYTES = 512;
     private static final byte[] ZERO_PAGE = new byte[PAGE_BYTES];
 
     private TreePMap<Long, byte[]> pages = TreePMap.empty();
@@ -54,15 +55,18 @@ final class FileContents implements SimulatedDisk.Entry {
         durableSizeBytes = sizeBytes;
     }
 
-    /** Keeps no unsynced page in half of the cases, and a random subset otherwise. */
+    /** Keeps no unsynced page in half of the cases. Otherwise each one is lost, torn or kept. */
     void loseUnsyncedWrites(RandomGenerator random) {
         TreePMap<Long, byte[]> survivors = durablePages;
         long survivingSizeBytes = durableSizeBytes;
         if (random.nextBoolean()) {
             survivingSizeBytes = sizeBytes;
             for (var page : pages.entrySet()) {
-                if (random.nextBoolean()) {
-                    survivors = survivors.plus(page.getKey(), page.getValue());
+                byte[] durablePage = durablePages.getOrDefault(page.getKey(), ZERO_PAGE);
+                if (!Arrays.equals(page.getValue(), durablePage) && random.nextBoolean()) {
+                    survivors = survivors.plus(
+                            page.getKey(),
+                            random.nextBoolean() ? page.getValue() : tearPage(durablePage, page.getValue(), random));
                 }
             }
         }
@@ -70,6 +74,22 @@ final class FileContents implements SimulatedDisk.Entry {
         sizeBytes = Math.max(sizeBytes, durableSizeBytes);
         truncate(survivingSizeBytes);
         sync();
+    }
+
+    /** Returns a page in which each sector is either old or new. */
+    private static byte[] tearPage(byte[] oldPage, byte[] newPage, RandomGenerator random) {
+        byte[] page = new byte[PAGE_BYTES];
+        for (int offset = 0; offset < PAGE_BYTES; offset += SECTOR_BYTES) {
+            System.arraycopy(random.nextBoolean() ? oldPage : newPage, offset, page, offset, SECTOR_BYTES);
+        }
+        return page;
+    }
+
+    @Override
+    public byte[] readBytes() {
+        byte[] bytes = new byte[Math.toIntExact(sizeBytes)];
+        read(0, ByteBuffer.wrap(bytes));
+        return bytes;
     }
 
     @Override

@@ -14,19 +14,21 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 
-/** An open in-memory database, which also flushes by itself at random. */
+/** Stands in for RocksDB, whose native threads and files cannot be simulated. It also flushes by itself at random. */
 final class SimulatedDatabase implements Database {
-    private static final int MEAN_WRITES_PER_FLUSH = 100;
+    private static final int MEAN_WRITES_PER_FLUSH = 20;
 
-    private final MountedDisk disk;
+    private final SimulatedVolume volume;
     private final DatabaseContents contents;
+    private final Runnable flushHook;
     private final RandomGenerator random;
     private Rows rows;
     private boolean dirty;
     private boolean closed;
 
-    SimulatedDatabase(MountedDisk disk, DatabaseContents contents, RandomGenerator random) {
-        this.disk = disk;
+    SimulatedDatabase(SimulatedVolume volume, DatabaseContents contents, Runnable flushHook, RandomGenerator random) {
+        this.flushHook = flushHook;
+        this.volume = volume;
         this.contents = contents;
         this.random = random;
         rows = contents.flushedRows;
@@ -40,7 +42,10 @@ final class SimulatedDatabase implements Database {
     @Override
     public void write(WriteBatch batch) {
         checkOpen();
-        disk.beginOperation(0);
+        volume.beginOperation(0);
+        if (random.nextInt(MEAN_WRITES_PER_FLUSH) == 0) {
+            flush();
+        }
         dirty = true;
         int index = 0;
         for (WriteBatch.Mutation mutation : batch.getMutations()) {
@@ -53,16 +58,14 @@ final class SimulatedDatabase implements Database {
             }
             rows = rows.applyMutation(mutation);
         }
-        if (random.nextInt(MEAN_WRITES_PER_FLUSH) == 0) {
-            flush();
-        }
     }
 
     @Override
     public void flush() {
         checkOpen();
         if (dirty) {
-            disk.beginDurableOperation(Math.max(1, rows.sizeBytes() - contents.getSizeBytes()));
+            flushHook.run();
+            volume.beginDurableOperation(Math.max(1, rows.sizeBytes() - contents.getSizeBytes()));
             contents.flushedRows = rows;
             dirty = false;
         }
@@ -97,19 +100,19 @@ final class SimulatedDatabase implements Database {
     @Override
     public void createCheckpoint(String path) {
         flush();
-        disk.addCheckpoint(path, contents.createCopy());
+        volume.addCheckpoint(path, contents.createCopy());
     }
 
     @Override
     public void compactRange(Table table, byte[] startKey, byte[] endKey) {
-        checkReadable();
+        verifyChecksums();
         flush();
     }
 
     @Override
     public CompletableFuture<Void> eraseObsoleteData() {
         try {
-            checkReadable();
+            verifyChecksums();
             flush();
             return CompletableFuture.allOf();
         } catch (DiskException e) {
@@ -134,6 +137,9 @@ final class SimulatedDatabase implements Database {
     @Override
     public void verifyChecksums() {
         checkReadable();
+        if (!contents.damagedValues.isEmpty()) {
+            rows.streamRows().forEach(row -> checkIntact(row.getValue()));
+        }
     }
 
     @Override
@@ -154,6 +160,13 @@ final class SimulatedDatabase implements Database {
         }
     }
 
+    private byte[] checkIntact(byte[] value) {
+        if (!contents.damagedValues.isEmpty() && contents.damagedValues.contains(value)) {
+            throw new DiskException(DiskException.Kind.CORRUPT, "checksum mismatch in the block of a row", null);
+        }
+        return value;
+    }
+
     private final class View implements Snapshot {
         private final Rows viewRows;
 
@@ -165,7 +178,7 @@ final class SimulatedDatabase implements Database {
         public byte @Nullable [] getValue(Table table, byte[] key) {
             checkReadable();
             byte[] value = viewRows.getTable(table).get(key);
-            return value == null ? null : value.clone();
+            return value == null ? null : checkIntact(value).clone();
         }
 
         @Override
@@ -197,6 +210,9 @@ final class SimulatedDatabase implements Database {
         @Override
         public boolean advance() {
             checkReadable();
+            if (nextRow != null) {
+                checkIntact(nextRow.getValue());
+            }
             currentRow = nextRow;
             nextRow = currentRow == null ? null : range.higherEntry(currentRow.getKey());
             return currentRow != null;

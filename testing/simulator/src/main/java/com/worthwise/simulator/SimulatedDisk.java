@@ -1,44 +1,73 @@
 package com.worthwise.simulator;
 
+import com.worthwise.storage.file.Volume;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 
 /** The contents and the faults of one machine's disk, which outlive its processes. A new instance is empty. */
 public final class SimulatedDisk {
-    final NavigableMap<String, Entry> entries = new TreeMap<>();
-    private long totalBytes = 1L << 40;
+    /** The name of the {@link DatabaseContents} in the directory of a database. */
+    static final String ROWS_NAME = "CURRENT";
+
+    private static final long UNLIMITED_BYTES = 1L << 40;
+
+    final DirectoryTree tree;
+    /** Empties the row cache of the running process. */
+    Runnable cacheEviction = () -> {};
+
+    private long totalBytes = UNLIMITED_BYTES;
     private boolean syncFailing;
 
-    /** A file, a checksummed record or a database. */
-    sealed interface Entry permits FileContents, RecordContents, DatabaseContents {
-        Entry createCopy();
+    /** A file or the rows of a database. */
+    sealed interface Contents extends DirectoryTree.Inode permits FileContents, DatabaseContents {
+        Contents createCopy();
 
         long getSizeBytes();
+
+        byte[] readBytes();
 
         void corruptContents(RandomGenerator random);
     }
 
+    public SimulatedDisk() {
+        this(new DirectoryTree());
+    }
+
+    private SimulatedDisk(DirectoryTree tree) {
+        this.tree = tree;
+    }
+
     /** Returns an independent copy, as a backup taken now would be. */
     public SimulatedDisk createCopy() {
-        SimulatedDisk copy = new SimulatedDisk();
-        entries.forEach((path, entry) -> copy.entries.put(path, entry.createCopy()));
-        return copy;
+        return new SimulatedDisk(tree.createCopy());
     }
 
-    /** Returns the paths of all files, records and databases. */
+    /** Returns the paths of all databases and files. The blob files of a database are in its directory {@code blobs}. */
     public List<String> listPaths() {
-        return List.copyOf(entries.keySet());
+        return tree.listContents().entrySet().stream()
+                .map(entry -> entry.getValue() instanceof DatabaseContents
+                        ? Volume.getParent(entry.getKey())
+                        : entry.getKey())
+                .toList();
     }
 
-    /** Flips a bit in a nonzero page of a file, or makes every read of a record or database fail as CORRUPT. */
+    /** Flips one bit in a nonzero block of a file, or makes every read of a database fail as CORRUPT. */
     public void corruptPath(String path, RandomGenerator random) {
-        Entry entry = entries.get(path);
-        if (entry == null) {
-            throw new IllegalArgumentException("no entry at " + path);
-        }
-        entry.corruptContents(random);
+        getContents(path).corruptContents(random);
+        cacheEviction.run();
+    }
+
+    /**
+     * Damages one flushed row of the database at {@code path}, as a flipped bit in a table file does. Until the row is
+     * replaced, an uncached read of it, a cursor that reaches it and a compaction fail as CORRUPT.
+     */
+    public void corruptRow(String path, RandomGenerator random) {
+        ((DatabaseContents) getContents(path)).corruptRow(random);
+    }
+
+    /** Returns the bytes of a file, or the flushed keys and values of a database. */
+    public byte[] readPath(String path) {
+        return getContents(path).readBytes();
     }
 
     /** Makes every sync, flush and record write fail. A failed sync loses the file's unsynced pages. */
@@ -56,11 +85,11 @@ public final class SimulatedDisk {
     }
 
     public long getUsedBytes() {
-        long usedBytes = 0;
-        for (Entry entry : entries.values()) {
-            usedBytes += entry.getSizeBytes();
-        }
-        return usedBytes;
+        return tree.getUsedBytes();
+    }
+
+    boolean hasFreeBytes(long byteCount) {
+        return totalBytes >= UNLIMITED_BYTES || byteCount <= totalBytes - getUsedBytes();
     }
 
     boolean isSyncFailing() {
@@ -68,10 +97,21 @@ public final class SimulatedDisk {
     }
 
     void loseUnsyncedWrites(RandomGenerator random) {
-        for (Entry entry : entries.values()) {
-            if (entry instanceof FileContents file) {
+        tree.loseUnsyncedChanges(random);
+        for (Contents contents : tree.listContents().values()) {
+            if (contents instanceof FileContents file) {
                 file.loseUnsyncedWrites(random);
             }
         }
+    }
+
+    private Contents getContents(String path) {
+        if (tree.findInode(path) instanceof Contents file) {
+            return file;
+        }
+        if (tree.findInode(Volume.joinPath(path, ROWS_NAME)) instanceof Contents rows) {
+            return rows;
+        }
+        throw new IllegalArgumentException("no file or database at " + path);
     }
 }

@@ -27,7 +27,8 @@ public final class SimulatedNode implements NodeEnvironment, Clock {
     private final Simulation simulation;
     private final String address;
     private final Settings settings;
-    private final MountedDisk disk;
+    private final SimulatedVolume volume;
+    private final Disk disk;
     private final SimulatedTransport transport;
     private final EventLoop timer;
     private final MeterRegistry meterRegistry = new SimpleMeterRegistry();
@@ -42,7 +43,8 @@ public final class SimulatedNode implements NodeEnvironment, Clock {
         this.address = address;
         this.settings = settings;
         monotonicOffsetNanos = simulation.getRandom().nextLong(1L << 50);
-        disk = new MountedDisk(this, contents, simulation.getRandom());
+        volume = new SimulatedVolume(this, contents, simulation.getRandom());
+        disk = SimulatedStorage.startEngine(this, volume);
         transport = new SimulatedTransport(simulation, this);
         timer = new SimulatedEventLoop(simulation, this);
     }
@@ -56,15 +58,15 @@ public final class SimulatedNode implements NodeEnvironment, Clock {
         }
     }
 
-    /** Ends the process as a power loss does: each unsynced page of a file is kept or lost at random. */
+    /** Ends the process as a power loss does: each unsynced sector and directory change is kept or lost at random. */
     public void crash() {
         kill();
-        disk.getContents().loseUnsyncedWrites(simulation.getRandom());
+        volume.getContents().loseUnsyncedWrites(simulation.getRandom());
     }
 
     /** Crashes the node in the middle of a task, just before its {@code operationCount}-th next change of the disk. */
     public void crashAtDiskOperation(int operationCount) {
-        disk.crashAtOperation(operationCount);
+        volume.crashAtOperation(operationCount);
     }
 
     /** Stops running tasks. Timers and messages accumulate, and the node's clock keeps advancing. */

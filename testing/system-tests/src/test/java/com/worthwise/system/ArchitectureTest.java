@@ -26,7 +26,8 @@ class ArchitectureTest {
             Map.entry("runtime", List.of()),
             Map.entry("index", List.of()),
             Map.entry("client", List.of()),
-            Map.entry("simulator", List.of("runtime")),
+            Map.entry("storage", List.of("runtime")),
+            Map.entry("simulator", List.of("storage")),
             Map.entry("protocol", List.of("runtime")),
             Map.entry("embedder", List.of("runtime")),
             Map.entry("routing", List.of("protocol")),
@@ -36,14 +37,23 @@ class ArchitectureTest {
             Map.entry("store", List.of("routing")),
             Map.entry("vector", List.of("store", "index", "embedder")),
             Map.entry("gateway", List.of("routing", "embedder")),
-            Map.entry("node", List.of("log", "control", "vector", "gateway")),
+            Map.entry("node", List.of("log", "control", "vector", "gateway", "storage")),
             Map.entry("launcher", List.of("client", "runtime")),
             Map.entry("testkit", List.of("launcher", "embedder", "protocol")),
             Map.entry("benchmarks", List.of("testkit")),
             Map.entry("cli", List.of("node", "launcher")));
 
     private static final String[] SIMULATED_PACKAGES = Stream.of(
-                    "routing", "consensus", "log", "control", "store", "vector", "index", "gateway")
+                    "routing",
+                    "consensus",
+                    "log",
+                    "control",
+                    "store",
+                    "vector",
+                    "index",
+                    "gateway",
+                    "storage.blob",
+                    "storage.cache")
             .map(module -> "com.worthwise." + module + "..")
             .toArray(String[]::new);
 

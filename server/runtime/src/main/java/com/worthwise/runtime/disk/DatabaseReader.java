@@ -13,6 +13,16 @@ public interface DatabaseReader {
     /** Opens a consistent view of the keys in [{@code startKey}, {@code endKey}). An empty end key is unbounded. */
     Cursor openCursor(Table table, byte[] startKey, byte[] endKey);
 
+    /** Reads every row of {@code table}, and fails as {@code CORRUPT} at the first damaged one. */
+    default void verifyTable(Table table) {
+        byte[] empty = {};
+        try (Cursor cursor = openCursor(table, empty, empty)) {
+            while (cursor.advance()) {
+                cursor.readValue(empty);
+            }
+        }
+    }
+
     /** Iterates in ascending key order, starting before the first row. For use by one thread at a time. */
     interface Cursor extends AutoCloseable {
         /** Moves to the next row, and returns false if there is none. */

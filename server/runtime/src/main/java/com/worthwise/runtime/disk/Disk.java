@@ -11,6 +11,12 @@ public interface Disk {
     /** Opens or creates a file. Its directory entry is durable on return. */
     DiskFile openFile(String path);
 
+    /**
+     * Performs {@code reads} concurrently, and blocks until each target is full or its file has ended. The files must
+     * come from {@link #openFile}. The reads can bypass the page cache, so the caller caches what it needs again.
+     */
+    void readBatch(List<FileRead> reads);
+
     /** Replaces a small file atomically and durably, with a format version and a checksum around {@code content}. */
     void writeRecord(String path, byte[] content);
 

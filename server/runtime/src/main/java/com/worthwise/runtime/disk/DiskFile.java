@@ -17,6 +17,9 @@ public interface DiskFile extends AutoCloseable {
     /** Makes all earlier writes durable (fdatasync). */
     void sync();
 
+    /** Advises the operating system to evict the synced content of this file from the page cache. */
+    default void dropCachedPages() {}
+
     @Override
     void close();
 }

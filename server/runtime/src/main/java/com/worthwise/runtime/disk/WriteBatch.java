@@ -48,7 +48,7 @@ public final class WriteBatch {
         addMutation(new DeleteRange(table, startKey, endKey));
     }
 
-    void addMutation(Mutation mutation) {
+    public void addMutation(Mutation mutation) {
         mutations.add(mutation);
         hasRangeDeletion |= mutation instanceof DeleteRange;
     }
@@ -57,7 +57,7 @@ public final class WriteBatch {
         return insertionIndexes.get(mutationIndex);
     }
 
-    boolean hasRangeDeletion() {
+    public boolean hasRangeDeletion() {
         return hasRangeDeletion;
     }
 

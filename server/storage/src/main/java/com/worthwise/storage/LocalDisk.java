@@ -1,0 +1,45 @@
+package com.worthwise.storage;
+
+import com.worthwise.storage.cache.RowMemory;
+import com.worthwise.storage.file.LocalVolume;
+import com.worthwise.storage.rocks.RocksRowStore;
+import java.lang.foreign.Arena;
+import java.nio.file.Path;
+
+/** The storage engine on a directory of the local file system, with RocksDB as its row store. */
+public final class LocalDisk extends StorageEngine {
+    /** The row caches save CPU, but memtables and cached blocks save disk I/O, so those come first. */
+    private static final long PREFERRED_ROCKS_BYTES = 256 << 20;
+
+    private static final long WRITE_BACK_BYTES = 4 << 20;
+    private static final long MIN_BLOB_FILE_BYTES = 4 << 20;
+
+    private final LocalVolume volume;
+
+    /** All databases share {@code memoryBytes} for the row caches, the memtables and the block cache. */
+    public LocalDisk(Path root, long memoryBytes) {
+        this(
+                new LocalVolume(root),
+                memoryBytes,
+                Math.clamp((memoryBytes - PREFERRED_ROCKS_BYTES) / 2, memoryBytes / 8, memoryBytes / 3));
+    }
+
+    private LocalDisk(LocalVolume volume, long memoryBytes, long rowCacheBytes) {
+        super(
+                volume,
+                new RocksRowStore(volume, ThreadTaskRunner.INSTANCE, memoryBytes - rowCacheBytes),
+                ThreadTaskRunner.INSTANCE,
+                new RowMemory(
+                        rowCacheBytes,
+                        memoryBytes / 16,
+                        size -> Arena.global().allocate(size).asByteBuffer()),
+                WRITE_BACK_BYTES,
+                MIN_BLOB_FILE_BYTES);
+        this.volume = volume;
+    }
+
+    /** Returns the sum of the sizes of all files in the directory. It reads every subdirectory. */
+    public long measureUsedBytes() {
+        return volume.measureUsedBytes();
+    }
+}

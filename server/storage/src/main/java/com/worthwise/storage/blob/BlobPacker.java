@@ -1,0 +1,90 @@
+package com.worthwise.storage.blob;
+
+import com.worthwise.runtime.disk.DiskException;
+import com.worthwise.runtime.disk.DiskFile;
+import com.worthwise.storage.file.Volume;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/** Replaces adjacent blob files by one that holds only their live values. For use by one thread at a time. */
+final class BlobPacker {
+    private final BlobDirectory directory;
+    private final ByteBuffer readBuffer = ByteBuffer.allocate(BlobLog.BUFFER_BYTES);
+    private final ByteBuffer writeBuffer = ByteBuffer.allocate(BlobLog.BUFFER_BYTES);
+    /** The offset of {@code readBuffer} in the current source. */
+    private long readOffset;
+
+    private long unsyncedBytes;
+
+    BlobPacker(BlobDirectory directory) {
+        this.directory = directory;
+    }
+
+    void packFiles(List<LiveBlobs> sources) {
+        List<BlobFile> files = sources.stream().map(source -> source.file).toList();
+        if (sources.stream().allMatch(source -> source.getLiveBytes() == 0)) {
+            directory.replaceFiles(files, null);
+            return;
+        }
+        String path = Volume.joinPath(directory.path, "packed" + Volume.TEMPORARY_SUFFIX);
+        try (DiskFile target = directory.volume.openFile(path)) {
+            target.truncate(0);
+            BufferedFileWriter writer = new BufferedFileWriter(target, 0, writeBuffer);
+            createExtents(sources).writeHeader(writer);
+            for (LiveBlobs source : sources) {
+                readOffset = 0;
+                readBuffer.limit(0);
+                source.visitRanges((address, length) -> {
+                    copyRange(source.file, address, length, writer);
+                    unsyncedBytes += length;
+                    if (unsyncedBytes >= BlobLog.MAX_UNSYNCED_BYTES) {
+                        unsyncedBytes = 0;
+                        target.sync();
+                    }
+                });
+            }
+            writer.flushBuffer();
+            target.sync();
+        } catch (DiskException e) {
+            directory.volume.deleteTree(path);
+            throw e;
+        }
+        directory.replaceFiles(files, path);
+    }
+
+    private static BlobExtents createExtents(List<LiveBlobs> sources) {
+        LongStream.Builder addresses = LongStream.builder();
+        IntStream.Builder lengths = IntStream.builder().add(0);
+        for (LiveBlobs source : sources) {
+            source.visitRanges((address, length) -> {
+                addresses.accept(address);
+                lengths.accept(length);
+            });
+        }
+        int[] offsets = lengths.build().toArray();
+        Arrays.setAll(offsets, index -> index == 0 ? 0 : offsets[index - 1] + offsets[index]);
+        return new BlobExtents(
+                sources.getLast().file.getLastSourceAddress(), addresses.build().toArray(), offsets);
+    }
+
+    /** The checksums stay in the rows, so a value that is damaged before or during the copy is still detected. */
+    private void copyRange(BlobFile source, long address, int length, BufferedFileWriter writer) {
+        long offset = source.findOffset(address, length);
+        long endOffset = offset + length;
+        while (offset < endOffset) {
+            if (offset >= readOffset + readBuffer.limit()) {
+                readOffset = offset;
+                if (source.file.read(offset, readBuffer.clear()) == 0) {
+                    throw source.createCorruption("is truncated", address);
+                }
+                readBuffer.flip();
+            }
+            int count = (int) (Math.min(endOffset, readOffset + readBuffer.limit()) - offset);
+            writer.writeBytes(readBuffer.slice((int) (offset - readOffset), count));
+            offset += count;
+        }
+    }
+}

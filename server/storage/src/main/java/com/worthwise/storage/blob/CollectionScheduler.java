@@ -1,0 +1,87 @@
+package com.worthwise.storage.blob;
+
+import com.worthwise.storage.TaskRunner;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+
+/**
+ * Decides when the databases of a node collect their blob files. Thread-safe.
+ *
+ * <p>Collections wait in one queue. While the disk cannot keep up, each finds more garbage and so copies less for each
+ * byte that it releases, which needs no assumption about the disk's speed. A write does not know the size of the value
+ * that it deletes or replaces, so the garbage of every changed database is also measured, in rounds.
+ */
+final class CollectionScheduler {
+    private static final int MAX_RUNNING_COUNT = 2;
+    private static final Duration ROUND_DELAY = Duration.ofSeconds(10);
+    /** Spaces the measurements, so that they read a negligible amount beside the node's other work. */
+    private static final long MEASURED_ROW_BYTES_PER_MILLI = 512;
+
+    private final TaskRunner tasks;
+    private final SequencedSet<BlobDatabase> dueDatabases = new LinkedHashSet<>();
+    private final SequencedSet<BlobDatabase> changedDatabases = new LinkedHashSet<>();
+    private int runningCount;
+    private boolean measuring;
+
+    CollectionScheduler(TaskRunner tasks) {
+        this.tasks = tasks;
+    }
+
+    synchronized void requestCollection(BlobDatabase database) {
+        if (dueDatabases.add(database) && runningCount < MAX_RUNNING_COUNT) {
+            runningCount++;
+            tasks.execute(this::runNextCollection);
+        }
+    }
+
+    synchronized void requestMeasurement(BlobDatabase database) {
+        changedDatabases.add(database);
+        if (!measuring) {
+            scheduleRound();
+        }
+    }
+
+    synchronized void removeDatabase(BlobDatabase database) {
+        dueDatabases.remove(database);
+        changedDatabases.remove(database);
+    }
+
+    private void runNextCollection() {
+        BlobDatabase database;
+        synchronized (this) {
+            if (dueDatabases.isEmpty()) {
+                runningCount--;
+                return;
+            }
+            database = dueDatabases.removeFirst();
+        }
+        database.runScheduledCollection();
+        tasks.execute(this::runNextCollection);
+    }
+
+    private synchronized void scheduleRound() {
+        measuring = !changedDatabases.isEmpty();
+        if (measuring) {
+            tasks.schedule(ROUND_DELAY, () -> measureDatabases(countChangedDatabases()));
+        }
+    }
+
+    private synchronized int countChangedDatabases() {
+        return changedDatabases.size();
+    }
+
+    private void measureDatabases(int remainingCount) {
+        BlobDatabase database;
+        synchronized (this) {
+            if (remainingCount == 0 || changedDatabases.isEmpty()) {
+                scheduleRound();
+                return;
+            }
+            database = changedDatabases.removeFirst();
+        }
+        long rowBytes = database.measureGarbage();
+        tasks.schedule(
+                Duration.ofMillis(rowBytes / MEASURED_ROW_BYTES_PER_MILLI), () -> measureDatabases(remainingCount - 1));
+    }
+}

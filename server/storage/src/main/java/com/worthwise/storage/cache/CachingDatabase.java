@@ -1,0 +1,353 @@
+package com.worthwise.storage.cache;
+
+import com.worthwise.runtime.disk.Database;
+import com.worthwise.runtime.disk.DiskException;
+import com.worthwise.runtime.disk.Table;
+import com.worthwise.runtime.disk.WriteBatch;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.StampedLock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adds a row cache and a write-back buffer to a database. The buffer is drained as one batch in key order, which costs
+ * a fraction of many small batches in random order. A cursor, snapshot or flush drains it first, so none of them sees a
+ * difference, and a crash still leaves whole batches.
+ *
+ * <p>The monitor serializes writes, and {@code drainLock} serializes drains. Writes fill a second buffer during a drain.
+ * {@code stateLock} makes a batch visible to reads by key atomically; the delegate is read and drained into without it.
+ */
+public final class CachingDatabase implements Database {
+    private final Database delegate;
+    private final List<Table> tables;
+    private final Executor executor;
+    private final RowMemory memory;
+    private final long maxBufferedBytes;
+    private final Map<String, TableState> tablesByName = new HashMap<>();
+    private final StampedLock stateLock = new StampedLock();
+    private final ReentrantLock drainLock = new ReentrantLock();
+    private final AtomicBoolean drainScheduled = new AtomicBoolean();
+
+    private WriteBuffer activeBuffer = new WriteBuffer();
+    /** Older than {@code activeBuffer}. It is empty unless a drain is running or has failed. */
+    private WriteBuffer drainingBuffer = new WriteBuffer();
+
+    private long writeCount;
+    private volatile boolean closed;
+
+    private static final class TableState {
+        final int index;
+        final @Nullable RowCache cache;
+        long namespace;
+
+        TableState(Table table, int index, RowMemory memory) {
+            this.index = index;
+            cache = table.layout() == Table.Layout.SMALL_VALUES || table.layout() == Table.Layout.LARGE_VALUES
+                    ? memory.getRowCache()
+                    : null;
+            namespace = memory.createNamespace();
+        }
+    }
+
+    /** {@code executor} drains a buffer above {@code maxBufferedBytes}. At twice that size, the writer drains it. */
+    public CachingDatabase(
+            Database delegate, List<Table> tables, RowMemory memory, long maxBufferedBytes, Executor executor) {
+        this.tables = List.copyOf(tables);
+        this.executor = executor;
+        this.delegate = delegate;
+        this.memory = memory;
+        this.maxBufferedBytes = maxBufferedBytes;
+        tables.forEach(table -> tablesByName.put(table.name(), new TableState(table, tables.indexOf(table), memory)));
+    }
+
+    @Override
+    public byte @Nullable [] getValue(Table table, byte[] key) {
+        return getValues(table, List.of(key)).getFirst();
+    }
+
+    @Override
+    public List<byte @Nullable []> getValues(Table table, List<byte[]> keys) {
+        TableState state = getTableState(table);
+        RowKey[] rowKeys = RowKey.wrapKeys(keys);
+        List<byte @Nullable []> values = new ArrayList<>(rowKeys.length);
+        List<byte[]> missingKeys = new ArrayList<>();
+        long observedWriteCount;
+        long stamp = stateLock.readLock();
+        try {
+            checkOpen();
+            observedWriteCount = writeCount;
+            if (state.cache != null) {
+                state.cache.prefetchRows(state.namespace, rowKeys);
+            }
+            for (RowKey key : rowKeys) {
+                byte[] value = findValue(state, key);
+                values.add(value);
+                if (value == null) {
+                    missingKeys.add(key.bytes);
+                }
+            }
+        } finally {
+            stateLock.unlockRead(stamp);
+        }
+        if (!missingKeys.isEmpty()) {
+            addMissingValues(state, rowKeys, values, delegate.getValues(table, missingKeys), observedWriteCount);
+        }
+        for (int index = 0; index < rowKeys.length; index++) {
+            if (RowCache.isAbsent(values.get(index))) {
+                values.set(index, null);
+            }
+        }
+        return values;
+    }
+
+    @Override
+    public synchronized void write(WriteBatch batch) {
+        checkOpen();
+        boolean buffered = !batch.hasRangeDeletion();
+        if (!buffered) {
+            drainBuffer();
+        }
+        Iterator<RowKey> rowKeys = prefetchRows(batch).iterator();
+        long bufferedBytes;
+        long stamp = stateLock.writeLock();
+        try {
+            writeCount++;
+            if (!buffered) {
+                delegate.write(batch);
+            }
+            long previousBytes = activeBuffer.getSizeBytes();
+            applyMutations(batch, rowKeys, buffered);
+            bufferedBytes = activeBuffer.getSizeBytes();
+            memory.addBufferedBytes(bufferedBytes - previousBytes);
+        } finally {
+            stateLock.unlockWrite(stamp);
+        }
+        if (bufferedBytes > 2 * maxBufferedBytes || memory.isBufferBudgetExceeded()) {
+            drainBuffer();
+        } else if (bufferedBytes > maxBufferedBytes && !drainScheduled.getAndSet(true)) {
+            executor.execute(this::drainInBackground);
+        }
+    }
+
+    @Override
+    public Cursor openCursor(Table table, byte[] startKey, byte[] endKey) {
+        return getDrainedDelegate().openCursor(table, startKey, endKey);
+    }
+
+    @Override
+    public void flush() {
+        getDrainedDelegate().flush();
+    }
+
+    @Override
+    public byte @Nullable [] getDurableValue(Table table, byte[] key) {
+        return delegate.getDurableValue(table, key);
+    }
+
+    @Override
+    public Snapshot createSnapshot() {
+        return getDrainedDelegate().createSnapshot();
+    }
+
+    @Override
+    public Snapshot createPrefixSnapshot(byte[] keyPrefix) {
+        boolean buffered;
+        long stamp = stateLock.readLock();
+        try {
+            buffered = activeBuffer.mayContainPrefix(keyPrefix) || drainingBuffer.mayContainPrefix(keyPrefix);
+        } finally {
+            stateLock.unlockRead(stamp);
+        }
+        return buffered ? createSnapshot() : delegate.createSnapshot();
+    }
+
+    @Override
+    public void createCheckpoint(String path) {
+        getDrainedDelegate().createCheckpoint(path);
+    }
+
+    @Override
+    public void compactRange(Table table, byte[] startKey, byte[] endKey) {
+        getDrainedDelegate().compactRange(table, startKey, endKey);
+    }
+
+    @Override
+    public CompletableFuture<Void> eraseObsoleteData() {
+        return CompletableFuture.runAsync(this::drainBuffer, executor).thenCompose(_ -> delegate.eraseObsoleteData());
+    }
+
+    @Override
+    public long estimateRangeBytes(Table table, byte[] startKey, byte[] endKey) {
+        return getDrainedDelegate().estimateRangeBytes(table, startKey, endKey);
+    }
+
+    @Override
+    public long getSizeBytes() {
+        return delegate.getSizeBytes();
+    }
+
+    @Override
+    public void verifyChecksums() {
+        delegate.verifyChecksums();
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        // First, because it ends a write stall of a drain.
+        delegate.close();
+        synchronized (this) {
+            drainLock.lock();
+            try {
+                rotateBuffers(true);
+                rotateBuffers(false);
+            } finally {
+                drainLock.unlock();
+            }
+        }
+    }
+
+    /** Replaces the nulls of {@code values} by {@code loadedValues}, and caches those unless a write may be newer. */
+    private void addMissingValues(
+            TableState state,
+            RowKey[] keys,
+            List<byte @Nullable []> values,
+            List<byte @Nullable []> loadedValues,
+            long observedWriteCount) {
+        long stamp = stateLock.readLock();
+        try {
+            for (int index = 0, loadedIndex = 0; index < keys.length; index++) {
+                if (values.get(index) == null) {
+                    byte[] loaded = loadedValues.get(loadedIndex++);
+                    byte[] value = loaded == null ? RowCache.ABSENT : loaded;
+                    values.set(index, value);
+                    if (state.cache != null && writeCount == observedWriteCount) {
+                        state.cache.putValue(state.namespace, keys[index], value);
+                    }
+                }
+            }
+        } finally {
+            stateLock.unlockRead(stamp);
+        }
+    }
+
+    private byte @Nullable [] findValue(TableState state, RowKey key) {
+        byte[] value = state.cache == null ? null : state.cache.findValue(state.namespace, key);
+        if (value == null) {
+            value = activeBuffer.findValue(state.index, key);
+        }
+        return value == null ? drainingBuffer.findValue(state.index, key) : value;
+    }
+
+    /** Returns the keys of the puts and deletes in order, after loading their cached rows into the processor's cache. */
+    private List<RowKey> prefetchRows(WriteBatch batch) {
+        List<RowKey> keys = new ArrayList<>(batch.getMutations().size());
+        long[] hashes = new long[batch.getMutations().size()];
+        int hashCount = 0;
+        for (WriteBatch.Mutation mutation : batch.getMutations()) {
+            if (mutation instanceof WriteBatch.RowMutation row) {
+                keys.add(new RowKey(row.key()));
+                TableState state = getTableState(row.table());
+                if (state.cache != null) {
+                    hashes[hashCount++] = RowCache.computeHash(state.namespace, keys.getLast());
+                }
+            }
+        }
+        memory.getRowCache().prefetchRows(hashes, hashCount);
+        return keys;
+    }
+
+    /** Updates the cache and, if {@code buffered}, the buffer. */
+    private void applyMutations(WriteBatch batch, Iterator<RowKey> rowKeys, boolean buffered) {
+        List<WriteBatch.Mutation> mutations = batch.getMutations();
+        for (int index = 0; index < mutations.size(); index++) {
+            switch (mutations.get(index)) {
+                case WriteBatch.Put put ->
+                    putRow(put.table(), rowKeys.next(), put.value(), buffered, batch.isInsertion(index));
+                case WriteBatch.Delete delete ->
+                    putRow(delete.table(), rowKeys.next(), RowCache.ABSENT, buffered, false);
+                case WriteBatch.DeleteRange range -> getTableState(range.table()).namespace = memory.createNamespace();
+            }
+        }
+    }
+
+    private void putRow(Table table, RowKey rowKey, byte[] value, boolean buffered, boolean inserted) {
+        TableState state = getTableState(table);
+        if (state.cache != null) {
+            state.cache.putValue(state.namespace, rowKey, value);
+        }
+        if (buffered) {
+            activeBuffer.putRow(state.index, rowKey, value, inserted);
+        }
+    }
+
+    private Database getDrainedDelegate() {
+        drainBuffer();
+        return delegate;
+    }
+
+    private void drainInBackground() {
+        try {
+            drainBuffer();
+        } catch (DiskException _) {
+            // The rows stay buffered, so the next drain of a writer, snapshot or flush reports the failure.
+        } finally {
+            drainScheduled.set(false);
+        }
+    }
+
+    private void drainBuffer() {
+        drainLock.lock();
+        try {
+            writeDrainingBuffer();
+            rotateBuffers(true);
+            writeDrainingBuffer();
+        } finally {
+            drainLock.unlock();
+        }
+    }
+
+    private void writeDrainingBuffer() {
+        if (drainingBuffer.getSizeBytes() > 0) {
+            delegate.write(drainingBuffer.createSortedBatch(tables));
+            rotateBuffers(false);
+        }
+    }
+
+    /** Discards the draining buffer. If {@code startsDrain}, the active one takes its place. */
+    private void rotateBuffers(boolean startsDrain) {
+        long stamp = stateLock.writeLock();
+        try {
+            memory.addBufferedBytes(-drainingBuffer.getSizeBytes());
+            if (startsDrain) {
+                drainingBuffer = activeBuffer;
+                activeBuffer = new WriteBuffer();
+            } else {
+                drainingBuffer = new WriteBuffer();
+            }
+        } finally {
+            stateLock.unlockWrite(stamp);
+        }
+    }
+
+    private TableState getTableState(Table table) {
+        TableState state = tablesByName.get(table.name());
+        if (state == null) {
+            throw new IllegalArgumentException("the database has no table " + table.name());
+        }
+        return state;
+    }
+
+    private void checkOpen() {
+        if (closed) {
+            throw new DiskException(DiskException.Kind.CLOSED, "the database is closed", null);
+        }
+    }
+}

@@ -1,0 +1,68 @@
+package com.worthwise.storage.cache;
+
+import com.worthwise.runtime.disk.ValueCache;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The caches and the budget for write-back buffers that all {@link CachingDatabase}s of a node share. */
+public final class RowMemory {
+    private static final int MIN_MEAN_ROW_BYTES = 128;
+    private static final int MIN_MEAN_VALUE_BYTES = 512;
+
+    private final RowCache rows;
+    private final RowCache derivedValues;
+    private final long maxBufferedBytes;
+    private final AtomicLong bufferedBytes = new AtomicLong();
+    private final AtomicLong lastNamespace = new AtomicLong();
+
+    /** Rows and derived values get half of {@code cacheBytes} each. {@code maxBufferedBytes} is on the Java heap. */
+    public RowMemory(long cacheBytes, long maxBufferedBytes, IntFunction<ByteBuffer> slabAllocator) {
+        rows = new RowCache(cacheBytes / 2, MIN_MEAN_ROW_BYTES, slabAllocator);
+        derivedValues = new RowCache(cacheBytes / 2, MIN_MEAN_VALUE_BYTES, slabAllocator);
+        this.maxBufferedBytes = maxBufferedBytes;
+    }
+
+    /** Returns the cache of the tables with small values. */
+    RowCache getRowCache() {
+        return rows;
+    }
+
+    public ValueCache createValueCache() {
+        long namespace = createNamespace();
+        return new ValueCache() {
+            @Override
+            public List<byte @Nullable []> findValues(List<byte[]> keys) {
+                RowKey[] rowKeys = RowKey.wrapKeys(keys);
+                derivedValues.prefetchRows(namespace, rowKeys);
+                List<byte @Nullable []> values = new ArrayList<>(rowKeys.length);
+                for (RowKey key : rowKeys) {
+                    values.add(derivedValues.findValue(namespace, key));
+                }
+                return values;
+            }
+
+            @Override
+            public void putValue(byte[] key, byte[] value) {
+                derivedValues.putValue(namespace, new RowKey(key), value);
+            }
+        };
+    }
+
+    /** Returns a namespace in which no row is cached. */
+    long createNamespace() {
+        return lastNamespace.incrementAndGet();
+    }
+
+    /** Adds {@code byteCount}, which can be negative, to the size of all write-back buffers. */
+    void addBufferedBytes(long byteCount) {
+        bufferedBytes.addAndGet(byteCount);
+    }
+
+    boolean isBufferBudgetExceeded() {
+        return bufferedBytes.get() > maxBufferedBytes;
+    }
+}

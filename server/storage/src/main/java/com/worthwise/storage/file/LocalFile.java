@@ -1,0 +1,103 @@
+package com.worthwise.storage.file;
+
+import com.worthwise.runtime.disk.DiskFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+
+/** A file of a {@link LocalVolume}. */
+final class LocalFile implements DiskFile {
+    final FileAdvice advice;
+
+    private final Path path;
+    private final FileChannel channel;
+
+    private LocalFile(Path path, FileChannel channel) {
+        this.path = path;
+        this.channel = channel;
+        advice = new FileAdvice(channel);
+    }
+
+    /** Opens or creates a file, without making its directory entry durable. */
+    static LocalFile openFile(Path path) {
+        try {
+            return new LocalFile(
+                    path,
+                    FileChannel.open(
+                            path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE));
+        } catch (IOException e) {
+            throw LocalVolume.createFailure("open", path, e);
+        }
+    }
+
+    @Override
+    public void write(long offset, ByteBuffer source) {
+        try {
+            for (long position = offset; source.hasRemaining(); ) {
+                position += channel.write(source, position);
+            }
+        } catch (IOException e) {
+            throw LocalVolume.createFailure("write", path, e);
+        }
+    }
+
+    @Override
+    public int read(long offset, ByteBuffer target) {
+        try {
+            int totalBytes = 0;
+            while (target.hasRemaining()) {
+                int count = channel.read(target, offset + totalBytes);
+                if (count < 0) {
+                    break;
+                }
+                totalBytes += count;
+            }
+            return totalBytes;
+        } catch (IOException e) {
+            throw LocalVolume.createFailure("read", path, e);
+        }
+    }
+
+    @Override
+    public long getSizeBytes() {
+        try {
+            return channel.size();
+        } catch (IOException e) {
+            throw LocalVolume.createFailure("get the size of", path, e);
+        }
+    }
+
+    @Override
+    public void truncate(long sizeBytes) {
+        try {
+            channel.truncate(sizeBytes);
+        } catch (IOException e) {
+            throw LocalVolume.createFailure("truncate", path, e);
+        }
+    }
+
+    @Override
+    public void sync() {
+        try {
+            channel.force(false);
+        } catch (IOException e) {
+            throw LocalVolume.createFailure("fsync", path, e);
+        }
+    }
+
+    @Override
+    public void dropCachedPages() {
+        advice.dropCachedPages();
+    }
+
+    @Override
+    public void close() {
+        try {
+            channel.close();
+        } catch (IOException e) {
+            throw LocalVolume.createFailure("close", path, e);
+        }
+    }
+}

@@ -1,0 +1,191 @@
+package com.worthwise.storage.rocks;
+
+import com.worthwise.runtime.disk.Database;
+import com.worthwise.runtime.disk.Table;
+import com.worthwise.runtime.disk.WriteBatch;
+import com.worthwise.runtime.format.RowFormat;
+import com.worthwise.storage.file.LocalVolume;
+import com.worthwise.storage.file.Volume;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.Checkpoint;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.Range;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.ReadTier;
+import org.rocksdb.SizeApproximationFlag;
+import org.rocksdb.Slice;
+
+/** A RocksDB database with one column family for each table. */
+final class RocksDatabase implements Database {
+    /** RocksDB requires this column family, whether or not the caller lists it. */
+    static final Table FORMAT_TABLE = RowFormat.FORMAT_TABLE;
+
+    // IDs are UTF-8, which has no byte 0xFF, so every key is below this one.
+    private static final byte[] MAX_KEY = new byte[64];
+
+    static {
+        Arrays.fill(MAX_KEY, (byte) 0xFF);
+    }
+
+    private final LocalVolume volume;
+    private final Executor executor;
+    private final List<Table> tables;
+    private final RocksResources resources;
+    private final RocksHandle handle;
+    private final RocksReader reader;
+    private final RocksEraser eraser;
+    private final Map<String, Integer> familyIds = new HashMap<>();
+
+    RocksDatabase(
+            LocalVolume volume,
+            String path,
+            List<Table> tables,
+            RocksResources resources,
+            RocksHandle handle,
+            Executor executor) {
+        this.volume = volume;
+        this.executor = executor;
+        this.tables = tables;
+        this.resources = resources;
+        this.handle = handle;
+        reader = new RocksReader(handle, resources.readOptions, null);
+        eraser = new RocksEraser(this, handle, tables, volume, path);
+        for (Table table : tables) {
+            familyIds.put(table.name(), handle.getFamily(table).getID());
+        }
+        familyIds.put(FORMAT_TABLE.name(), handle.getFamily(FORMAT_TABLE).getID());
+    }
+
+    @Override
+    public byte @Nullable [] getValue(Table table, byte[] key) {
+        return reader.getValue(table, key);
+    }
+
+    @Override
+    public List<byte @Nullable []> getValues(Table table, List<byte[]> keys) {
+        return reader.getValues(table, keys);
+    }
+
+    @Override
+    public Cursor openCursor(Table table, byte[] startKey, byte[] endKey) {
+        return reader.openCursor(table, startKey, endKey);
+    }
+
+    @Override
+    public void write(WriteBatch batch) {
+        handle.runGuarded(database -> {
+            try (org.rocksdb.WriteBatch nativeBatch = new org.rocksdb.WriteBatch(RocksBatchEncoder.encodeBatch(
+                    batch, table -> Objects.requireNonNull(familyIds.get(table.name()))))) {
+                database.write(resources.writeOptions, nativeBatch);
+            }
+        });
+    }
+
+    @Override
+    public void flush() {
+        handle.runGuarded(database -> {
+            try (FlushOptions options = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
+                database.flush(options, handle.getFamilies());
+            }
+        });
+    }
+
+    @Override
+    public byte @Nullable [] getDurableValue(Table table, byte[] key) {
+        try (ReadOptions options = new ReadOptions().setReadTier(ReadTier.PERSISTED_TIER)) {
+            return new RocksReader(handle, options, null).getValue(table, key);
+        }
+    }
+
+    @Override
+    public Snapshot createSnapshot() {
+        return handle.callGuarded(database -> {
+            org.rocksdb.Snapshot snapshot = database.getSnapshot();
+            return handle.addDependent(new RocksReader(handle, new ReadOptions().setSnapshot(snapshot), snapshot));
+        });
+    }
+
+    @Override
+    public void createCheckpoint(String path) {
+        flush();
+        volume.createDirectories(Volume.getParent(path));
+        handle.runGuarded(database -> {
+            try (Checkpoint checkpoint = Checkpoint.create(database)) {
+                checkpoint.createCheckpoint(volume.resolvePath(path).toString());
+            }
+        });
+        volume.syncDirectory(Volume.getParent(path));
+    }
+
+    @Override
+    public synchronized void compactRange(Table table, byte[] startKey, byte[] endKey) {
+        flush();
+        compactFiles(table, startKey, endKey, BottommostLevelCompaction.kForceOptimized);
+    }
+
+    void compactFiles(Table table, byte[] startKey, byte[] endKey, BottommostLevelCompaction lastLevelMode) {
+        handle.runGuarded(database -> {
+            ColumnFamilyHandle family = handle.getFamily(table);
+            try (CompactRangeOptions options = new CompactRangeOptions()
+                    .setExclusiveManualCompaction(false)
+                    .setBottommostLevelCompaction(lastLevelMode)) {
+                database.compactRange(
+                        family, startKey.length == 0 ? null : startKey, endKey.length == 0 ? null : endKey, options);
+            }
+        });
+    }
+
+    @Override
+    public CompletableFuture<Void> eraseObsoleteData() {
+        return CompletableFuture.runAsync(eraser::eraseObsoleteRows, executor);
+    }
+
+    @Override
+    public long estimateRangeBytes(Table table, byte[] startKey, byte[] endKey) {
+        return handle.callGuarded(database -> {
+            try (Slice start = new Slice(startKey);
+                    Slice end = new Slice(getUpperBound(endKey))) {
+                return database.getApproximateSizes(
+                                handle.getFamily(table),
+                                List.of(new Range(start, end)),
+                                SizeApproximationFlag.INCLUDE_FILES,
+                                SizeApproximationFlag.INCLUDE_MEMTABLES)[0];
+            }
+        });
+    }
+
+    @Override
+    public long getSizeBytes() {
+        return handle.callGuarded(database -> database.getAggregatedLongProperty("rocksdb.live-sst-files-size")
+                + database.getAggregatedLongProperty("rocksdb.live-blob-file-size"));
+    }
+
+    @Override
+    public void verifyChecksums() {
+        // RocksDB.verifyChecksum skips blob files and cannot be interrupted by close, so read every row instead.
+        try (ReadOptions options = new ReadOptions().setFillCache(false)) {
+            for (Table table : tables) {
+                new RocksReader(handle, options, null).verifyTable(table);
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        handle.close();
+    }
+
+    static byte[] getUpperBound(byte[] endKey) {
+        return endKey.length == 0 ? MAX_KEY : endKey;
+    }
+}

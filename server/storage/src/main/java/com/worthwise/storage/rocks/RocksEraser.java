@@ -1,0 +1,71 @@
+package com.worthwise.storage.rocks;
+
+import com.worthwise.runtime.disk.Table;
+import com.worthwise.runtime.disk.WriteBatch;
+import com.worthwise.storage.file.Volume;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
+import org.rocksdb.RocksDB;
+
+/** Removes deleted and replaced rows from the table files and the manifest of a {@link RocksDatabase}. Thread-safe. */
+final class RocksEraser {
+    /** Its value is the latest sequence number for as long as nothing was written since the last erasure began. */
+    private static final byte[] ERASED_SEQUENCE_KEY = "erased_sequence".getBytes(StandardCharsets.UTF_8);
+
+    private static final byte[] NO_KEY = {};
+
+    private final RocksDatabase database;
+    private final RocksHandle handle;
+    private final List<Table> tables;
+    private final Volume volume;
+    private final String path;
+
+    RocksEraser(RocksDatabase database, RocksHandle handle, List<Table> tables, Volume volume, String path) {
+        this.database = database;
+        this.handle = handle;
+        this.tables = tables;
+        this.volume = volume;
+        this.path = path;
+    }
+
+    synchronized void eraseObsoleteRows() {
+        long sequenceNumber = handle.callGuarded(RocksDB::getLatestSequenceNumber);
+        // A compaction retains every row that a snapshot can read.
+        handle.awaitOpenDependents();
+        byte[] erasedSequence = database.getDurableValue(RocksDatabase.FORMAT_TABLE, ERASED_SEQUENCE_KEY);
+        if (Arrays.equals(erasedSequence, encodeLong(sequenceNumber))) {
+            return;
+        }
+        database.flush();
+        for (Table table : tables) {
+            // kForceOptimized would skip the output of an automatic compaction that began under an earlier snapshot.
+            database.compactFiles(table, NO_KEY, NO_KEY, BottommostLevelCompaction.kForce);
+        }
+        // This flush also replaces the manifest that lists the inputs of the last compaction.
+        WriteBatch batch = new WriteBatch();
+        batch.put(RocksDatabase.FORMAT_TABLE, ERASED_SEQUENCE_KEY, encodeLong(sequenceNumber + 1));
+        database.write(batch);
+        database.flush();
+        awaitObsoleteFileDeletion();
+    }
+
+    /** RocksDB deletes a file in the background, after the last cursor that reads it is closed. */
+    private void awaitObsoleteFileDeletion() {
+        List<String> names = volume.listDirectory(path).stream()
+                .filter(name -> name.endsWith(".sst") || name.startsWith("MANIFEST-"))
+                .map(name -> "/" + name)
+                .toList();
+        handle.waitUntil(rocks -> {
+            List<String> liveNames = rocks.getLiveFiles(false).files;
+            return names.stream().allMatch(name -> liveNames.contains(name) || !volume.exists(path + name));
+        });
+        volume.syncDirectory(path);
+    }
+
+    private static byte[] encodeLong(long value) {
+        return ByteBuffer.allocate(Long.BYTES).putLong(value).array();
+    }
+}

@@ -1,0 +1,157 @@
+package com.worthwise.storage.rocks;
+
+import com.worthwise.runtime.disk.DiskException;
+import com.worthwise.runtime.disk.Table;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.StampedLock;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.AbstractEventListener;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
+
+/** Guards the native objects of one database: using one after it was freed would crash the process. */
+final class RocksHandle {
+    private static final long POLL_INTERVAL_NANOS = 10_000_000;
+
+    private final Path directory;
+    private final RocksDB database;
+    private final Map<String, ColumnFamilyHandle> families;
+    private final List<AbstractEventListener> listeners;
+    private final StampedLock lock = new StampedLock();
+    private final Lock sharedLock = lock.asReadLock();
+    private final AtomicBoolean closed = new AtomicBoolean();
+    private final Set<Dependent> dependents = ConcurrentHashMap.newKeySet();
+
+    /** A cursor or snapshot, which must be freed before the database. */
+    interface Dependent {
+        void freeNativeObjects(RocksDB database);
+    }
+
+    interface Operation<T extends @Nullable Object> {
+        T run(RocksDB database) throws RocksDBException;
+    }
+
+    interface Action {
+        void run(RocksDB database) throws RocksDBException;
+    }
+
+    RocksHandle(
+            Path directory,
+            RocksDB database,
+            Map<String, ColumnFamilyHandle> families,
+            List<AbstractEventListener> listeners) {
+        this.listeners = listeners;
+        this.directory = directory;
+        this.database = database;
+        this.families = families;
+    }
+
+    static DiskException translateFailure(Path directory, RocksDBException failure) {
+        Status.Code code = failure.getStatus() == null
+                ? Status.Code.Undefined
+                : failure.getStatus().getCode();
+        String message = String.valueOf(failure.getMessage());
+        boolean corrupt = code == Status.Code.Corruption
+                || code == Status.Code.NotFound
+                || message.contains("No such file or directory");
+        return new DiskException(
+                corrupt ? DiskException.Kind.CORRUPT : DiskException.Kind.IO_ERROR,
+                "database " + directory + ": " + message,
+                failure);
+    }
+
+    ColumnFamilyHandle getFamily(Table table) {
+        ColumnFamilyHandle family = families.get(table.name());
+        if (family == null) {
+            throw new IllegalArgumentException("database " + directory + " has no table " + table.name());
+        }
+        return family;
+    }
+
+    List<ColumnFamilyHandle> getFamilies() {
+        return List.copyOf(families.values());
+    }
+
+    <T extends @Nullable Object> T callGuarded(Operation<T> operation) {
+        checkOpen();
+        sharedLock.lock();
+        try {
+            checkOpen();
+            return operation.run(database);
+        } catch (RocksDBException e) {
+            checkOpen();
+            throw translateFailure(directory, e);
+        } finally {
+            sharedLock.unlock();
+        }
+    }
+
+    void runGuarded(Action action) {
+        callGuarded(rocks -> {
+            action.run(rocks);
+            return true;
+        });
+    }
+
+    /** Call it inside a guarded operation. */
+    <D extends Dependent> D addDependent(D dependent) {
+        dependents.add(dependent);
+        return dependent;
+    }
+
+    void releaseDependent(Dependent dependent) {
+        sharedLock.lock();
+        try {
+            if (dependents.remove(dependent)) {
+                dependent.freeNativeObjects(database);
+            }
+        } finally {
+            sharedLock.unlock();
+        }
+    }
+
+    /** Blocks until the cursors and snapshots that are open now are closed. */
+    void awaitOpenDependents() {
+        List<Dependent> openDependents = List.copyOf(dependents);
+        waitUntil(_ -> openDependents.stream().noneMatch(dependents::contains));
+    }
+
+    /** Polls {@code condition}, and fails with {@code CLOSED} if the database is closed first. */
+    void waitUntil(Operation<Boolean> condition) {
+        while (!callGuarded(condition)) {
+            LockSupport.parkNanos(POLL_INTERVAL_NANOS);
+        }
+    }
+
+    void close() {
+        if (closed.getAndSet(true)) {
+            return;
+        }
+        // Ends a manual compaction or flush, which holds the shared lock.
+        database.cancelAllBackgroundWork(false);
+        long stamp = lock.writeLock();
+        try {
+            dependents.forEach(dependent -> dependent.freeNativeObjects(database));
+            dependents.clear();
+            database.close();
+            listeners.forEach(AbstractEventListener::close);
+        } finally {
+            lock.unlockWrite(stamp);
+        }
+    }
+
+    private void checkOpen() {
+        if (closed.get()) {
+            throw new DiskException(DiskException.Kind.CLOSED, "database " + directory + " is closed", null);
+        }
+    }
+}

@@ -1,0 +1,165 @@
+package com.worthwise.storage.rocks;
+
+import com.worthwise.runtime.disk.Table;
+import com.worthwise.storage.file.LocalVolume;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Properties;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.DataBlockIndexType;
+import org.rocksdb.Env;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.Priority;
+import org.rocksdb.RateLimiter;
+import org.rocksdb.RateLimiterMode;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.WriteBufferManager;
+import org.rocksdb.WriteOptions;
+
+/** The RocksDB options, memory and threads that all databases of a node share. They live as long as the process. */
+final class RocksResources {
+    private static final long MIB = 1 << 20;
+    private static final long MAX_BACKGROUND_BYTES_PER_SECOND = 2560 * MIB;
+    private static final long RATE_LIMITER_REFILL_MICROS = 4000;
+    /** The Bloom filter of a memtable, as a share of its size. Each memtable allocates it, so it is kept small. */
+    private static final double FILTER_RATIO = 0.002;
+
+    static {
+        loadNativeLibrary();
+    }
+
+    final DBOptions databaseOptions;
+    final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
+    final ReadOptions readOptions = new ReadOptions();
+
+    private final Map<Table.Layout, ColumnFamilyOptions> tableOptions = new EnumMap<>(Table.Layout.class);
+
+    RocksResources(long memoryBytes) {
+        // Write buffers are charged to the cache and take about half of it at most.
+        Cache cache = new LRUCache(memoryBytes - memoryBytes / 32);
+        // Scanned blocks are rarely read again, and in one cache they would evict those of the small rows.
+        Cache scanCache = new LRUCache(memoryBytes / 32);
+        int threadCount =
+                Math.clamp(Math.min(Runtime.getRuntime().availableProcessors() / 2, memoryBytes / (128 * MIB)), 2, 6);
+        Env.getDefault()
+                .setBackgroundThreads(threadCount, Priority.LOW)
+                .setBackgroundThreads(threadCount, Priority.HIGH);
+        databaseOptions = createManifestOptions()
+                .setCreateIfMissing(true)
+                .setCreateMissingColumnFamilies(true)
+                .setAtomicFlush(true)
+                .setAvoidFlushDuringShutdown(true)
+                .setAllowConcurrentMemtableWrite(false)
+                .setEnableWriteThreadAdaptiveYield(false)
+                .setAvoidUnnecessaryBlockingIO(true)
+                .setWriteBufferManager(new WriteBufferManager(memoryBytes / 2, cache))
+                .setRateLimiter(createRateLimiter())
+                .setMaxBackgroundJobs(4)
+                // Each input file of each compaction holds this much of the page cache.
+                .setCompactionReadaheadSize(Math.min(2 * MIB, Long.highestOneBit(memoryBytes / 512)))
+                .setMaxFileOpeningThreads(2)
+                .setBytesPerSync(MIB)
+                .setAllowFAllocate(false)
+                .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+                .setMaxLogFileSize(MIB)
+                .setKeepLogFileNum(2)
+                .setStatsDumpPeriodSec(0)
+                .setStatsPersistPeriodSec(0);
+        for (Table.Layout layout : Table.Layout.values()) {
+            tableOptions.put(
+                    layout,
+                    createTableOptions(layout, layout == Table.Layout.SCANNED_VALUES ? scanCache : cache, memoryBytes));
+        }
+    }
+
+    ColumnFamilyOptions getTableOptions(Table.Layout layout) {
+        return Objects.requireNonNull(tableOptions.get(layout));
+    }
+
+    /**
+     * A manifest has the first and last key of every file that it ever listed. With these options each flush or
+     * compaction starts a new manifest, which lists only the files before and after that change.
+     */
+    private static DBOptions createManifestOptions() {
+        Properties properties = new Properties();
+        properties.setProperty("max_manifest_file_size", "1");
+        properties.setProperty("max_manifest_space_amp_pct", "0");
+        return Objects.requireNonNull(DBOptions.getDBOptionsFromProps(properties));
+    }
+
+    /**
+     * Spreads flushes and compactions over time, since all replicas of a log node flush at once. RocksDB tunes the
+     * limit to the demand, by 5% every 100 refills, between a twentieth of the maximum and the maximum.
+     */
+    private static RateLimiter createRateLimiter() {
+        return new RateLimiter(
+                MAX_BACKGROUND_BYTES_PER_SECOND,
+                RATE_LIMITER_REFILL_MICROS,
+                RateLimiter.DEFAULT_FAIRNESS,
+                RateLimiterMode.WRITES_ONLY,
+                true);
+    }
+
+    private static ColumnFamilyOptions createTableOptions(Table.Layout layout, Cache cache, long memoryBytes) {
+        BlockBasedTableConfig format =
+                new BlockBasedTableConfig().setBlockCache(cache).setFilterPolicy(new BloomFilter(10));
+        // Keys and values are mostly hashes, quantized vectors and compressed text, so compression gains little.
+        ColumnFamilyOptions options = new ColumnFamilyOptions()
+                .setCompressionType(CompressionType.NO_COMPRESSION)
+                .setWriteBufferSize(64 * MIB)
+                // Each table of each replica has a partly used block.
+                .setArenaBlockSize(Math.clamp(Long.highestOneBit(memoryBytes / 2048), 16 << 10, MIB / 4))
+                .setMaxWriteBufferNumber(4)
+                // Keys are random, so each compaction of level 0 rewrites the whole next level.
+                .setLevel0FileNumCompactionTrigger(8)
+                .setLevel0SlowdownWritesTrigger(30)
+                .setLevel0StopWritesTrigger(50)
+                // Small memtables make level 0 small, so the next level must be small too.
+                .setMaxBytesForLevelBase(memoryBytes < 1024 * MIB ? memoryBytes / 2 : 1024 * MIB);
+        switch (layout) {
+            case SMALL_VALUES, LARGE_VALUES, ARCHIVED_VALUES -> tuneForPointReads(options, format);
+            case QUEUE -> format.setBlockSize(4096);
+            case SCANNED_VALUES -> {
+                // A search without cached full codes reads hundreds of these rows by key.
+                tuneForPointReads(options, format);
+                format.setBlockSize(16_384).setBlockRestartInterval(8);
+            }
+        }
+        return options.setTableFormatConfig(format);
+    }
+
+    private static void tuneForPointReads(ColumnFamilyOptions options, BlockBasedTableConfig format) {
+        format.setBlockSize(4096)
+                .setBlockRestartInterval(4)
+                .setDataBlockIndexType(DataBlockIndexType.kDataBlockBinaryAndHash);
+        options.setMemtableWholeKeyFiltering(true).setMemtablePrefixBloomSizeRatio(FILTER_RATIO);
+    }
+
+    /** Deletes the extracted library once it is mapped, so that a killed process leaves no copy behind. */
+    private static void loadNativeLibrary() {
+        try {
+            Path directory = Files.createTempDirectory("worthwise-rocksdb");
+            try {
+                NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
+                RocksDB.loadLibrary();
+            } finally {
+                new LocalVolume(directory).deleteTree("");
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot load the RocksDB library", e);
+        }
+    }
+}

@@ -1,0 +1,62 @@
+package com.worthwise.storage.rocks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.worthwise.runtime.disk.Database;
+import com.worthwise.runtime.disk.DiskException;
+import com.worthwise.runtime.disk.Table;
+import com.worthwise.runtime.disk.WriteBatch;
+import com.worthwise.storage.RowStore;
+import com.worthwise.storage.file.LocalVolume;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RocksRowStoreTest {
+    private static final List<Table> TABLES =
+            List.of(new Table("first", Table.Layout.SMALL_VALUES), new Table("second", Table.Layout.LARGE_VALUES));
+
+    @TempDir
+    Path directory;
+
+    /** A failed fsync of a blob file makes the hook throw. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void discardsFlushWhoseHookFails(boolean automaticFlush) {
+        RowStore store = new RocksRowStore(new LocalVolume(directory), Runnable::run, 16 << 20);
+        AtomicBoolean failing = new AtomicBoolean();
+        AtomicBoolean failed = new AtomicBoolean();
+        try (Database database = store.openRows("", TABLES, () -> {
+            if (failing.get()) {
+                failed.set(true);
+                throw new DiskException(DiskException.Kind.IO_ERROR, "injected fsync failure", null);
+            }
+        })) {
+            putRows(database, new byte[1]);
+            database.flush();
+            failing.set(true);
+            do {
+                putRows(database, new byte[10_000]);
+            } while (automaticFlush && !failed.get());
+
+            assertThatThrownBy(database::flush)
+                    .isInstanceOfSatisfying(
+                            DiskException.class, e -> assertThat(e.getKind()).isEqualTo(DiskException.Kind.IO_ERROR));
+        }
+
+        try (Database database = store.openRows("", TABLES, null)) {
+            TABLES.forEach(
+                    table -> assertThat(database.getValue(table, new byte[1])).hasSize(1));
+        }
+    }
+
+    private static void putRows(Database database, byte[] value) {
+        WriteBatch batch = new WriteBatch();
+        TABLES.forEach(table -> batch.put(table, new byte[1], value));
+        database.write(batch);
+    }
+}
