@@ -60,10 +60,12 @@ public final class ControlSettings {
             "Free disk space, at most a tenth of the disk, that a new replica must leave. Replicas move off a node with less.");
     public static final Setting<Long> MAX_SHARD_CHUNKS = Setting.ofLong(
             "shard.max_chunks",
-            4_000_000,
-            1,
+            0,
+            0,
             Long.MAX_VALUE,
-            "Number of chunks above which a store shard is split. A shard that grows much faster than the others is split earlier.");
+            "Number of chunks above which a store shard is split. 0: a third of the mean node's chunks, at least 4 million,"
+                    + " and at most 32 million for text and metadata, 16 million for the vectors of a divided workspace and 4 million for other vectors."
+                    + " A shard that grows much faster than the others is split earlier.");
     public static final Setting<Integer> MAX_SHARD_BUSY_PERCENT = Setting.ofInteger(
             "shard.max_busy_percent",
             70,

@@ -20,14 +20,19 @@ final class BalanceRules {
     static final int MAX_CANDIDATES_PER_NODE = 16;
 
     private static final double ADDED_NODE_FILL = 0.7;
+    private static final double EVEN_DATA_RATIO = 1.3;
+    private static final long MIN_SIGNIFICANT_CHUNKS = 1_000_000;
+    private static final int MANY_REPLICAS_COUNT = 32;
 
     private final Round round;
     private final NodePool pool;
     private final double meanReplicaCount;
+    private final int toleratedCountDifference;
 
     BalanceRules(Round round, NodePool pool) {
         this.round = round;
         this.pool = pool;
+        toleratedCountDifference = pool.getToleratedCountDifference();
         meanReplicaCount = pool.computeMean(node -> node.replicaCount);
     }
 
@@ -93,19 +98,27 @@ final class BalanceRules {
     private void balanceCount(NodeLoad source) {
         NodeLoad lightest = pool.chooseDestination(List.of(), List.of(), 0, NodePool.Priority.OPTIONAL);
         int maxReplicaCount = source.replicaCount - 2;
-        if (lightest == null || lightest.replicaCount > maxReplicaCount) {
+        if (lightest == null || lightest.replicaCount > maxReplicaCount || areCountsMisleading(source, lightest)) {
             return;
         }
         // Only a node that was added can relieve an overload.
         if (round.view.overloaded() && lightest.replicaCount >= ADDED_NODE_FILL * meanReplicaCount) {
             return;
         }
+        if (moveIntoGroup(source, maxReplicaCount)) {
+            return;
+        }
         long idealChunkCount =
                 (source.chunkCount - lightest.chunkCount) / (source.replicaCount - lightest.replicaCount);
         Comparator<ReplicaSet> order = Comparator.<ReplicaSet, Boolean>comparing(
                         set -> !pool.canMove(set, source, lightest) || !set.keepsSiblingsSpread(source, lightest))
+                .thenComparing(set -> !round.groups.isOutsideGroup(set, source))
                 .thenComparingLong(set -> Math.abs(set.load().chunkCount() - idealChunkCount));
-        for (ReplicaSet set : listCandidates(source, _ -> true, order)) {
+        boolean keepsGroups = round.groups.isChanging(pool.role)
+                || source.replicaCount - lightest.replicaCount <= toleratedCountDifference;
+        Predicate<ReplicaSet> filter =
+                set -> !keepsGroups || round.groups.listPreferredAddresses(set).isEmpty();
+        for (ReplicaSet set : listCandidates(source, filter, order)) {
             NodeLoad target = pool.chooseDestination(
                     set.listAddressesExcept(source.getAddress()),
                     set.addresses(),
@@ -120,6 +133,33 @@ final class BalanceRules {
                 return;
             }
         }
+    }
+
+    /** Counts do not measure the data while some shards have split and the others are about to, or if there are many. */
+    private boolean areCountsMisleading(NodeLoad source, NodeLoad target) {
+        return target.chunkCount >= MIN_SIGNIFICANT_CHUNKS
+                && (double) source.chunkCount <= EVEN_DATA_RATIO * (double) target.chunkCount
+                && (meanReplicaCount >= MANY_REPLICAS_COUNT || pool.isImporting() || round.isSplitting(pool.role));
+    }
+
+    /** Moves a replica to a preferred node with at most {@code maxReplicaCount} replicas, and returns whether it did. */
+    private boolean moveIntoGroup(NodeLoad source, int maxReplicaCount) {
+        for (ReplicaSet set : listCandidates(
+                source,
+                candidate -> round.groups.isOutsideGroup(candidate, source),
+                Comparator.comparingLong(candidate -> candidate.partition().getPartitionId()))) {
+            for (String address : round.groups.listPreferredAddresses(set)) {
+                NodeLoad target = pool.getLoad(address);
+                if (target.replicaCount <= maxReplicaCount
+                        && !overshootsMean(source, target)
+                        && pool.canMove(set, source, target)
+                        && canSend(set, source)) {
+                    round.addMove(set, source, target, "balancing replica counts");
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     /** While copies occupy the fullest or emptiest nodes, a move between others would need a second move later. */

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,10 @@ final class ExchangeRules {
     private static final long MIN_GAIN_CHUNKS = 10_000;
     private static final double TIME_TOLERANCE = 0.2;
     private static final long MIN_GAIN_MICROS_PER_SECOND = 500_000;
+    private static final double UNGROUPED_TOLERANCE = 0.1;
+
+    /** A shard with less work sends too few messages to repay a move into its placement group. */
+    private static final long MIN_GROUPED_MICROS_PER_SECOND = 2000;
     /** The nodes with which a round tries to pair one node, which bounds its work. */
     private static final int MAX_PARTNER_COUNT = 16;
 
@@ -98,7 +103,58 @@ final class ExchangeRules {
                     Measure.TIME,
                     node -> (double) node.busyMicrosPerSecond > meanMicrosPerSecond + toleranceMicrosPerSecond,
                     toleranceMicrosPerSecond);
+            if (!pool.isCopying() && !round.groups.isChanging(pool.role) && hasManyUngroupedReplicas()) {
+                pool.listAvailableNodes().stream()
+                        .flatMap(this::listGroupingExchanges)
+                        .findFirst()
+                        .ifPresent(exchange -> startOptimization(exchange, "joining a placement group"));
+            }
         }
+    }
+
+    private boolean hasManyUngroupedReplicas() {
+        return pool.computeMean(node -> node.movableSets.stream()
+                        .filter(set -> gainsFromGrouping(set, node))
+                        .count())
+                > UNGROUPED_TOLERANCE * pool.computeMean(node -> node.replicaCount);
+    }
+
+    private boolean gainsFromGrouping(ReplicaSet set, NodeLoad node) {
+        return set.load().busyMicrosPerSecond() >= MIN_GROUPED_MICROS_PER_SECOND
+                && round.groups.isOutsideGroup(set, node);
+    }
+
+    /** Returns the exchanges that bring a replica of {@code source} into its group, and take no other out of one. */
+    private Stream<Exchange> listGroupingExchanges(NodeLoad source) {
+        return source.movableSets.stream()
+                .filter(set -> gainsFromGrouping(set, source))
+                .limit(BalanceRules.MAX_CANDIDATES_PER_NODE)
+                .flatMap(set -> round.groups.listPreferredAddresses(set).stream()
+                        .map(pool::getLoad)
+                        .filter(target -> round.isIdle(set) && pool.canMove(set, source, target))
+                        .flatMap(target -> listGroupingExchanges(set, source, target)))
+                .filter(exchange ->
+                        exchange.keepsSiblingsSpread() && keepsTimeEven(exchange) && keepsDataEven(exchange));
+    }
+
+    private Stream<Exchange> listGroupingExchanges(ReplicaSet outgoing, NodeLoad source, NodeLoad target) {
+        return Stream.concat(
+                source.replicaCount > target.replicaCount
+                        ? Stream.of(new Exchange(source, target, outgoing, null))
+                        : Stream.empty(),
+                target.movableSets.stream()
+                        .filter(incoming -> round.isIdle(incoming)
+                                && pool.canMove(incoming, target, source)
+                                && round.groups.computeGain(incoming, target, source) >= 0)
+                        .map(incoming -> new Exchange(source, target, outgoing, incoming)));
+    }
+
+    private boolean keepsDataEven(Exchange exchange) {
+        long peak = exchange.computePeak(Measure.DATA);
+        long minimum = exchange.heavy().chunkCount + exchange.light().chunkCount - peak;
+        double mean = pool.computeMean(Measure.DATA::measureNode);
+        return exchange.computeGain(Measure.DATA) >= 0
+                || Math.max((double) peak - mean, mean - (double) minimum) <= DATA_TOLERANCE / 2 * mean;
     }
 
     private boolean isPoolSteady() {

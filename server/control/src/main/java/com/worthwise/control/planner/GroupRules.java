@@ -50,6 +50,7 @@ final class GroupRules {
                 group.members().stream().filter(member -> !member.learner()).toList();
         MemberView leaving = chooseLeavingVoter(round, group, voters);
         if (leaving != null && group.groupId() != CONTROLLER_GROUP_ID) {
+            round.groups.recordLeavingMember(group.groupId(), leaving.getAddress());
             pool.countReplica(leaving.getAddress(), -1, round.getGroupLoad(group));
         }
         if (group.leaderAddress().isEmpty() || round.hasStep(Subject.ofGroup(group.groupId()))) {

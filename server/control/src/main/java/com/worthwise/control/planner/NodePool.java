@@ -2,6 +2,7 @@ package com.worthwise.control.planner;
 
 import com.worthwise.control.planner.ClusterView.Health;
 import com.worthwise.control.planner.ClusterView.NodeView;
+import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.Role;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -53,6 +54,7 @@ final class NodePool {
     private boolean indexed;
     private boolean copying;
     private boolean repairing;
+    private double meanChunkCount = -1;
     private double replicaUnit;
     private double chunkUnit;
     private double busyUnit;
@@ -99,6 +101,14 @@ final class NodePool {
 
     Collection<NodeLoad> getLoads() {
         return loads.values();
+    }
+
+    /** Returns the size limit of a shard with {@code range}. Call it only after all replicas have been counted. */
+    long getMaxChunkCount(KeyRange range) {
+        if (meanChunkCount < 0) {
+            meanChunkCount = computeMean(load -> load.chunkCount);
+        }
+        return limits.getMaxChunkCount(role, range, meanChunkCount);
     }
 
     int getRetainedNodeCount() {
@@ -266,6 +276,26 @@ final class NodePool {
                         .thenComparingInt(load -> Collections.frequency(avoided, load.getAddress())));
     }
 
+    /** Returns the difference in replica counts that placement groups may cause. It keeps each node within 20% of the mean. */
+    int getToleratedCountDifference() {
+        return Math.max(1, (int) (computeMean(load -> load.replicaCount) * BALANCE_TOLERANCE_PERCENT / 100));
+    }
+
+    /** Returns the lightest of {@code preferred} that takes a required copy without unbalancing the counts, or else {@code lightest}. */
+    NodeLoad choosePreferredDestination(
+            List<String> preferred, NodeLoad lightest, List<String> peers, List<String> excluded, long sizeBytes) {
+        double countLimit = Math.max(
+                lightest.replicaCount,
+                computeMean(load -> load.replicaCount) + (getToleratedCountDifference() - 1) / 2.0);
+        return preferred.stream()
+                .filter(address -> !excluded.contains(address))
+                .map(this::getLoad)
+                .filter(load ->
+                        load.replicaCount <= countLimit && canReceive(load, peers, sizeBytes, Priority.REQUIRED))
+                .min(NodeLoad.FEWEST_REPLICAS_FIRST)
+                .orElse(lightest);
+    }
+
     /**
      * Returns the nodes for all replicas of a new shard or partition, leader first, or none if too few are free.
      *
@@ -293,11 +323,22 @@ final class NodePool {
 
     /** Returns true if an optional move can take the replica of {@code set} from {@code source} to {@code target}. */
     boolean canMove(ReplicaSet set, NodeLoad source, NodeLoad target) {
-        return isDestination(target, Priority.OPTIONAL)
-                && !set.addresses().contains(target.getAddress())
-                && hasDiskSpace(target, set.load().sizeBytes(), Priority.OPTIONAL)
-                && countInDomain(target.getDomain(), set.listAddressesExcept(source.getAddress()))
-                        < maxReplicasPerDomain;
+        return !set.addresses().contains(target.getAddress())
+                && canReceive(
+                        target,
+                        set.listAddressesExcept(source.getAddress()),
+                        set.load().sizeBytes(),
+                        Priority.OPTIONAL);
+    }
+
+    private boolean canReceive(NodeLoad target, List<String> peers, long sizeBytes, Priority priority) {
+        return isDestination(target, priority)
+                && hasDiskSpace(target, sizeBytes, priority)
+                && hasDomainCapacity(target, peers);
+    }
+
+    boolean hasDomainCapacity(NodeLoad target, List<String> peers) {
+        return countInDomain(target.getDomain(), peers) < maxReplicasPerDomain;
     }
 
     long getVisitCount() {
@@ -316,7 +357,7 @@ final class NodePool {
     }
 
     /** An optional move leaves twice the reserve, so that it does not undo a move off a full disk. */
-    private boolean hasDiskSpace(NodeLoad load, long sizeBytes, Priority priority) {
+    boolean hasDiskSpace(NodeLoad load, long sizeBytes, Priority priority) {
         return load.node.freeDiskBytes() - load.incomingBytes - sizeBytes
                 >= getReservedBytes(load) * (priority == Priority.REQUIRED ? 1 : 2);
     }
@@ -338,7 +379,7 @@ final class NodePool {
         return count;
     }
 
-    private boolean isDestination(NodeLoad load, Priority priority) {
+    boolean isDestination(NodeLoad load, Priority priority) {
         Health health = load.node.health();
         return load.isRetained()
                 && (priority == Priority.REQUIRED ? health.isUp() : health == Health.STABLE)

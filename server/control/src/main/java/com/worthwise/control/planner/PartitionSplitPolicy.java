@@ -53,12 +53,14 @@ final class PartitionSplitPolicy {
                 || partition.descriptorAgeMillis() < 2 * round.limits.loadWindowMillis()
                 || round.hasStepInPartition(partition.getPartitionId())
                 || (double) partition.measurePartition(ReplicaView::getPeakAddedChunksPerSecond) > importChunksPerSecond
+                || partition.descriptor().getShardsList().stream()
+                        .anyMatch(shard -> partition.measureShard(shard, ReplicaView::chunkCount)
+                                > round.getPool(shard.getStore()).getMaxChunkCount(shard.getRange()))
                 || partition.replicas().values().stream().anyMatch(replica -> isOverloaded(replica, round.limits));
     }
 
     private static boolean isOverloaded(ReplicaView replica, PlannerLimits limits) {
         return replica.pendingCount() > SplitRules.MIN_IMPORT_BACKLOG_CHUNKS
-                || replica.chunkCount() > limits.maxShardChunks()
                 || (replica.recentRates().loopMicrosPerSecond() > limits.maxBusyMicrosPerSecond()
                         && replica.chunkCount() >= SplitRules.MIN_SPLIT_CHUNKS);
     }

@@ -25,7 +25,9 @@ public final class Planner {
             SplitRules.startSplits(round, pool, new ShardSplitPolicy(pool, limits)::proposeSplit);
         }
         SplitRules.startSplits(round, round.getPool(Role.LOG), set -> PartitionSplitPolicy.proposeSplit(round, set));
-        for (NodePool pool : round.getPools()) {
+        // In the order in which the roles of a placement group follow each other.
+        for (Role role : List.of(Role.LOG, Role.VECTOR, Role.TEXT, Role.METADATA)) {
+            NodePool pool = round.getPool(role);
             new BalanceRules(round, pool).planMoves();
             SpreadRules.planSplits(round, pool);
         }

@@ -1,5 +1,6 @@
 package com.worthwise.control.planner;
 
+import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.Role;
 
 /** The thresholds of the planner. {@code ControlSettings} describes each. */
@@ -14,6 +15,29 @@ public record PlannerLimits(
         long failureTimeoutMillis,
         long stallTimeoutMillis,
         long loadWindowMillis) {
+
+    private static final long VECTOR_SHARD_CHUNKS = 4_000_000;
+
+    /** Every search of a divided workspace reads all of its vector shards. */
+    private static final long SIBLING_SHARD_CHUNKS = 16_000_000;
+
+    /** Text and metadata are read by key, at a cost that does not depend on the shard's size. */
+    private static final long KEYED_SHARD_CHUNKS = 32_000_000;
+
+    /** A shard above the vector limit must leave this many on a node, so that moves can still even out the disks. */
+    private static final int MIN_LARGE_SHARDS_PER_NODE = 3;
+
+    /** Returns the number of chunks above which the shard of {@code store} with {@code range} is split. */
+    long getMaxChunkCount(Role store, KeyRange range, double meanNodeChunkCount) {
+        if (maxShardChunks > 0) {
+            return maxShardChunks;
+        }
+        long vectorLimit = ReplicaLoad.dividesWorkspace(range) ? SIBLING_SHARD_CHUNKS : VECTOR_SHARD_CHUNKS;
+        return Math.clamp(
+                (long) meanNodeChunkCount / MIN_LARGE_SHARDS_PER_NODE,
+                VECTOR_SHARD_CHUNKS,
+                store == Role.VECTOR ? vectorLimit : KEYED_SHARD_CHUNKS);
+    }
 
     /** Returns the number of replicas of a partition or shard, given enough nodes. */
     public static int getReplicationFactor(Role role) {

@@ -61,6 +61,10 @@ record ReplicaLoad(long sizeBytes, long chunkCount, long busyMicrosPerSecond, By
         return !workspaceKey.isEmpty();
     }
 
+    static boolean dividesWorkspace(KeyRange range) {
+        return !findDividedWorkspace(range).isEmpty();
+    }
+
     private static ByteString findDividedWorkspace(KeyRange range) {
         ByteString key = Keys.isWorkspaceBoundary(range.getStartKey()) ? range.getEndKey() : range.getStartKey();
         return Keys.isWorkspaceBoundary(key) ? ByteString.EMPTY : Keys.getWorkspaceKey(key);

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class Round {
     final ClusterView view;
     final PlannerLimits limits;
+    final PlacementGroups groups = new PlacementGroups(this);
     final List<Step> steps = new ArrayList<>();
     final List<Planner.Optimization> optimizations = new ArrayList<>();
 
@@ -112,6 +113,7 @@ final class Round {
         ShardDescriptor shard = set.shard();
         if (shard == null) {
             GroupRules.addLearner(this, set.partition().group(), target.getAddress(), reason);
+            groups.recordLeavingMember(set.partition().getPartitionId(), source.getAddress());
             getPool(Role.LOG).countReplica(source.getAddress(), -1, set.load());
             return;
         }

@@ -25,7 +25,11 @@ final class ShardRules {
                 continue;
             }
             Map<Long, ShardTransition> transitions = Transitions.indexBySource(partition.descriptor());
-            for (ShardDescriptor shard : partition.descriptor().getShardsList()) {
+            // Vector shards first, because the others follow them.
+            List<ShardDescriptor> shards =
+                    new ArrayList<>(partition.descriptor().getShardsList());
+            shards.sort(Comparator.comparing(shard -> shard.getStore() != Role.VECTOR));
+            for (ShardDescriptor shard : shards) {
                 Subject subject = Subject.ofShard(partition.getPartitionId(), shard);
                 if (!round.hasStep(subject) && shard.getStore() == Role.VECTOR) {
                     planOwnerFailover(round, partition, shard, subject);
@@ -137,6 +141,12 @@ final class ShardRules {
             if (destination == null) {
                 break;
             }
+            destination = pool.choosePreferredDestination(
+                    round.groups.listPreferredAddresses(partition, shard, load),
+                    destination,
+                    peers,
+                    excluded,
+                    load.sizeBytes());
             newAddresses.add(destination.getAddress());
             peers.add(destination.getAddress());
             excluded.add(destination.getAddress());

@@ -37,6 +37,7 @@ final class ShardSplitPolicy {
 
     Optional<Step.StartSplit> proposeSplit(ReplicaSet set) {
         long chunkCount = set.load().chunkCount();
+        long maxChunkCount = pool.getMaxChunkCount(set.getRange());
         boolean measured = set.hasServedFor(limits.loadWindowMillis()) && chunkCount >= SplitRules.MIN_SPLIT_CHUNKS;
         long addedChunksPerSecond = measured ? measureSet(set, ReplicaView::getAddedChunksPerSecond) : 0;
         long projectionSeconds = set.load().hasSiblings() ? PROJECTION_SECONDS : FIRST_PROJECTION_SECONDS;
@@ -44,15 +45,15 @@ final class ShardSplitPolicy {
         double addedCount =
                 measured ? (double) measureSet(set, ReplicaView::getRecentAddedChunksPerSecond) * projectionSeconds : 0;
         double projectedCount = (double) chunkCount + addedCount;
-        double partChunkCount = SplitRules.PART_FILL * (double) limits.maxShardChunks();
+        double partChunkCount = SplitRules.PART_FILL * (double) maxChunkCount;
         int partCount = Math.max(
                 SplitRules.countParts((double) chunkCount, partChunkCount),
                 Math.min(SplitRules.countParts(projectedCount, partChunkCount), pool.getRetainedNodeCount()));
-        if (chunkCount > limits.maxShardChunks()) {
+        if (chunkCount > maxChunkCount) {
             return Optional.of(set.createSplit(
                     partCount, addedCount / projectedCount, chunkCount + " chunks exceed shard.max_chunks"));
         }
-        if (needsEarlySplit(chunkCount, addedChunksPerSecond)) {
+        if (needsEarlySplit(chunkCount, maxChunkCount, addedChunksPerSecond)) {
             return Optional.of(set.createSplit(
                     partCount,
                     addedCount / projectedCount,
@@ -65,11 +66,11 @@ final class ShardSplitPolicy {
     }
 
     /** An early split is a guess, made only if it can use other nodes and those are not growing just as fast. */
-    private boolean needsEarlySplit(long chunkCount, long addedChunksPerSecond) {
+    private boolean needsEarlySplit(long chunkCount, long maxChunkCount, long addedChunksPerSecond) {
         return pool.getRetainedNodeCount() >= 2 * pool.replicationFactor
                 && addedChunksPerSecond > 2 * medianAddedChunksPerSecond
-                && (double) chunkCount >= MIN_EARLY_SPLIT_FILL * (double) limits.maxShardChunks()
-                && chunkCount + addedChunksPerSecond * EARLY_SPLIT_SECONDS > limits.maxShardChunks();
+                && (double) chunkCount >= MIN_EARLY_SPLIT_FILL * (double) maxChunkCount
+                && chunkCount + addedChunksPerSecond * EARLY_SPLIT_SECONDS > maxChunkCount;
     }
 
     /** The load of a shard that is {@code importing} is temporary, so only a saturated loop then counts. */

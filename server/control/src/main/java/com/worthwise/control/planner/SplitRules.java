@@ -8,6 +8,7 @@ import com.worthwise.control.planner.ClusterView.PendingSplit;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.KeyRange;
+import com.worthwise.protocol.message.Replica;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.ShardDescriptor;
 import com.worthwise.protocol.message.StoreReplicaStatus;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Starts the splits that a policy proposes, and advances those that operations wait for. */
 final class SplitRules {
@@ -30,6 +32,9 @@ final class SplitRules {
     static final long MIN_IMPORT_BACKLOG_CHUNKS = 100_000;
 
     private static final int MAX_PART_COUNT = 8;
+
+    /** The chunks of a node, relative to the mean, up to which the parts of a split stay on it. */
+    private static final double MAX_IN_PLACE_FILL = 1.3;
 
     private SplitRules() {}
 
@@ -128,6 +133,19 @@ final class SplitRules {
             return;
         }
         ReplicaLoad load = ReplicaLoad.ofShard(partition, shard);
+        List<String> addresses = Transitions.listAddresses(shard.getReplicasList());
+        if (canSplitInPlace(round, shard, load, ranges)) {
+            if (addresses.stream()
+                    .allMatch(address -> pool.isDestination(pool.getLoad(address), NodePool.Priority.REQUIRED))) {
+                // The embedding owners alternate.
+                List<Step.SplitPart> parts = IntStream.range(0, ranges.size())
+                        .mapToObj(index -> new Step.SplitPart(
+                                ranges.get(index), index % 2 == 0 ? addresses : addresses.reversed()))
+                        .toList();
+                round.addShardStep(new Step.SplitShard(subject, shard, parts), load);
+            }
+            return;
+        }
         // The parts are placed by the load after the cut-over, when the source's replicas are gone.
         round.countShard(shard, -1, load);
         List<Step.SplitPart> parts = placeParts(pool, partition, load, ranges);
@@ -135,6 +153,25 @@ final class SplitRules {
         if (parts.size() == ranges.size()) {
             round.addShardStep(new Step.SplitShard(subject, shard, parts), load);
         }
+    }
+
+    /** A shard of whole workspaces that has grown with the rest of the cluster stays in its placement group. */
+    private static boolean canSplitInPlace(
+            Round round, ShardDescriptor shard, ReplicaLoad load, List<KeyRange> ranges) {
+        NodePool pool = round.getPool(shard.getStore());
+        boolean outgrown = load.chunkCount() > pool.getMaxChunkCount(shard.getRange())
+                || round.view.pendingSplits().stream()
+                        .anyMatch(split -> split.store() == Role.LOG && isDividedBy(shard, split.splitKey()));
+        double maxChunkCount = MAX_IN_PLACE_FILL * pool.computeMean(node -> node.chunkCount);
+        return outgrown
+                && ranges.stream().noneMatch(ReplicaLoad::dividesWorkspace)
+                && shard.getReplicasList().stream()
+                        .map(Replica::getAddress)
+                        .allMatch(address -> pool.isRetained(address)
+                                && pool.getHealth(address).isUp()
+                                && (double) pool.getLoad(address).chunkCount <= maxChunkCount
+                                && pool.hasDiskSpace(
+                                        pool.getLoad(address), load.sizeBytes(), NodePool.Priority.REQUIRED));
     }
 
     /** Returns fewer parts than {@code ranges} if too few nodes are free. Leaves {@code pool} unchanged. */

@@ -1,13 +1,14 @@
 package com.worthwise.control.planner;
 
 import com.worthwise.control.planner.ClusterView.Health;
+import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.message.Role;
 import java.util.Comparator;
 import java.util.List;
 
 /** Splits the largest sets of a role when no move can bring every node near the mean. Runs after balancing. */
 final class SpreadRules {
-    /** A shard below this share of its chunk limit is not worth a wider fan-out of searches. */
+    /** A shard below this share of a vector shard's chunk limit is not worth a wider fan-out of searches. */
     private static final double MIN_UNEVEN_SHARD_FILL = 0.0625;
 
     private SpreadRules() {}
@@ -38,7 +39,7 @@ final class SpreadRules {
         }
         double maxChunkCount = Math.max(
                 pool.computeMean(load -> load.chunkCount) / 2,
-                MIN_UNEVEN_SHARD_FILL * (double) round.limits.maxShardChunks());
+                MIN_UNEVEN_SHARD_FILL * (double) round.limits.getMaxChunkCount(Role.VECTOR, KeyRanges.ALL_KEYS, 0));
         for (ReplicaSet set : listLargestSets(round, pool, nodeCount)) {
             double chunkCount = (double) set.load().chunkCount();
             boolean oversized = uneven && chunkCount > maxChunkCount;

@@ -36,6 +36,9 @@ final class LoadSimulation {
     long diskBytes = PlannerHarness.DISK_BYTES;
     long peakUsedDiskBytes;
     long peakShardChunkCount;
+
+    /** The highest ratio of a shard's chunks to its limit. */
+    double peakShardFill;
     /** The chunks that all new vector replicas had at their cut-over. */
     long copiedVectorCount;
 
@@ -108,6 +111,13 @@ final class LoadSimulation {
     private void advanceShard(ShardDescriptor shard) {
         long chunkCount = workload.countChunks(shard.getRange());
         peakShardChunkCount = Math.max(peakShardChunkCount, chunkCount);
+        peakShardFill = Math.max(
+                peakShardFill,
+                (double) chunkCount
+                        / (double) harness.limits.getMaxChunkCount(
+                                shard.getStore(),
+                                shard.getRange(),
+                                2 * (workload.large.chunkCount + workload.small.chunkCount) / harness.nodes.size()));
         ReplicaRates demand = workload.computeRates(shard.getStore(), shard.getRange());
         for (Replica replica : shard.getReplicasList()) {
             ReplicaView previous = servingReplicas.get(replica.getReplicaId());

@@ -28,7 +28,7 @@ class PlannerLoadTest {
 
         assertThat(copiesAtPeak).isEmpty();
         assertThat(simulation.harness.listExecuted(Step.SplitPartition.class)).isEmpty();
-        assertThat(simulation.peakShardChunkCount).isLessThan(simulation.harness.limits.maxShardChunks());
+        assertThat(simulation.peakShardFill).isLessThan(1.0);
         assertThat(simulation.peakUsedDiskBytes).isLessThan(simulation.diskBytes);
         assertThat(simulation
                         .summarizeNodes(Role.VECTOR, WorkloadModel::computeLargeShare)
@@ -55,8 +55,8 @@ class PlannerLoadTest {
 
         assertThat(lateCopies).isEmpty();
         assertThat(simulation.harness.listExecuted(Step.SplitPartition.class)).isEmpty();
-        assertThat(simulation.peakShardChunkCount).isLessThan(2 * simulation.harness.limits.maxShardChunks());
-        assertThat(simulation.listLargeShards(Role.VECTOR)).hasSizeBetween(15, 36);
+        assertThat(simulation.peakShardFill).isLessThan(2.0);
+        assertThat(simulation.listLargeShards(Role.VECTOR)).hasSizeBetween(nodeCount, 3 * nodeCount);
         assertThat(simulation.copiedVectorCount)
                 .as("at most one copy of each stored vector")
                 .isLessThan(120_000_000);

@@ -128,13 +128,13 @@ class PlannerTest {
     }
 
     @Test
-    void placesTheHalvesOfASplitOnDifferentNodes() {
+    void placesTheHalvesOfAnUnusuallyLargeShardOnDifferentNodes() {
         PlannerHarness harness = PlannerHarness.createCluster(8, 16);
         ShardDescriptor large = harness.model.listShards().getLast();
         harness.setChunkCounts(shard -> shard.equals(large) ? 7 * PlannerHarness.MAX_SHARD_CHUNKS : 0);
         harness.runUntilQuiet();
-        assertThat(harness.listExecuted(Step.SplitShard.class))
-                .isNotEmpty()
+        // After three splits, the data is on all nodes, and further parts stay in their groups.
+        assertThat(harness.listExecuted(Step.SplitShard.class).subList(0, 3))
                 .allSatisfy(step -> assertThat(step.parts().getLast().addresses())
                         .doesNotContainAnyElementsOf(step.parts().getFirst().addresses()));
     }
