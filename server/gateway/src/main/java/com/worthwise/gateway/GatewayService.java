@@ -9,6 +9,7 @@ import com.worthwise.gateway.http.ApiRequest;
 import com.worthwise.gateway.http.ErrorCode;
 import com.worthwise.gateway.metrics.GatewayMetrics;
 import com.worthwise.gateway.metrics.OverloadReporter;
+import com.worthwise.protocol.GatewayMethods;
 import com.worthwise.protocol.message.ApiKey;
 import com.worthwise.routing.DirectoryCache;
 import com.worthwise.routing.NodeContext;
@@ -70,6 +71,9 @@ public final class GatewayService implements RoleService, HttpHandler {
 
     @Override
     public void start() {
+        context.environment()
+                .getTransport()
+                .registerHandler(GatewayMethods.RUN_SEARCH, routes.createForwardedSearchHandler(memoryPool));
         context.controllerLink().addParticipant(new OverloadReporter(metrics));
     }
 

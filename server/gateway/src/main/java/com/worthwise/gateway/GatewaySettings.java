@@ -20,7 +20,9 @@ public final class GatewaySettings {
             "10ms",
             "Least interval between calls to the query embedder. Queries that arrive within it share a call.");
     public static final Setting<Duration> HEDGE_DELAY = Setting.ofDuration(
-            "gateway.hedge_delay", "30ms", "Silence of a store node after which a read also goes to another replica.");
+            "gateway.hedge_delay",
+            "30ms",
+            "Least silence of a store node after which a read also goes to another replica. It rises with the measured latency.");
     public static final Setting<Integer> MAX_CONCURRENT_WRITES = Setting.ofInteger(
             "gateway.max_concurrent_writes",
             8192,

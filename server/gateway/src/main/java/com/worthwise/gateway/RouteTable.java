@@ -15,6 +15,7 @@ import com.worthwise.gateway.search.SearchApi;
 import com.worthwise.protocol.message.ApiKey;
 import com.worthwise.routing.NodeContext;
 import com.worthwise.runtime.http.HttpResponse;
+import com.worthwise.runtime.memory.FairPool;
 import com.worthwise.runtime.settings.Settings;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,6 +34,7 @@ final class RouteTable {
     private static final int MIN_SHEDDING_REQUEST_COUNT = 64;
 
     private final GatewayMetrics metrics;
+    private final SearchApi search;
     private final List<Route> routes = new ArrayList<>();
 
     // Separate pools, so that a flood of puts keeps out neither deletes and patches, nor searches, nor the operator.
@@ -57,7 +59,7 @@ final class RouteTable {
                         metrics,
                         settings.get(GatewaySettings.WRITE_LINGER),
                         settings.get(GatewaySettings.WRITE_TIMEOUT)));
-        SearchApi search = new SearchApi(
+        search = new SearchApi(
                 context,
                 embedder,
                 metrics,
@@ -82,6 +84,10 @@ final class RouteTable {
         return (route.pool().equals(putPool) || route.pool().equals(readPool))
                 && putPool.getRequestCount() + readPool.getRequestCount() >= MIN_SHEDDING_REQUEST_COUNT
                 && !route.pool().isLightWorkspace(workspaceId);
+    }
+
+    ForwardedSearchHandler createForwardedSearchHandler(FairPool memoryPool) {
+        return new ForwardedSearchHandler(search, readPool, memoryPool);
     }
 
     List<String> listMethods(String[] path) {

@@ -3,6 +3,7 @@ package com.worthwise.routing;
 import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
+import com.worthwise.runtime.timing.HedgePolicy;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -19,12 +20,13 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 final class LeaderFinder {
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(40);
-    private static final long STALL_MILLIS = 60;
+    private static final Duration MAX_STALL_DELAY = Duration.ofMillis(250);
 
     private final NodeEnvironment environment;
     private final ReplicaGroupClient client;
     private final Set<Read> reads = new LinkedHashSet<>();
     private final Set<String> probedAddresses = ConcurrentHashMap.newKeySet();
+    private final HedgePolicy stallPolicy = new HedgePolicy(CHECK_INTERVAL, MAX_STALL_DELAY);
     private boolean scheduled;
 
     /** A request that waits for a response from {@code address}. */
@@ -53,7 +55,11 @@ final class LeaderFinder {
         }
     }
 
-    synchronized void removeRead(Read read) {
+    synchronized void removeRead(Read read, boolean succeeded) {
+        if (succeeded) {
+            stallPolicy.recordLatency(environment.getClock().getMonotonicMillis()
+                    - read.getLatestAttempt().sentMillis());
+        }
         reads.remove(read);
     }
 
@@ -72,7 +78,7 @@ final class LeaderFinder {
         long nowMillis = environment.getClock().getMonotonicMillis();
         for (Read read : listReads()) {
             Attempt attempt = read.getLatestAttempt();
-            if (nowMillis - attempt.sentMillis() >= STALL_MILLIS) {
+            if (stallPolicy.isDue(attempt.sentMillis(), nowMillis)) {
                 client.getMemberAddresses().forEach(address -> probeMember(read, address));
                 break;
             }

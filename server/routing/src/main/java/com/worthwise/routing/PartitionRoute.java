@@ -41,4 +41,10 @@ public final class PartitionRoute {
     public @Nullable PartitionDescriptor getDescriptor() {
         return descriptor;
     }
+
+    /** Returns the epoch of {@link #getDescriptor}, or 0. */
+    public long getDescriptorEpoch() {
+        PartitionDescriptor known = descriptor;
+        return known == null ? 0 : known.getEpoch();
+    }
 }

@@ -75,7 +75,7 @@ public final class ReplicaGroupClient {
         Call<Q, R> call = new Call<>(method, request, Mode.LEADER, timeout, timeout);
         CompletableFuture<R> result = call.start();
         leaderFinder.addRead(call);
-        return result.whenComplete((_, _) -> leaderFinder.removeRead(call));
+        return result.whenComplete((_, failure) -> leaderFinder.removeRead(call, failure == null));
     }
 
     /** Calls any member with an idempotent request: the one that last answered, at first this node or the leader. */

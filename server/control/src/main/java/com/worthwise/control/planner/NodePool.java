@@ -286,7 +286,7 @@ final class NodePool {
             List<String> preferred, NodeLoad lightest, List<String> peers, List<String> excluded, long sizeBytes) {
         double countLimit = Math.max(
                 lightest.replicaCount,
-                computeMean(load -> load.replicaCount) + (getToleratedCountDifference() - 1) / 2.0);
+                Math.ceil(computeMean(load -> load.replicaCount)) - 1 + (getToleratedCountDifference() - 1) / 2.0);
         return preferred.stream()
                 .filter(address -> !excluded.contains(address))
                 .map(this::getLoad)

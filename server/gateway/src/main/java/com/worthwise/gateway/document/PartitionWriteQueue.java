@@ -15,6 +15,7 @@ import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
+import com.worthwise.runtime.timing.HedgePolicy;
 import com.worthwise.runtime.timing.LingerPolicy;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -47,7 +48,8 @@ final class PartitionWriteQueue {
     /** A put with less time left is refused instead of deferred. */
     private static final long MIN_DEFERRED_REMAINING_MILLIS = 1000;
 
-    private static final Duration STALL_TIMEOUT = Duration.ofMillis(150);
+    private static final Duration MIN_STALL_TIMEOUT = Duration.ofMillis(75);
+    private static final Duration MAX_STALL_TIMEOUT = Duration.ofMillis(500);
     private static final long PROBE_TIMEOUT_MILLIS = 3000;
 
     /** How long a replaced leader may take to report the outcome of the requests that it had accepted. */
@@ -62,6 +64,7 @@ final class PartitionWriteQueue {
     private final LingerPolicy trigger;
     private final EventLoop timer;
     private final PutThrottle throttle;
+    private final HedgePolicy stallPolicy = new HedgePolicy(MIN_STALL_TIMEOUT, MAX_STALL_TIMEOUT);
 
     private final Deque<PendingWrite> singleWrites = new ArrayDeque<>();
     private final Deque<PendingWrite> bulkWrites = new ArrayDeque<>();
@@ -207,7 +210,9 @@ final class PartitionWriteQueue {
         String leaderAddress = route.getClient().getLeaderAddress();
         CompletableFuture<WriteResponse> call =
                 route.getClient().callLeaderOnce(LogMethods.WRITE, request.build(), timeout);
-        EventLoop.ScheduledTask stallCheck = timer.schedule(STALL_TIMEOUT, () -> handleStall(call, leaderAddress));
+        long sentMillis = getNowMillis();
+        EventLoop.ScheduledTask stallCheck =
+                timer.schedule(Duration.ofMillis(stallPolicy.getDelayMillis()), () -> handleStall(call, leaderAddress));
         call.whenComplete((response, failure) -> {
             stallCheck.cancel();
             synchronized (this) {
@@ -224,6 +229,7 @@ final class PartitionWriteQueue {
             if (failure == null) {
                 throttle.recordAnsweredWrites(singleCount, writes.getFirst().getEnqueuedMillis());
                 lastResponseMillis = getNowMillis();
+                stallPolicy.recordLatency(getNowMillis() - sentMillis);
                 handleResponse(writes, response);
             } else {
                 throttle.recordFailedWrites(singleCount);

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.ByteString;
 import com.worthwise.protocol.Keys;
 import com.worthwise.runtime.http.HttpRequest;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.util.AsciiString;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -49,6 +50,14 @@ public final class ApiRequest {
         if (queryStart >= 0) {
             parseQuery(request.uri().substring(queryStart + 1), acceptedInputs);
         }
+    }
+
+    /** Returns the request for a {@code body} whose path and headers another gateway has checked. */
+    public static ApiRequest ofForwardedBody(String workspaceId, byte[] body) {
+        ApiRequest request =
+                new ApiRequest(new HttpRequest("POST", "", EmptyHttpHeaders.INSTANCE, body), Map.of(), List.of());
+        request.parameters.put("workspace_id", workspaceId);
+        return request;
     }
 
     public void setAdmission(Admission admission) {

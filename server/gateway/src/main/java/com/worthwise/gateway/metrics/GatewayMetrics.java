@@ -36,6 +36,7 @@ public final class GatewayMetrics {
         UNRESOLVED_CANDIDATE(
                 "search.unresolved.candidates", "Candidates dropped because a text or metadata shard lagged or failed"),
         PARTIAL_SEARCH("search.partial", "Search responses with partial set"),
+        FORWARDED_SEARCH("search.forwarded", "Searches sent to a node that has the workspace's stores"),
         REFILL("search.refills", "Additional scans of a vector shard for more candidates"),
         REPLAN("search.replans", "Searches restarted because a shard's epoch changed"),
         HEDGED_READ("hedged.reads", "Shard reads also sent to another replica because the first was slow or silent");

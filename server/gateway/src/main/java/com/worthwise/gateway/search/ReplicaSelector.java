@@ -9,6 +9,7 @@ import com.worthwise.protocol.message.Replica;
 import com.worthwise.protocol.message.ShardDescriptor;
 import com.worthwise.runtime.Clock;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -86,7 +87,7 @@ final class ReplicaSelector {
         this.clock = clock;
     }
 
-    List<Replica> orderReplicas(ShardDescriptor shard, ByteString workspaceKey) {
+    List<Replica> orderReplicas(ShardDescriptor shard, ByteString workspaceKey, ReadLatencies latencies) {
         if (hedgeCredit.get() < MAX_HEDGE_CREDIT) {
             hedgeCredit.incrementAndGet();
         }
@@ -106,7 +107,20 @@ final class ReplicaSelector {
                 availableCount++;
             }
         }
+        if (healthyCount > 1 && latencies.isDiverted(workspaceKey, ordered.get(0), ordered.get(1))) {
+            Collections.swap(ordered, 0, 1);
+        }
         return ordered;
+    }
+
+    /** Moves the replica at {@code address} to the front of {@code replicas}, unless it has refused or lagged. */
+    void preferReplica(List<Replica> replicas, String address) {
+        for (int index = 1; index < replicas.size(); index++) {
+            Replica replica = replicas.get(index);
+            if (replica.getAddress().equals(address) && !isReplicaAvoided(replica, clock.getMonotonicMillis())) {
+                Collections.swap(replicas, 0, index);
+            }
+        }
     }
 
     /** For a sample of the calls, returns the responsive replicas that get the workspace's scans only after a failure. */

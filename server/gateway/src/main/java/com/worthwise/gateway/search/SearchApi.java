@@ -10,8 +10,10 @@ import com.worthwise.gateway.http.ErrorCode;
 import com.worthwise.gateway.metrics.GatewayMetrics;
 import com.worthwise.gateway.partition.PartitionReader;
 import com.worthwise.protocol.HeapSizes;
+import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.SearchVectorsRequest;
 import com.worthwise.routing.NodeContext;
+import com.worthwise.routing.PartitionRoute;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.http.HttpResponse;
@@ -20,6 +22,7 @@ import java.nio.ByteOrder;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** {@code POST W/search}. Thread-safe. */
@@ -30,6 +33,7 @@ public final class SearchApi {
     private static final int MAX_INLINE_HIT_COUNT = 100;
 
     private final SearchContext context;
+    private final SearchForwarder forwarder;
     private final QueryEmbedder queryEmbedder;
     private final SearchThrottle throttle = new SearchThrottle();
     private final int dimensions;
@@ -41,7 +45,16 @@ public final class SearchApi {
         ReplicaSelector selector = new ReplicaSelector(environment.getClock());
         CheckTimer checkTimer = new CheckTimer(environment, hedgeDelay);
         context = new SearchContext(
-                environment, node.router(), new PartitionReader(node), selector, metrics, hedgeDelay, checkTimer);
+                environment,
+                node.router(),
+                new PartitionReader(node),
+                selector,
+                metrics,
+                hedgeDelay,
+                checkTimer,
+                new ConcurrentHashMap<>(),
+                false);
+        forwarder = new SearchForwarder(context, queryLinger);
         queryEmbedder = new QueryEmbedder(environment, embedder, queryLinger, checkTimer);
         dimensions = embedder.getDimensions();
         model = embedder.getModel();
@@ -55,6 +68,30 @@ public final class SearchApi {
     public CompletableFuture<HttpResponse> searchWorkspace(ApiRequest request) {
         SearchQuery query = SearchQuery.parseRequest(request, dimensions);
         long deadlineMillis = context.getNowMillis() + query.getTimeoutMillis();
+        return forwarder.routeSearch(
+                request,
+                query,
+                deadlineMillis,
+                searchContext -> runSearch(searchContext, request, query, deadlineMillis));
+    }
+
+    /** Returns the epoch of the newest shard table of the workspace that this node has, or 0. */
+    public long getPartitionEpoch(String workspaceId) {
+        PartitionRoute route = context.router().findRoute(Keys.createWorkspaceKey(workspaceId));
+        return route == null ? 0 : route.getDescriptorEpoch();
+    }
+
+    /** Runs a search for which another gateway has chosen this node. */
+    public CompletableFuture<HttpResponse> runForwardedSearch(ApiRequest request, long timeoutMillis) {
+        return runSearch(
+                context.withLocalPreference(),
+                request,
+                SearchQuery.parseRequest(request, dimensions),
+                context.getNowMillis() + timeoutMillis);
+    }
+
+    private CompletableFuture<HttpResponse> runSearch(
+            SearchContext searchContext, ApiRequest request, SearchQuery query, long deadlineMillis) {
         SearchVectorsRequest.Builder template = SearchVectorsRequest.newBuilder()
                 .setWorkspaceKey(request.createWorkspaceKey())
                 .setFilter(query.buildFilter())
@@ -66,21 +103,25 @@ public final class SearchApi {
         throttle.admitSearch(admission.isLightWorkspace(), context.getNowMillis());
         return resolveVector(query, deadlineMillis)
                 .thenCompose(vector -> executeAndRecordSearch(
-                        query, template.setQueryVector(encodeVector(vector)).build(), deadlineMillis))
+                        searchContext,
+                        query,
+                        template.setQueryVector(encodeVector(vector)).build(),
+                        deadlineMillis))
                 .whenComplete((_, _) -> throttle.releaseSearch())
                 .thenCompose(result -> createResponse(result, admission));
     }
 
     private CompletableFuture<SearchResult> executeAndRecordSearch(
-            SearchQuery query, SearchVectorsRequest template, long deadlineMillis) {
+            SearchContext searchContext, SearchQuery query, SearchVectorsRequest template, long deadlineMillis) {
         long startMillis = context.getNowMillis();
-        return executeSearch(query, template, deadlineMillis, null).thenApply(result -> {
-            if (!result.partial() && !query.isExact() && query.getMinVersion() == 0) {
-                long nowMillis = context.getNowMillis();
-                throttle.recordResult(nowMillis - startMillis, nowMillis);
-            }
-            return result;
-        });
+        return executeSearch(searchContext, query, template, deadlineMillis, null)
+                .thenApply(result -> {
+                    if (!result.partial() && !query.isExact() && query.getMinVersion() == 0) {
+                        long nowMillis = context.getNowMillis();
+                        throttle.recordResult(nowMillis - startMillis, nowMillis);
+                    }
+                    return result;
+                });
     }
 
     private CompletableFuture<float[]> resolveVector(SearchQuery query, long deadlineMillis) {
@@ -92,12 +133,13 @@ public final class SearchApi {
 
     /** {@code earlierResult} is that of the previous execution, which did not reach {@code min_version}. */
     private CompletableFuture<SearchResult> executeSearch(
+            SearchContext searchContext,
             SearchQuery query,
             SearchVectorsRequest template,
             long deadlineMillis,
             @Nullable SearchResult earlierResult) {
         return ShardPlan.runWithPlan(
-                        context,
+                        searchContext,
                         template.getWorkspaceKey(),
                         deadlineMillis,
                         plan -> new SearchExecution(plan, query, template, deadlineMillis).start())
@@ -113,7 +155,7 @@ public final class SearchApi {
                     }
                     Duration delay = Duration.ofMillis(Math.min(remainingMillis, MIN_VERSION_POLL_INTERVAL.toMillis()));
                     return Futures.createDelay(context.environment().getTimer(), delay)
-                            .thenCompose(_ -> executeSearch(query, template, deadlineMillis, result));
+                            .thenCompose(_ -> executeSearch(searchContext, query, template, deadlineMillis, result));
                 });
     }
 

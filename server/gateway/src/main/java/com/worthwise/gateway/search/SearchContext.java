@@ -2,9 +2,11 @@ package com.worthwise.gateway.search;
 
 import com.worthwise.gateway.metrics.GatewayMetrics;
 import com.worthwise.gateway.partition.PartitionReader;
+import com.worthwise.protocol.message.Role;
 import com.worthwise.routing.PartitionRouter;
 import com.worthwise.runtime.NodeEnvironment;
 import java.time.Duration;
+import java.util.Map;
 
 /** What all searches of one gateway share. */
 record SearchContext(
@@ -14,7 +16,27 @@ record SearchContext(
         ReplicaSelector selector,
         GatewayMetrics metrics,
         Duration hedgeDelay,
-        CheckTimer checkTimer) {
+        CheckTimer checkTimer,
+        Map<Role, ReadLatencies> latenciesByStore,
+        boolean prefersLocalReplicas) {
+    /** Returns the context of a search that was routed to this node for its replicas. */
+    SearchContext withLocalPreference() {
+        return new SearchContext(
+                environment,
+                router,
+                partitionReader,
+                selector,
+                metrics,
+                hedgeDelay,
+                checkTimer,
+                latenciesByStore,
+                true);
+    }
+
+    ReadLatencies getLatencies(Role store) {
+        return latenciesByStore.computeIfAbsent(
+                store, _ -> new ReadLatencies(environment.getClock(), hedgeDelay, hedgeDelay.multipliedBy(4)));
+    }
 
     long getNowMillis() {
         return environment.getClock().getMonotonicMillis();

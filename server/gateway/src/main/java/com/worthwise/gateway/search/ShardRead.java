@@ -35,6 +35,7 @@ final class ShardRead<Q extends MessageLite, R extends MessageLite> {
     private final ShardPlan plan;
     private final SearchContext context;
     private final ReplicaSelector selector;
+    private final ReadLatencies latencies;
     private final ShardDescriptor shard;
     private final ShardRequest<Q, R> request;
     private final long minVersion;
@@ -73,7 +74,12 @@ final class ShardRead<Q extends MessageLite, R extends MessageLite> {
         selector = context.selector();
         startMillis = context.getNowMillis();
         nextRefreshMillis = startMillis + DESCRIPTOR_REFRESH_MILLIS;
-        for (Replica replica : selector.orderReplicas(shard, plan.workspaceKey())) {
+        latencies = context.getLatencies(shard.getStore());
+        List<Replica> ordered = selector.orderReplicas(shard, plan.workspaceKey(), latencies);
+        if (context.prefersLocalReplicas()) {
+            selector.preferReplica(ordered, context.environment().getAddress());
+        }
+        for (Replica replica : ordered) {
             replicas.add(new Attempts(replica));
         }
     }
@@ -149,6 +155,9 @@ final class ShardRead<Q extends MessageLite, R extends MessageLite> {
         boolean sufficient = version >= minVersion;
         synchronized (this) {
             attempts.running = false;
+            if (minVersion == 0 && !request.longRunning()) {
+                latencies.recordResponse(attempts.replica.getAddress(), attempts.sentMillis, result.isDone());
+            }
             attempts.lagging = !sufficient;
             if (freshestResponse == null || version > freshestVersion) {
                 freshestResponse = response;
@@ -227,7 +236,7 @@ final class ShardRead<Q extends MessageLite, R extends MessageLite> {
     }
 
     private synchronized boolean needsAnotherAttempt(long nowMillis) {
-        long delayMillis = context.hedgeDelay().toMillis();
+        long delayMillis = latencies.getHedgeDelayMillis();
         int runningCount = 0;
         boolean responsive = false;
         int delayCount = SLOW_READ_DELAY_COUNT;

@@ -9,6 +9,7 @@ import com.worthwise.protocol.message.Replica;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.ShardDescriptor;
 import com.worthwise.runtime.SystemClock;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -22,6 +23,8 @@ class ReplicaSelectorTest {
     private static final Replica REPLICA_A =
             Replica.newBuilder().setReplicaId(1).setAddress("a").build();
 
+    private final ReadLatencies latencies =
+            new ReadLatencies(new SystemClock(), Duration.ofMillis(30), Duration.ofMillis(120));
     private final ReplicaSelector selector = new ReplicaSelector(new SystemClock());
 
     @Test
@@ -52,8 +55,9 @@ class ReplicaSelectorTest {
                 .addReplicas(REPLICA_A)
                 .addReplicas(Replica.newBuilder().setReplicaId(2).setAddress("b"))
                 .build();
-        return Stream.generate(() ->
-                        selector.orderReplicas(shard, WORKSPACE_KEY).getFirst().getAddress())
+        return Stream.generate(() -> selector.orderReplicas(shard, WORKSPACE_KEY, latencies)
+                        .getFirst()
+                        .getAddress())
                 .limit(4)
                 .distinct()
                 .toList();

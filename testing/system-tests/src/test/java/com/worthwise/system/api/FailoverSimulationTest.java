@@ -2,12 +2,14 @@ package com.worthwise.system.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.worthwise.protocol.GatewayMethods;
 import com.worthwise.protocol.LogMethods;
 import com.worthwise.protocol.StoreMethods;
 import com.worthwise.protocol.message.CheckVersionsResponse;
 import com.worthwise.simulator.SimulatedNetwork.Message;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -89,8 +91,86 @@ class FailoverSimulationTest {
         assertThat(measureLatencies(5)).allMatch(millis -> millis <= 200);
     }
 
+    @Test
+    void searchIsForwardedOnceAndReadsNoRemoteStore() {
+        startGroupedCluster();
+        List<String> methodNames = new ArrayList<>();
+        delayResponses(
+                0,
+                message -> !message.sender().equals(message.receiver())
+                        && methodNames.add(message.method().name()));
+        measureLatencies(1);
+
+        assertThat(Collections.frequency(methodNames, "run_search"))
+                .isBetween(SEARCHES_PER_SECOND / 2, SEARCHES_PER_SECOND);
+        assertThat(methodNames).doesNotContain(StoreMethods.GET_METADATA.name(), StoreMethods.GET_CHUNK_TEXTS.name());
+        assertThat(Collections.frequency(methodNames, StoreMethods.SEARCH_VECTORS.name()))
+                .as("hints to standby replicas")
+                .isLessThan(SEARCHES_PER_SECOND / 10);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"node-2", "node-3", "node-4", "node-5"})
+    void forwardedSearchesOutlastAPausedNodeAndItsRepair(String nodeName) {
+        startGroupedCluster();
+        api.cluster.pauseNode(nodeName);
+        assertThat(measureLatencies(1)).allMatch(millis -> millis <= 650);
+        assertThat(measureLatencies(1)).allMatch(millis -> millis <= 200);
+        api.simulation.runFor(Duration.ofSeconds(30));
+        assertThat(measureLatencies(3)).allMatch(millis -> millis <= 200);
+    }
+
+    @Test
+    void slowNodeLosesMostOfItsSearchesAndRegainsThem() {
+        startGroupedCluster();
+        Predicate<Message> isSearch = message ->
+                message.sender().startsWith("node-3") && message.method().equals(GatewayMethods.RUN_SEARCH);
+        delayResponses(0, isSearch);
+        measureLatencies(1);
+        int normalCount = delayedResponseCount;
+        delayResponses(300, isSearch);
+        measureLatencies(2);
+
+        delayResponses(300, isSearch);
+        assertThat(measureLatencies(1)).allMatch(millis -> millis <= 150);
+        assertThat(delayedResponseCount).isLessThan(normalCount / 3);
+
+        delayResponses(0, isSearch);
+        measureLatencies(1);
+        api.simulation.runFor(Duration.ofSeconds(25));
+        delayResponses(0, isSearch);
+        measureLatencies(1);
+        assertThat(delayedResponseCount).isEqualTo(normalCount);
+    }
+
+    @Test
+    void responseAboveTheReservedSizeArrivesWhole() {
+        startGroupedCluster();
+        String title = "t".repeat(4000);
+        for (TestWorkspace workspace : workspaces.subList(0, 10)) {
+            workspace
+                    .putDocument("page", Map.of("text", "apple", "title", title, "attributes", Map.of("note", title)))
+                    .requireSuccess();
+            assertThat(workspace
+                            .searchDocuments("{'query': 'apple', 'top_k': 1}")
+                            .listHitValues("title"))
+                    .containsExactly(title);
+        }
+    }
+
+    /** Starts nodes that have every role, so that searches are forwarded. */
+    private void startGroupedCluster() {
+        loadWorkspaces(new SimulatedApi(1, "all=6", "node-1", Map.of("log.initial_partition_count", "12")));
+        api.simulation.runFor(Duration.ofSeconds(10));
+        measureLatencies(1);
+    }
+
     private void startCluster(long seed) {
-        api = new SimulatedApi(seed, Map.of());
+        loadWorkspaces(new SimulatedApi(seed, Map.of()));
+    }
+
+    private void loadWorkspaces(SimulatedApi startedApi) {
+        api = startedApi;
         workspaces = IntStream.range(0, 50)
                 .mapToObj(index -> index == 0 ? api.workspace : new TestWorkspace(api.client, "team-" + index))
                 .toList();

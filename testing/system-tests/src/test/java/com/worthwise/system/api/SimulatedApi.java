@@ -24,11 +24,15 @@ final class SimulatedApi {
     final TestWorkspace workspace;
 
     SimulatedApi(long seed, Map<String, String> settings) {
-        cluster = new SimulatedCluster(seed, SimulatedCluster.SEPARATE_ROLES, settings);
+        this(seed, SimulatedCluster.SEPARATE_ROLES, GATEWAY, settings);
+    }
+
+    SimulatedApi(long seed, String topology, String gatewayName, Map<String, String> settings) {
+        cluster = new SimulatedCluster(seed, topology, settings);
         simulation = cluster.getSimulation();
         HttpClient connection = simulation
                 .startNode("api-client:1", Settings.DEFAULTS)
-                .createHttpClient(URI.create("http://" + SimulatedCluster.getAddress(GATEWAY)));
+                .createHttpClient(URI.create("http://" + SimulatedCluster.getAddress(gatewayName)));
         client = ApiClient.createClient(
                 request -> connection.sendRequest(request, ApiClient.TIMEOUT),
                 simulation::waitForResult,

@@ -1,0 +1,75 @@
+package com.worthwise.gateway.search;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.protocol.message.Replica;
+import com.worthwise.runtime.Clock;
+import com.worthwise.runtime.timing.HedgePolicy;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * The latencies of one kind of read, over all nodes and for each. Thread-safe.
+ *
+ * <p>A node that is over twice as slow as the other replica hands it a share of its workspaces, which grows with the
+ * ratio. The share is selected by hash, so that the other replica has to cache those workspaces only.
+ */
+final class ReadLatencies {
+    private static final double SAMPLE_WEIGHT = 1.0 / 32;
+    private static final double TOLERATED_RATIO = 2;
+
+    /** The remaining reads show when the node has recovered. */
+    private static final double MAX_DIVERTED_SHARE = 0.9;
+
+    private static final long EXPIRY_MILLIS = 10_000;
+
+    private final Clock clock;
+    private final HedgePolicy hedgePolicy;
+    private final long minDelayMillis;
+    private final long maxDelayMillis;
+    private final Map<String, Average> averagesByAddress = new ConcurrentHashMap<>();
+
+    private record Average(double latencyMillis, long updateMillis) {}
+
+    ReadLatencies(Clock clock, Duration minHedgeDelay, Duration maxHedgeDelay) {
+        this.clock = clock;
+        hedgePolicy = new HedgePolicy(minHedgeDelay, maxHedgeDelay);
+        minDelayMillis = minHedgeDelay.toMillis();
+        maxDelayMillis = maxHedgeDelay.toMillis();
+    }
+
+    long getHedgeDelayMillis() {
+        return hedgePolicy.getDelayMillis();
+    }
+
+    /** A response that a hedge has {@code overtaken} does not lengthen the hedge delay. */
+    void recordResponse(String address, long sentMillis, boolean overtaken) {
+        long nowMillis = clock.getMonotonicMillis();
+        long latencyMillis = Math.min(maxDelayMillis, nowMillis - sentMillis);
+        if (!overtaken) {
+            hedgePolicy.recordLatency(latencyMillis);
+        }
+        // A concurrent update loses one sample.
+        double previousMillis = getLatencyMillis(address, nowMillis);
+        averagesByAddress.put(
+                address,
+                new Average(previousMillis + SAMPLE_WEIGHT * ((double) latencyMillis - previousMillis), nowMillis));
+    }
+
+    /** Returns true if the reads of the workspace should go to {@code alternative} instead of {@code preferred}. */
+    boolean isDiverted(ByteString workspaceKey, Replica preferred, Replica alternative) {
+        long nowMillis = clock.getMonotonicMillis();
+        double toleratedMillis = Math.max(
+                (double) minDelayMillis, TOLERATED_RATIO * getLatencyMillis(alternative.getAddress(), nowMillis));
+        double ratio = toleratedMillis / getLatencyMillis(preferred.getAddress(), nowMillis);
+        // Neither shard ranges nor the preferred replica depend on this byte of the workspace's hash.
+        return (workspaceKey.byteAt(5) & 0xFF) / 256.0 < Math.min(MAX_DIVERTED_SHARE, 1 - ratio * ratio);
+    }
+
+    private double getLatencyMillis(String address, long nowMillis) {
+        Average average = averagesByAddress.get(address);
+        return average == null || nowMillis - average.updateMillis() > EXPIRY_MILLIS
+                ? (double) getHedgeDelayMillis() / 2
+                : average.latencyMillis();
+    }
+}
