@@ -114,7 +114,8 @@ final class BalanceRules {
                         set -> !pool.canMove(set, source, lightest) || !set.keepsSiblingsSpread(source, lightest))
                 .thenComparing(set -> !round.groups.isOutsideGroup(set, source))
                 .thenComparingLong(set -> Math.abs(set.load().chunkCount() - idealChunkCount));
-        boolean keepsGroups = round.groups.isChanging(pool.role)
+        // The moves of the other roles will show which replicas should go. Those of a drain never take one from source.
+        boolean keepsGroups = (round.groups.isChanging(pool.role) && !pool.isDraining())
                 || source.replicaCount - lightest.replicaCount <= toleratedCountDifference;
         Predicate<ReplicaSet> filter =
                 set -> !keepsGroups || round.groups.listPreferredAddresses(set).isEmpty();

@@ -137,16 +137,16 @@ final class ExchangeRules {
                         exchange.keepsSiblingsSpread() && keepsTimeEven(exchange) && keepsDataEven(exchange));
     }
 
-    private Stream<Exchange> listGroupingExchanges(ReplicaSet outgoing, NodeLoad source, NodeLoad target) {
+    private Stream<Exchange> listGroupingExchanges(ReplicaSet outgoing, NodeLoad current, NodeLoad preferred) {
         return Stream.concat(
-                source.replicaCount > target.replicaCount
-                        ? Stream.of(new Exchange(source, target, outgoing, null))
+                current.replicaCount > preferred.replicaCount
+                        ? Stream.of(new Exchange(current, preferred, outgoing, null))
                         : Stream.empty(),
-                target.movableSets.stream()
+                preferred.movableSets.stream()
                         .filter(incoming -> round.isIdle(incoming)
-                                && pool.canMove(incoming, target, source)
-                                && round.groups.computeGain(incoming, target, source) >= 0)
-                        .map(incoming -> new Exchange(source, target, outgoing, incoming)));
+                                && pool.canMove(incoming, preferred, current)
+                                && round.groups.computeGain(incoming, preferred, current) >= 0)
+                        .map(incoming -> new Exchange(current, preferred, outgoing, incoming)));
     }
 
     private boolean keepsDataEven(Exchange exchange) {

@@ -120,6 +120,10 @@ final class NodePool {
         return repairing;
     }
 
+    boolean isDraining() {
+        return loads.values().stream().anyMatch(load -> load.node.draining());
+    }
+
     boolean isCopying() {
         return copying;
     }
@@ -274,6 +278,14 @@ final class NodePool {
                 nodeFilter,
                 Comparator.<NodeLoad>comparingInt(load -> load.getSiblingCount(replica))
                         .thenComparingInt(load -> Collections.frequency(avoided, load.getAddress())));
+    }
+
+    boolean hasLighterNodeAtCopyLimit(NodeLoad destination, List<String> excluded) {
+        return destination.replicaCount >= computeMean(load -> load.replicaCount)
+                && listAvailableNodes().stream()
+                        .anyMatch(load -> load.incomingCopyCount >= getCopyLimit(Priority.REQUIRED)
+                                && load.replicaCount < destination.replicaCount
+                                && !excluded.contains(load.getAddress()));
     }
 
     /** Returns the difference in replica counts that placement groups may cause. It keeps each node within 20% of the mean. */

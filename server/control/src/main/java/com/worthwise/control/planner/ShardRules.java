@@ -147,6 +147,13 @@ final class ShardRules {
                     peers,
                     excluded,
                     load.sizeBytes());
+            boolean urgent = shard.getReplicasCount() < pool.replicationFactor
+                    || !shard.getReplicasList().stream()
+                            .allMatch(replica -> partition.hasState(replica, State.SERVING));
+            if (!urgent && pool.hasLighterNodeAtCopyLimit(destination, excluded)) {
+                // A drain can wait for that node, which saves a second move.
+                return;
+            }
             newAddresses.add(destination.getAddress());
             peers.add(destination.getAddress());
             excluded.add(destination.getAddress());
