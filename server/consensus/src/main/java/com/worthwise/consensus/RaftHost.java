@@ -107,15 +107,24 @@ public final class RaftHost {
     }
 
     /**
-     * Completes once no file of the write-ahead log holds an entry that a local replica had applied at this call. Fails
-     * while the node keeps a damaged database, which cannot be erased.
+     * Completes once no file of the write-ahead log holds an entry that a local replica had applied at this call. Fails with
+     * UNAVAILABLE while a damaged database is kept, because nothing can be erased from that.
      */
-    public CompletableFuture<Void> eraseAppliedEntries() {
-        return host.wal.eraseAppliedRecords().thenRun(() -> {
-            if (files.listLiveGroupIds().stream().anyMatch(files::hasDamagedDatabase)) {
-                throw new RpcException(RpcStatus.UNAVAILABLE, "a damaged database has not been replaced yet");
-            }
-        });
+    public CompletableFuture<Boolean> eraseAppliedEntries() {
+        return host.wal
+                .eraseAppliedRecords()
+                .thenApplyAsync(
+                        _ -> {
+                            List<String> retainedPaths = files.listRetainedPaths();
+                            if (!retainedPaths.isEmpty()) {
+                                throw new RpcException(
+                                        RpcStatus.UNAVAILABLE,
+                                        "the damaged databases " + retainedPaths
+                                                + " are kept until they are replaced: delete one whose partition has moved to other nodes");
+                            }
+                            return true;
+                        },
+                        host.environment.getBackgroundExecutor());
     }
 
     private <S extends StateMachine> LocalReplicas<S> openReplicas(

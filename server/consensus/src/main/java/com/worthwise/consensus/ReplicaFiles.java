@@ -8,6 +8,7 @@ import com.worthwise.runtime.disk.DiskException;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -83,6 +84,16 @@ final class ReplicaFiles {
 
     void deleteDatabase(long groupId) {
         deleteDirectory(DATABASE_DIRECTORY, groupId);
+    }
+
+    /** Returns the paths of the databases that are kept without being open: damaged ones, and those without a record. */
+    List<String> listRetainedPaths() {
+        return Stream.concat(
+                        listGroupIds(DAMAGED_DIRECTORY).stream().map(ReplicaFiles::getDamagedPath),
+                        listGroupIds(DATABASE_DIRECTORY).stream()
+                                .filter(groupId -> findRecord(groupId) == null)
+                                .map(ReplicaFiles::getDatabasePath))
+                .toList();
     }
 
     boolean hasDamagedDatabase(long groupId) {

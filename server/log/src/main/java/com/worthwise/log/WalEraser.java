@@ -16,7 +16,7 @@ record WalEraser(RaftHost raftHost, EventLoop timer) implements ErasureTarget {
 
     @Override
     public String getName() {
-        return "the write-ahead log";
+        return "the shared files of the log";
     }
 
     @Override
@@ -32,7 +32,7 @@ record WalEraser(RaftHost raftHost, EventLoop timer) implements ErasureTarget {
     @Override
     public CompletableFuture<?> eraseRemovedContent() {
         return Futures.failAfterTimeout(
-                raftHost.eraseAppliedEntries().thenApply(_ -> true),
+                raftHost.eraseAppliedEntries(),
                 timer,
                 TIMEOUT,
                 () -> new RpcException(RpcStatus.TIMEOUT, "a replica took no checkpoint within " + TIMEOUT));

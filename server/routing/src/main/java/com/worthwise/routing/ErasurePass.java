@@ -18,6 +18,9 @@ import java.util.function.Supplier;
  * other. It runs on {@code loop}, and its getters are thread-safe.
  */
 final class ErasurePass {
+    /** An attempt can flush databases, so a lasting failure is not retried often. */
+    private static final RetryPolicy RETRY_POLICY = RetryPolicy.ofMillis(100, 3000);
+
     private final Clock clock;
     private final EventLoop loop;
     private final Supplier<List<ErasureTarget>> targetSource;
@@ -134,7 +137,7 @@ final class ErasurePass {
                     runningTargets.remove(target);
                     int count = previous == null ? 1 : previous.count() + 1;
                     long retryMillis = clock.getMonotonicMillis()
-                            + RetryPolicy.BACKGROUND.getDelay(count).toMillis();
+                            + RETRY_POLICY.getDelay(count).toMillis();
                     failures.put(target, new Failure(String.valueOf(failure.getMessage()), count, retryMillis));
                     startErasures();
                 });

@@ -47,8 +47,7 @@ public final class BaseTextEraser {
                         snapshot.readIntactText(key, row.hasDelta(), false).page();
                 if (stored != null) {
                     readBytes += stored.size() + row.getDelta().getBaseBytes();
-                    ByteString erased = TextDeltas.eraseUnusedText(
-                            stored, new ChunkList(row.getHeader().getChunkList()), row.getDelta());
+                    ByteString erased = eraseUnusedText(row, stored);
                     if (!erased.equals(stored)) {
                         replacements.add(new Replacement(key, Changes.getBaseVersion(row), erased));
                     }
@@ -56,6 +55,16 @@ public final class BaseTextEraser {
             }
         }
         return new Step(replacements, null);
+    }
+
+    /** Returns {@code text} without what {@code row} does not use, which the member that supplied it can still have. */
+    static StoredText eraseUnusedText(DocumentRow row, StoredText text) {
+        ByteString base = text.page();
+        return base == null || !row.hasDelta() ? text : new StoredText(eraseUnusedText(row, base), text.literals());
+    }
+
+    private static ByteString eraseUnusedText(DocumentRow row, ByteString base) {
+        return TextDeltas.eraseUnusedText(base, new ChunkList(row.getHeader().getChunkList()), row.getDelta());
     }
 
     /** Writes the base pages of {@code step} that no write has replaced meanwhile. Call it on the group's event loop. */

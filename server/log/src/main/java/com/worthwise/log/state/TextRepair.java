@@ -118,7 +118,7 @@ public final class TextRepair {
         StoredText text = copies.completeText(row, reader.readIntactText(key, row, 0));
         if (text.isCompleteAfter(row, 0)) {
             WriteBatch batch = new WriteBatch();
-            LogTables.putDocument(batch, key.toByteArray(), row, row, text);
+            LogTables.putDocument(batch, key.toByteArray(), row, row, BaseTextEraser.eraseUnusedText(row, text));
             batch.delete(LogTables.CONTROL, LogTables.encodeLostTextKey(row.getTextVersion()));
             database.write(batch);
             LOGGER.warn(

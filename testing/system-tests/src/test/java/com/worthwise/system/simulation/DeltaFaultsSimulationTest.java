@@ -34,15 +34,38 @@ class DeltaFaultsSimulationTest {
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("listSeeds")
     void keepsEveryPromiseWithoutRebuildingAReplica(long seed) {
+        runFaults(seed, "24h");
+    }
+
+    static LongStream listErasureSeeds() {
+        return SimulationSeeds.listSeeds(3);
+    }
+
+    /** The replicas overwrite the unused text of their base pages at different times. */
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("listErasureSeeds")
+    void keepsEveryPromiseDuringConstantErasure(long seed) {
+        runFaults(seed, "3s");
+    }
+
+    private static void runFaults(long seed, String erasureMaxDelay) {
         SplittableRandom random = new SplittableRandom(seed);
         // With the small cache, a store that falls behind reads the change index.
         Map<String, String> settings = Map.of(
-                "log.feed_cache_bytes", seed % 2 == 0 ? "64KiB" : "128MiB",
-                "raft.max_retained_bytes", "128KiB",
-                "store.batch_size", "16KiB",
-                "store.flush_interval", "2s",
-                "copy.max_bytes_per_second", "256KiB",
-                "repair.delay", "4s");
+                "log.feed_cache_bytes",
+                seed % 2 == 0 ? "64KiB" : "128MiB",
+                "raft.max_retained_bytes",
+                "128KiB",
+                "store.batch_size",
+                "16KiB",
+                "store.flush_interval",
+                "2s",
+                "copy.max_bytes_per_second",
+                "256KiB",
+                "erasure.max_delay",
+                erasureMaxDelay,
+                "repair.delay",
+                "4s");
         SimulatedCluster cluster = new SimulatedCluster(seed, "all=4", settings);
         ClusterOperator operator = cluster.getOperator();
         List<String> workspaceIds =

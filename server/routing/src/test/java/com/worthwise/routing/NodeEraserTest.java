@@ -1,0 +1,130 @@
+package com.worthwise.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.worthwise.protocol.ClusterSettings;
+import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.message.ErasureRequest;
+import com.worthwise.protocol.message.ErasureStatus;
+import com.worthwise.protocol.message.HeartbeatRequest;
+import com.worthwise.protocol.message.HeartbeatResponse;
+import com.worthwise.protocol.message.KeyRange;
+import com.worthwise.runtime.Futures;
+import com.worthwise.runtime.settings.Settings;
+import com.worthwise.simulator.SimulatedNode;
+import com.worthwise.simulator.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class NodeEraserTest {
+    private static final Duration MAX_DELAY = Duration.ofMinutes(10);
+    private static final Duration ERASURE_DURATION = Duration.ofSeconds(5);
+
+    private final Simulation simulation = new Simulation(1);
+    private final Target replica = new Target("replica", false);
+    private final Target sharedFiles = new Target("shared files", true);
+    private final List<ErasureTarget> targets = new ArrayList<>(List.of(sharedFiles, replica));
+    private SimulatedNode node;
+    private NodeEraser eraser;
+
+    @BeforeEach
+    void startNode() {
+        node = simulation.startNode(
+                "a:1", Settings.DEFAULTS.with(ClusterSettings.ERASURE_MAX_DELAY, MAX_DELAY.toMinutes() + "m"));
+        eraser = new NodeEraser(node, () -> List.copyOf(targets));
+        eraser.start();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false,false", "true,false", "false,true"})
+    void meetsTheDeadlineDespiteRestartsOrFailingReplicas(boolean restarting, boolean othersFail) {
+        if (othersFail) {
+            IntStream.range(0, 10)
+                    .forEach(index -> targets.addFirst(new ClosedReplica("closed " + index, KeyRanges.ALL_KEYS)));
+        }
+        for (int second = 1; second <= 3600; second++) {
+            simulation.runFor(Duration.ofSeconds(1));
+            assertThat(simulation.getNowNanos() - Math.min(replica.erasedBeforeNanos, sharedFiles.erasedBeforeNanos))
+                    .isLessThan(MAX_DELAY.toNanos());
+            if (restarting && second % 61 == 0) {
+                node.crash();
+                startNode();
+            }
+        }
+        assertThat(replica.erasureCount).isLessThanOrEqualTo(12);
+    }
+
+    @Test
+    void confirmsARequestOnlyWhileEveryReplicaIsErased() {
+        eraser.handleHeartbeatResponse(HeartbeatResponse.newBuilder()
+                .setErasure(ErasureRequest.newBuilder().setOperationId("compaction"))
+                .build());
+        simulation.runUntil(
+                "the request is confirmed", MAX_DELAY, () -> getStatus().getConfirmed());
+
+        targets.add(new ClosedReplica("new replica", KeyRanges.ALL_KEYS));
+        assertThat(getStatus().getConfirmed()).isFalse();
+        simulation.runFor(Duration.ofSeconds(30));
+        assertThat(getStatus().getWaitReason()).contains("new replica");
+        Target opened = new Target("new replica", false);
+        targets.set(2, opened);
+        simulation.runUntil(
+                "the request is confirmed again", MAX_DELAY, () -> getStatus().getConfirmed());
+
+        assertThat(replica.erasureCount).isEqualTo(opened.erasureCount).isOne();
+        assertThat(sharedFiles.erasedBeforeNanos)
+                .isGreaterThanOrEqualTo(opened.erasedBeforeNanos + ERASURE_DURATION.toNanos());
+        node.crash();
+        startNode();
+        assertThat(getStatus().getOperationId()).isEqualTo("compaction");
+    }
+
+    private ErasureStatus getStatus() {
+        HeartbeatRequest.Builder heartbeat = HeartbeatRequest.newBuilder();
+        eraser.addToHeartbeat(heartbeat);
+        return heartbeat.getErasure();
+    }
+
+    private final class Target implements ErasureTarget {
+        private final String name;
+        private final boolean shared;
+        long erasedBeforeNanos;
+        int erasureCount;
+
+        Target(String name, boolean shared) {
+            this.name = name;
+            this.shared = shared;
+        }
+
+        @Override
+        public String getName() {
+            return name;
+        }
+
+        @Override
+        public boolean mayHoldKeys(KeyRange range) {
+            return true;
+        }
+
+        @Override
+        public boolean isShared() {
+            return shared;
+        }
+
+        @Override
+        public CompletableFuture<?> eraseRemovedContent() {
+            long startNanos = simulation.getNowNanos();
+            return Futures.createDelay(node.getTimer(), ERASURE_DURATION).thenRun(() -> {
+                erasedBeforeNanos = startNanos;
+                erasureCount++;
+            });
+        }
+    }
+}
