@@ -169,10 +169,10 @@ final class CatchUp {
         addStateSources(Memberships.listAddresses(Memberships.listMembers(content.getLatestMembership())));
         raiseKnownCommitted(snapshot.getPosition());
         state.setAwaitingCopy(true);
-        fetchPage(snapshot, 0, continuation);
+        fetchBatch(snapshot, 0, continuation);
     }
 
-    private void fetchPage(SnapshotManifest snapshot, int sourceIndex, Runnable continuation) {
+    private void fetchBatch(SnapshotManifest snapshot, int sourceIndex, Runnable continuation) {
         if (cancelled) {
             return;
         }
@@ -185,7 +185,7 @@ final class CatchUp {
         int nextSourceIndex = (sourceIndex + 1) % stateAddresses.size();
         Consumer<Throwable> retry = _ -> context.loop()
                 .schedule(
-                        RetryPolicy.BACKGROUND.firstDelay(), () -> fetchPage(snapshot, nextSourceIndex, continuation));
+                        RetryPolicy.BACKGROUND.firstDelay(), () -> fetchBatch(snapshot, nextSourceIndex, continuation));
         String address = new ArrayList<>(stateAddresses).get(sourceIndex);
         RepairSource members = query -> MemberRows.queryMembers(
                 context, Memberships.selectNewer(snapshot.getMembership(), content.getLatestMembership()), query);
@@ -199,14 +199,14 @@ final class CatchUp {
         awaitResult(
                 pipeline.fetchFirst(address, request, state.machine.createCopyRequests()),
                 response -> awaitResult(
-                        state.machine.completeCopyPage(response.getPage(), members),
-                        page -> {
-                            Duration delay =
-                                    applyPage(response.toBuilder().setPage(page).build(), requestNanos);
+                        state.machine.completeCopyBatch(response.getBatch(), members),
+                        batch -> {
+                            Duration delay = applyBatch(
+                                    response.toBuilder().setBatch(batch).build(), requestNanos);
                             context.loop()
                                     .schedule(
                                             delay,
-                                            () -> fetchPage(
+                                            () -> fetchBatch(
                                                     snapshot,
                                                     response.getDamaged() ? nextSourceIndex : sourceIndex,
                                                     continuation));
@@ -215,20 +215,20 @@ final class CatchUp {
                 retry);
     }
 
-    /** Returns the delay before the next page. */
-    private Duration applyPage(FetchStateResponse response, long requestNanos) {
-        int pageBytes = response.getPage().size();
+    /** Returns the delay before the next batch. */
+    private Duration applyBatch(FetchStateResponse response, long requestNanos) {
+        int batchBytes = response.getBatch().size();
         adoptTerm(response.getTerm());
         raiseKnownCommitted(response.getCommitted());
-        state.applyCopyPage(response.getPage());
-        copiedStateBytes += pageBytes;
-        context.host().metrics.copiedStateBytes.increment(pageBytes);
+        state.applyCopyBatch(response.getBatch());
+        copiedStateBytes += batchBytes;
+        context.host().metrics.copiedStateBytes.increment(batchBytes);
         double share = state.machine.getCopyBacklogShare();
         HostContext host = context.host();
         long elapsedNanos = host.environment.getClock().getMonotonicNanos() - requestNanos;
         return Collections.max(List.of(
                 response.getDamaged() ? RetryPolicy.FOREGROUND.firstDelay() : Duration.ZERO,
-                host.copyThrottle.chargeUnits((long) (share * pageBytes), requestNanos),
+                host.copyThrottle.chargeUnits((long) (share * batchBytes), requestNanos),
                 host.recoveryThrottle.chargeUnits((long) (share * elapsedNanos), requestNanos)));
     }
 

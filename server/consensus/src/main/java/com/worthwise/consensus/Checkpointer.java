@@ -1,9 +1,9 @@
 package com.worthwise.consensus;
 
 import com.worthwise.consensus.message.SnapshotManifest;
+import com.worthwise.consensus.message.WalRecord;
 import com.worthwise.consensus.replica.ReplicaContext;
 import com.worthwise.consensus.replica.ReplicaLog;
-import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DiskException;
 
 /**
@@ -14,12 +14,12 @@ final class Checkpointer {
     private static final long MAX_REPLAY_ENTRY_COUNT = 100_000;
 
     private final ReplicaContext context;
-    private final Database database;
+    private final ReplicaState state;
     private boolean flushing;
 
-    Checkpointer(ReplicaContext context, Database database) {
+    Checkpointer(ReplicaContext context, ReplicaState state) {
         this.context = context;
-        this.database = database;
+        this.state = state;
     }
 
     boolean isDue() {
@@ -28,13 +28,30 @@ final class Checkpointer {
         return !flushing && (context.log().needsCheckpoint() || replayCount > MAX_REPLAY_ENTRY_COUNT);
     }
 
+    /** Continues from the database's own copy of the last checkpoint, if a damaged WAL ends before that. */
+    void restoreCheckpoint() {
+        WalRecord checkpoint = state.readCheckpoint(context.groupId());
+        SnapshotManifest snapshot = checkpoint.getSnapshot();
+        if (!context.getContent().coversPosition(snapshot.getPosition()) && state.coversSnapshot(snapshot)) {
+            context.log().storeTerm(checkpoint.getHardState().getTerm(), 0);
+            context.log().installSnapshot(snapshot);
+        }
+    }
+
     /** Runs {@code continuation} on the event loop once {@code snapshot} is durable. */
     void takeCheckpoint(SnapshotManifest snapshot, Runnable continuation) {
         flushing = true;
+        state.storeCheckpoint(
+                context.groupId(),
+                WalRecord.newBuilder()
+                        .setSnapshot(snapshot)
+                        .setHardState(WalRecord.HardState.newBuilder()
+                                .setTerm(context.getContent().getTerm()))
+                        .build());
         ReplicaLog.Checkpoint checkpoint = context.log().beginCheckpoint(snapshot);
         context.host().environment.getBackgroundExecutor().execute(() -> {
             try {
-                database.flush();
+                state.database.flush();
             } catch (DiskException e) {
                 context.loop().execute(() -> {
                     throw e;

@@ -31,17 +31,17 @@ final class CopySource {
         }
         long previousIndex = request.getPrevious().getIndex();
         int previousTerm = content.getTermAt(previousIndex);
-        FetchLogResponse.Builder page = FetchLogResponse.newBuilder().setTerm(content.getTerm());
+        FetchLogResponse.Builder batch = FetchLogResponse.newBuilder().setTerm(content.getTerm());
         int targetTerm = content.getTermAt(request.getTarget().getIndex());
         // A snapshot covers the target also if another entry was committed at its index.
         if (previousTerm == LogContent.UNKNOWN_TERM
                 || targetTerm != request.getTarget().getTerm()) {
-            page.setSnapshot(content.getSnapshot());
+            batch.setSnapshot(content.getSnapshot());
         } else if (previousTerm == request.getPrevious().getTerm()) {
-            page.addAllEntries(content.listEntries(
+            batch.addAllEntries(content.listEntries(
                     previousIndex + 1, request.getTarget().getIndex(), Replication.MAX_BATCH_BYTES));
         }
-        response.complete(page.build());
+        response.complete(batch.build());
     }
 
     static void readState(
@@ -60,20 +60,20 @@ final class CopySource {
             response.completeExceptionally(unavailable);
             return;
         }
-        long copiedPageCount = state.getCopiedPageCount();
-        CompletableFuture<ByteString> page = CompletableFuture.supplyAsync(
+        long copiedBatchCount = state.getCopiedBatchCount();
+        CompletableFuture<ByteString> batch = CompletableFuture.supplyAsync(
                 () -> fallback == null
-                        ? state.machine.readCopyPage(request.getCopyRequest())
-                        : fallback.readCopyPage(request.getCopyRequest()),
+                        ? state.machine.readCopyBatch(request.getCopyRequest())
+                        : fallback.readCopyBatch(request.getCopyRequest()),
                 context.host().environment.getBackgroundExecutor());
         Futures.handleOnLoop(
-                page,
+                batch,
                 context.loop(),
                 bytes -> {
                     LogContent content = context.getContent();
-                    if (fallback != null || state.getCopiedPageCount() == copiedPageCount) {
+                    if (fallback != null || state.getCopiedBatchCount() == copiedBatchCount) {
                         response.complete(FetchStateResponse.newBuilder()
-                                .setPage(bytes)
+                                .setBatch(bytes)
                                 .setDamaged(fallback != null)
                                 .setTerm(content.getTerm())
                                 .setCommitted(content.getPositionAt(content.getCommitIndex()))

@@ -32,12 +32,12 @@ final class DamagedState {
     }
 
     /** Answers a request of a state copy, or throws UNAVAILABLE. */
-    ByteString readCopyPage(ByteString request) {
+    ByteString readCopyBatch(ByteString request) {
         if (database == null) {
             throw new RpcException(RpcStatus.UNAVAILABLE, "the damaged database " + path + " cannot be opened");
         }
         try {
-            return factory.readDamagedCopyPage(database, request);
+            return factory.readDamagedCopyBatch(database, request);
         } catch (DiskException e) {
             throw createUnavailableException(e);
         }

@@ -79,6 +79,7 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
     private volatile ReplicaStatus status;
     private volatile boolean trusted;
     private volatile boolean closed;
+    private volatile long sizeBytes;
 
     LocalReplica(HostContext host, ReplicaSet<S> owner, long groupId, ReplicaRecord record, ReplicaLog log) {
         NodeEnvironment environment = host.environment;
@@ -118,6 +119,7 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
             S machine = owner.factory.createStateMachine(this, opened);
             stateMachine = machine;
             state = new ReplicaState(opened, machine);
+            new Checkpointer(context, state).restoreCheckpoint();
             scrubber = new ReplicaScrubber(context, state, ReplicaState.listTables(owner.factory));
             context.loop().scheduleRepeatedly(MAINTENANCE_INTERVAL, this::maintainDatabase);
             lifecycle = new ReplicaLifecycle(context, record, state, links, contacts, leadership, new Observer());
@@ -133,6 +135,10 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
 
     PeerContacts getContacts() {
         return contacts;
+    }
+
+    long getSizeBytes() {
+        return sizeBytes;
     }
 
     boolean isTrusted() {
@@ -351,6 +357,7 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
         if (!isServing()) {
             return;
         }
+        sizeBytes = Objects.requireNonNull(database).getSizeBytes();
         Objects.requireNonNull(scrubber).startPassIfDue();
         DamagedState replaced = damagedState;
         if (replaced == null || flushingReplacement || getLeaderAddress().isEmpty()) {

@@ -25,6 +25,7 @@ import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import com.worthwise.runtime.rpc.Transport;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -39,6 +40,8 @@ import java.util.function.LongPredicate;
 /** Hosts the Raft groups of a node on one write-ahead log. Thread-safe. */
 public final class RaftHost {
     public static final long CONTROLLER_GROUP_ID = ReplicaContext.CONTROLLER_GROUP_ID;
+
+    private static final Duration WAL_SIZING_INTERVAL = Duration.ofSeconds(1);
 
     private final ReplicaFiles files;
     private final HostContext host;
@@ -71,6 +74,13 @@ public final class RaftHost {
             unopenedLogsByGroupId.put(groupId, new ReplicaLog(wal, logId, content, wal.getFirstSegment()));
         }
         wal.startReclaiming();
+        environment
+                .getTimer()
+                .scheduleRepeatedly(
+                        WAL_SIZING_INTERVAL,
+                        () -> wal.limitSize(replicasByGroupId.values().stream()
+                                .mapToLong(LocalReplica::getSizeBytes)
+                                .sum()));
         NodeEpochs epochs = new NodeEpochs(environment, registry);
         SealFile seal = new SealFile(environment.getDisk(), epochs, contentsByLogId);
         host = new HostContext(environment, wal, epochs, seal, metrics, retainedBytes, replicasByGroupId::size);

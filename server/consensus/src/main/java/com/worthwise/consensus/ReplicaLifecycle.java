@@ -104,7 +104,7 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
         this.links = links;
         this.contacts = contacts;
         this.leadership = leadership;
-        this.checkpointer = new Checkpointer(context, state.database);
+        this.checkpointer = new Checkpointer(context, state);
         this.observer = observer;
         this.startMillis = context.getNowMillis();
         this.startedWithLostLog = content.isEmpty() || !context.host().wal.wasIntactAtStart();
@@ -353,6 +353,13 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
         String bestAddress = reports.findBestAddress();
         Runnable onCopied = () -> {
             content.raiseCommitIndex(Math.min(reports.getHighestCommitIndex(), content.getLastIndex()));
+            int salvagedCount = context.log().appendSalvagedEntries();
+            if (salvagedCount > 0) {
+                LOGGER.warn(
+                        "recovered entries that follow damage in the WAL: {} entryCount={}",
+                        context.describeReplica(),
+                        salvagedCount);
+            }
             if (Memberships.isSoleVoter(content.getLatestMembership(), context.self())) {
                 ForcedRecovery.extendLogOverState(context, state);
             }

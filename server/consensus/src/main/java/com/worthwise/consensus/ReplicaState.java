@@ -1,13 +1,17 @@
 package com.worthwise.consensus;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.worthwise.consensus.message.SnapshotManifest;
+import com.worthwise.consensus.message.WalRecord;
 import com.worthwise.runtime.disk.Database;
+import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.Table;
 import com.worthwise.runtime.disk.WriteBatch;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * A state machine with its database, and whether a copy has left it inconsistent. The marker of a copy is a row of the
@@ -20,7 +24,7 @@ final class ReplicaState {
     final Database database;
     final StateMachine machine;
     private boolean copying;
-    private long copiedPageCount;
+    private long copiedBatchCount;
     private boolean awaitingCopy;
 
     ReplicaState(Database database, StateMachine machine) {
@@ -55,18 +59,40 @@ final class ReplicaState {
     }
 
     /** Returns a number that changes whenever the state may have been inconsistent. */
-    long getCopiedPageCount() {
-        return copiedPageCount;
+    long getCopiedBatchCount() {
+        return copiedBatchCount;
     }
 
-    void applyCopyPage(ByteString page) {
-        copiedPageCount++;
+    void applyCopyBatch(ByteString batch) {
+        copiedBatchCount++;
         if (!copying) {
             storeCopying(true);
         }
-        if (machine.applyCopyPage(page)) {
+        if (machine.applyCopyBatch(batch)) {
             storeCopying(false);
         }
+    }
+
+    /** Stores the snapshot and the term of a checkpoint with the rows. The child of a split has another {@code groupId}. */
+    void storeCheckpoint(long groupId, WalRecord checkpoint) {
+        WriteBatch batch = new WriteBatch();
+        batch.put(HOST_TABLE, createCheckpointKey(groupId), checkpoint.toByteArray());
+        database.write(batch);
+    }
+
+    /** Returns an empty record if none is stored. */
+    WalRecord readCheckpoint(long groupId) {
+        try {
+            return WalRecord.parseFrom(Objects.requireNonNullElse(
+                    database.getValue(HOST_TABLE, createCheckpointKey(groupId)), new byte[0]));
+        } catch (InvalidProtocolBufferException e) {
+            throw new DiskException(
+                    DiskException.Kind.UNSUPPORTED_FORMAT, "cannot parse the checkpoint of group " + groupId, e);
+        }
+    }
+
+    private static byte[] createCheckpointKey(long groupId) {
+        return ("checkpoint " + groupId).getBytes(StandardCharsets.UTF_8);
     }
 
     private void storeCopying(boolean newCopying) {

@@ -28,12 +28,12 @@ public interface StateMachine {
     Object applyCommand(long index, ByteString command);
 
     /**
-     * Returns the request for the next page of a state copy.
+     * Returns the request for the next batch of a state copy.
      *
      * <p>A replica that is behind the leader's log does not serve or apply. The host repeats {@code createCopyRequest}
-     * here, {@link #readCopyPage} at a peer and {@link #applyCopyPage} here, one call at a time, until the state is
-     * consistent and recent enough. The peer can differ for each page. After a restart the host resumes an unfinished
-     * copy, so keep the cursor in the database, in the batch of the page's rows. A copy starts from an empty or an
+     * here, {@link #readCopyBatch} at a peer and {@link #applyCopyBatch} here, one call at a time, until the state is
+     * consistent and recent enough. The peer can differ for each batch. After a restart the host resumes an unfinished
+     * copy, so keep the cursor in the database, in the batch of the batch's rows. A copy starts from an empty or an
      * older consistent state.
      */
     ByteString createCopyRequest();
@@ -47,18 +47,18 @@ public interface StateMachine {
     }
 
     /**
-     * Answers a peer's {@link #createCopyRequest} with a page of a few MiB at most, unless one row is larger. Runs on a
+     * Answers a peer's {@link #createCopyRequest} with a batch of a few MiB at most, unless one row is larger. Runs on a
      * background thread, concurrently with {@link #applyCommand}, so read from one database snapshot. Throws {@code
      * RpcException} to make the peer ask another replica, for example if this one is behind the cursor.
      */
-    ByteString readCopyPage(ByteString request);
+    ByteString readCopyBatch(ByteString request);
 
     /**
-     * Returns {@code page} with the rows that its source could not read, taken from {@code source}. If the future
-     * fails, the host requests the page again.
+     * Returns {@code batch} with the rows that its source could not read, taken from {@code source}. If the future
+     * fails, the host requests the batch again.
      */
-    default CompletableFuture<ByteString> completeCopyPage(ByteString page, RepairSource source) {
-        return CompletableFuture.completedFuture(page);
+    default CompletableFuture<ByteString> completeCopyBatch(ByteString batch, RepairSource source) {
+        return CompletableFuture.completedFuture(batch);
     }
 
     /** Starts to overwrite a value that a scrub could not read, or throws CORRUPT to have the database replaced. */
@@ -67,13 +67,13 @@ public interface StateMachine {
     }
 
     /**
-     * Writes a page. Returns true if the state now equals the source's state at {@link #getAppliedIndex}; in-memory
+     * Writes a batch. Returns true if the state now equals the source's state at {@link #getAppliedIndex}; in-memory
      * state must then be reloaded. More rounds can follow.
      */
-    boolean applyCopyPage(ByteString page);
+    boolean applyCopyBatch(ByteString batch);
 
     /**
-     * Returns the share of the last page, from 0 to 1, that brought the copy closer to its source. The rest made up for
+     * Returns the share of the last batch, from 0 to 1, that brought the copy closer to its source. The rest made up for
      * new writes, and is not throttled. Otherwise a copy under faster writes would never end.
      */
     default double getCopyBacklogShare() {

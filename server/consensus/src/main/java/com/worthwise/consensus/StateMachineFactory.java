@@ -23,10 +23,10 @@ public interface StateMachineFactory<S extends StateMachine> {
     S createStateMachine(RaftGroup group, Database database);
 
     /**
-     * Like {@link StateMachine#readCopyPage}, for a database that no longer changes and of which any read can fail as
+     * Like {@link StateMachine#readCopyBatch}, for a database that no longer changes and of which any read can fail as
      * CORRUPT. Runs on a background thread.
      */
-    ByteString readDamagedCopyPage(Database database, ByteString request);
+    ByteString readDamagedCopyBatch(Database database, ByteString request);
 
     /**
      * Answers a query of a {@link RepairSource} with the readable rows of a database in any state. Runs on a background

@@ -28,7 +28,7 @@ final class HistoryMachine implements StateMachine {
     static final Table TABLE = new Table("history", Table.Layout.SMALL_VALUES);
     static final String FAILURE_MESSAGE = "the command asked for an exception";
 
-    private static final int PAGE_ROW_COUNT = 16;
+    private static final int BATCH_ROW_COUNT = 16;
     private static final byte[] PROGRESS_KEY = {(byte) 0xff};
 
     final RaftGroup group;
@@ -98,18 +98,18 @@ final class HistoryMachine implements StateMachine {
         return LongStream.iterate(
                         commandCount,
                         position -> position == commandCount || position < copySourceCount,
-                        position -> position + PAGE_ROW_COUNT)
+                        position -> position + BATCH_ROW_COUNT)
                 .limit(20)
                 .mapToObj(position -> ByteString.copyFrom(encodeLong(position)))
                 .toList();
     }
 
     @Override
-    public ByteString readCopyPage(ByteString request) {
-        return readCopyPage(database, request);
+    public ByteString readCopyBatch(ByteString request) {
+        return readCopyBatch(database, request);
     }
 
-    static ByteString readCopyPage(Database database, ByteString request) {
+    static ByteString readCopyBatch(Database database, ByteString request) {
         long firstPosition = request.asReadOnlyByteBuffer().getLong();
         try (Database.Snapshot snapshot = database.createSnapshot()) {
             ByteBuffer progress = readProgress(snapshot);
@@ -118,20 +118,20 @@ final class HistoryMachine implements StateMachine {
             if (sourceCount < firstPosition) {
                 throw new RpcException(RpcStatus.UNAVAILABLE, "the source is behind position " + firstPosition);
             }
-            long endPosition = Math.min(sourceCount, firstPosition + PAGE_ROW_COUNT);
-            StringBuilder page = new StringBuilder().append(endPosition == sourceCount ? sourceIndex : -1);
-            page.append('\n').append(sourceCount);
+            long endPosition = Math.min(sourceCount, firstPosition + BATCH_ROW_COUNT);
+            StringBuilder copied = new StringBuilder().append(endPosition == sourceCount ? sourceIndex : -1);
+            copied.append('\n').append(sourceCount);
             for (long position = firstPosition; position < endPosition; position++) {
-                page.append('\n')
+                copied.append('\n')
                         .append(new String(snapshot.getValue(TABLE, encodeLong(position)), StandardCharsets.UTF_8));
             }
-            return ByteString.copyFromUtf8(page.toString());
+            return ByteString.copyFromUtf8(copied.toString());
         }
     }
 
     @Override
-    public boolean applyCopyPage(ByteString page) {
-        List<String> lines = page.toStringUtf8().lines().toList();
+    public boolean applyCopyBatch(ByteString copied) {
+        List<String> lines = copied.toStringUtf8().lines().toList();
         WriteBatch batch = new WriteBatch();
         copySourceCount = Long.parseLong(lines.get(1));
         copyBacklogShare = copyProgress.recordBatch(commandCount, commandCount + lines.size() - 2, copySourceCount);

@@ -123,8 +123,8 @@ final class RaftCluster {
             }
 
             @Override
-            public ByteString readDamagedCopyPage(Database database, ByteString request) {
-                return HistoryMachine.readCopyPage(database, request);
+            public ByteString readDamagedCopyBatch(Database database, ByteString request) {
+                return HistoryMachine.readCopyBatch(database, request);
             }
         };
         StallableWal wal = new StallableWal(node);

@@ -194,8 +194,8 @@ public final class ControllerService implements RoleService {
         }
 
         @Override
-        public ByteString readDamagedCopyPage(Database database, ByteString request) {
-            return ControllerStateMachine.readCopyPage(
+        public ByteString readDamagedCopyBatch(Database database, ByteString request) {
+            return ControllerStateMachine.readCopyBatch(
                     database, new ControllerState(database).getAppliedIndex(), request);
         }
 

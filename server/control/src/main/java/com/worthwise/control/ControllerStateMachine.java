@@ -11,7 +11,7 @@ import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import java.nio.ByteBuffer;
 
-/** Connects {@link ControllerState} to its Raft replica. The state is small, so a state copy is a single page. */
+/** Connects {@link ControllerState} to its Raft replica. The state is small, so a state copy is a single batch. */
 final class ControllerStateMachine implements StateMachine {
     private final RaftGroup group;
     private final Database database;
@@ -66,11 +66,11 @@ final class ControllerStateMachine implements StateMachine {
     }
 
     @Override
-    public ByteString readCopyPage(ByteString request) {
-        return readCopyPage(database, getAppliedIndex(), request);
+    public ByteString readCopyBatch(ByteString request) {
+        return readCopyBatch(database, getAppliedIndex(), request);
     }
 
-    static ByteString readCopyPage(Database database, long appliedIndex, ByteString request) {
+    static ByteString readCopyBatch(Database database, long appliedIndex, ByteString request) {
         long minIndex = request.asReadOnlyByteBuffer().getLong();
         if (appliedIndex < minIndex) {
             throw new RpcException(
@@ -80,11 +80,11 @@ final class ControllerStateMachine implements StateMachine {
     }
 
     @Override
-    public boolean applyCopyPage(ByteString page) {
+    public boolean applyCopyBatch(ByteString batch) {
         try {
-            ControllerState.replaceRows(database, StateCopy.parseFrom(page.toByteArray()));
+            ControllerState.replaceRows(database, StateCopy.parseFrom(batch.toByteArray()));
         } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException("a page of the controller state is not a StateCopy", e);
+            throw new IllegalStateException("a batch of the controller state is not a StateCopy", e);
         }
         state = new ControllerState(database);
         return true;

@@ -86,8 +86,8 @@ public final class LogService implements RoleService {
             }
 
             @Override
-            public ByteString readDamagedCopyPage(Database database, ByteString request) {
-                return CopyReader.readPage(database, request, true);
+            public ByteString readDamagedCopyBatch(Database database, ByteString request) {
+                return CopyReader.readBatch(database, request, true);
             }
 
             @Override

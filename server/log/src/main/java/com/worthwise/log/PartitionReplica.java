@@ -10,7 +10,6 @@ import com.worthwise.log.feed.StateWaiters;
 import com.worthwise.log.message.LogCommand;
 import com.worthwise.log.message.PositionRow;
 import com.worthwise.log.state.AppliedState;
-import com.worthwise.log.state.AppliedWrites;
 import com.worthwise.log.state.CopyPlan;
 import com.worthwise.log.state.CopyRepair;
 import com.worthwise.log.state.LogTables;
@@ -25,6 +24,7 @@ import com.worthwise.log.write.LogClock;
 import com.worthwise.log.write.WriteStatistics;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.ChangePartitionRequest;
 import com.worthwise.protocol.message.PartitionDescriptor;
 import com.worthwise.protocol.message.PartitionReplicaStatus;
@@ -187,13 +187,13 @@ final class PartitionReplica implements StateMachine {
     }
 
     @Override
-    public ByteString readCopyPage(ByteString request) {
-        return state.readCopyPage(request);
+    public ByteString readCopyBatch(ByteString request) {
+        return state.readCopyBatch(request);
     }
 
     @Override
-    public CompletableFuture<ByteString> completeCopyPage(ByteString page, RepairSource source) {
-        return CopyRepair.completePage(page, source, group.getEventLoop(), lossPolicy);
+    public CompletableFuture<ByteString> completeCopyBatch(ByteString batch, RepairSource source) {
+        return CopyRepair.completeBatch(batch, source, group.getEventLoop(), lossPolicy);
     }
 
     @Override
@@ -205,10 +205,10 @@ final class PartitionReplica implements StateMachine {
     }
 
     @Override
-    public boolean applyCopyPage(ByteString page) {
+    public boolean applyCopyBatch(ByteString batch) {
         tail.clear();
-        copyPlan.recordResponse(page);
-        boolean complete = state.applyCopyPage(page);
+        copyPlan.recordResponse(batch);
+        boolean complete = state.applyCopyBatch(batch);
         if (complete) {
             logClock.observePosition(state.getApplied().position());
         }
@@ -348,19 +348,15 @@ final class PartitionReplica implements StateMachine {
 
     private final class StateListener implements PartitionState.Listener {
         @Override
-        public void onVersionsAssigned(long afterVersion, PositionRow position, AppliedWrites writes) {
+        public void onVersionsAssigned(long afterVersion, PositionRow position, List<Change> changes) {
             tail.appendChanges(
-                    afterVersion,
-                    position.getAppliedVersion(),
-                    position.getLogTimeMillis(),
-                    writes.changes(),
-                    commandBytes);
+                    afterVersion, position.getAppliedVersion(), position.getLogTimeMillis(), changes, commandBytes);
             tail.evictChanges(position.getLogTimeMillis(), context.getFeedCacheBytesPerReplica());
             LeaderWriter current = writer;
             if (current != null) {
-                current.recordWrites(writes);
+                current.recordWrites(changes);
             } else {
-                context.getLeaderWarmUp().offerChanges(state, writes.changes());
+                context.getLeaderWarmUp().offerChanges(state, changes);
             }
         }
 

@@ -119,7 +119,7 @@ final class PartitionPropertyTest {
         int pageCount = 0;
         for (int round = 0; round < 4; round++) {
             IntStream.range(0, 40).forEach(_ -> runRandomStep());
-            for (int page = 0; !copy.copyPage(replica); page++) {
+            for (int page = 0; !copy.copyBatch(replica); page++) {
                 pageCount++;
                 copy.reload();
                 assertThat(copy.state.getApplied().copying()).isTrue();
@@ -155,12 +155,12 @@ final class PartitionPropertyTest {
                 maxRequestCount = Math.max(maxRequestCount, requests.size());
                 responsesByRequest.keySet().retainAll(requests);
                 responsesByRequest.computeIfAbsent(
-                        requests.get(random.nextInt(requests.size())), replica.state::readCopyPage);
+                        requests.get(random.nextInt(requests.size())), replica.state::readCopyBatch);
                 ByteString response = responsesByRequest.remove(requests.getFirst());
                 if (response != null) {
                     plan.recordResponse(response);
                     // A response that was read early can end the copy at an earlier state of the source.
-                    complete = copy.state.applyCopyPage(response)
+                    complete = copy.state.applyCopyBatch(response)
                             && copy.state
                                     .getApplied()
                                     .position()

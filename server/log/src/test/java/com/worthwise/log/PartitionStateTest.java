@@ -228,16 +228,16 @@ final class PartitionStateTest {
     void copyRefusesASourceBehindAnEarlierOneAndServesNoMixedState() {
         TestReplica laggingSource = new TestReplica(disk, "lagging", PARTITION_ID);
         replica.write(createForEachDocument(0, 20_000, Operations::createDelete));
-        while (!laggingSource.copyPage(replica)) {
+        while (!laggingSource.copyBatch(replica)) {
             assertThatThrownBy(() -> laggingSource.scan(LOWER_RANGE, 0)).hasMessageContaining("is being copied");
         }
         replica.split();
         TestReplica receiver = new TestReplica(disk, "receiver", PARTITION_ID);
 
-        assertThat(receiver.copyPage(replica)).isFalse();
+        assertThat(receiver.copyBatch(replica)).isFalse();
 
-        assertThatThrownBy(() -> receiver.copyPage(laggingSource)).hasMessageContaining("no complete state");
-        assertThatThrownBy(() -> laggingSource.copyPage(receiver)).hasMessageContaining("no complete state");
+        assertThatThrownBy(() -> receiver.copyBatch(laggingSource)).hasMessageContaining("no complete state");
+        assertThatThrownBy(() -> laggingSource.copyBatch(receiver)).hasMessageContaining("no complete state");
     }
 
     private static List<WriteOperation> createForEachDocument(

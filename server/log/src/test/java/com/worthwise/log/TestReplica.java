@@ -5,7 +5,6 @@ import com.worthwise.log.feed.ChangeTail;
 import com.worthwise.log.feed.FeedBatch;
 import com.worthwise.log.message.LogCommand;
 import com.worthwise.log.message.PositionRow;
-import com.worthwise.log.state.AppliedWrites;
 import com.worthwise.log.state.LogTables;
 import com.worthwise.log.state.PartitionQueries;
 import com.worthwise.log.state.PartitionReader;
@@ -172,9 +171,9 @@ final class TestReplica implements PartitionState.Listener {
     }
 
     /** Copies one page from {@code source}, and returns true if it was the last. */
-    boolean copyPage(TestReplica source) {
+    boolean copyBatch(TestReplica source) {
         tail.clear();
-        return state.applyCopyPage(source.state.readCopyPage(state.createCopyRequest()));
+        return state.applyCopyBatch(source.state.readCopyBatch(state.createCopyRequest()));
     }
 
     /** Returns every stored row as "table key value-hash". */
@@ -198,9 +197,8 @@ final class TestReplica implements PartitionState.Listener {
     }
 
     @Override
-    public void onVersionsAssigned(long afterVersion, PositionRow position, AppliedWrites writes) {
-        tail.appendChanges(
-                afterVersion, position.getAppliedVersion(), position.getLogTimeMillis(), writes.changes(), 0);
+    public void onVersionsAssigned(long afterVersion, PositionRow position, List<Change> changes) {
+        tail.appendChanges(afterVersion, position.getAppliedVersion(), position.getLogTimeMillis(), changes, 0);
     }
 
     @Override

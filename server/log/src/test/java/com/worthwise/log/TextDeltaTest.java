@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import com.worthwise.log.message.CopyPage;
+import com.worthwise.log.message.CopyBatch;
 import com.worthwise.log.state.BaseTextEraser;
 import com.worthwise.log.state.PartitionQueries;
 import com.worthwise.log.write.WritePreparer;
@@ -192,14 +192,14 @@ final class TextDeltaTest {
         assertCopyIsEqual(copy, 1);
         for (WriteOperation operation : List.of(encodePut(BASE + " edit"), Operations.createPatch(KEY, "title"))) {
             replica.write(operation);
-            ByteString page = replica.state.readCopyPage(copy.state.createCopyRequest());
-            CopyPage.Document document = CopyPage.parseFrom(page).getDocuments(0);
+            ByteString page = replica.state.readCopyBatch(copy.state.createCopyRequest());
+            CopyBatch.Document document = CopyBatch.parseFrom(page).getDocuments(0);
 
             assertThat(document.hasPageText()).isFalse();
             assertThat(document.hasLiterals()).isEqualTo(operation.hasPut());
             assertCopyIsEqual(copy, 2);
             TestReplica empty = new TestReplica(disk, "empty-" + operation.hasPut(), Operations.PARTITION_ID);
-            assertThatThrownBy(() -> empty.state.applyCopyPage(page)).isInstanceOf(DiskException.class);
+            assertThatThrownBy(() -> empty.state.applyCopyBatch(page)).isInstanceOf(DiskException.class);
         }
     }
 
@@ -240,7 +240,7 @@ final class TextDeltaTest {
     }
 
     private void assertCopyIsEqual(TestReplica copy, int expectedTextRowCount) {
-        assertThat(copy.copyPage(replica)).isTrue();
+        assertThat(copy.copyBatch(replica)).isTrue();
         replica.finishPurging();
         copy.finishPurging();
         assertThat(copy.dumpRows()).isEqualTo(replica.dumpRows());

@@ -6,6 +6,7 @@ import com.worthwise.consensus.message.WalRecord;
 import com.worthwise.consensus.wal.WriteAheadLog;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 
 /**
  * Changes one replica's {@link LogContent} and appends each change to the WAL. A change is visible at once and durable
@@ -81,6 +82,16 @@ public final class ReplicaLog {
             unsyncedEntries.removeLast();
         }
         unsyncedEntries.add(new UnsyncedEntry(index, lastSequence));
+    }
+
+    /** Appends the entries that followed damage in the WAL and that now continue the log. Returns their count. */
+    public int appendSalvagedEntries() {
+        List<Entry> entries = wal.getSalvage().takeEntries(logId, content.getLastPosition());
+        for (Entry entry : entries) {
+            storeTerm(entry.getTerm(), votedReplicaId);
+            appendEntry(entry);
+        }
+        return entries.size();
     }
 
     /** Replaces the whole log with {@code snapshot}, whose state must be flushed. */

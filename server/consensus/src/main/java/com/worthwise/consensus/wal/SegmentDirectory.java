@@ -47,9 +47,10 @@ final class SegmentDirectory {
 
     /**
      * Replays the records before the first damage, seals the segment that has the last of them, and deletes the later
-     * segments. Returns false if the damage cannot be a torn write, since a later segment exists.
+     * segments, whose valid records go to {@code salvage}.
+     * Returns false if the damage cannot be a torn write, since a later segment exists.
      */
-    boolean replaySegments(Consumer<WalRecord> consumer) {
+    boolean replaySegments(Consumer<WalRecord> consumer, WalSalvage salvage) {
         disk.deletePath(SPARE_DIRECTORY);
         List<Long> numbers = disk.listDirectory(SEGMENT_DIRECTORY).stream()
                 .filter(name -> name.matches("\\d{16}"))
@@ -72,6 +73,10 @@ final class SegmentDirectory {
                     lastNumber = number;
                     continue;
                 }
+                if (ending == SegmentFile.Ending.UNSEALED) {
+                    segment.salvageRecords(salvage);
+                }
+                salvageSegmentsAfter(numbers, number, salvage);
                 // The later segments go first: after the seal, they would look like a valid continuation.
                 boolean tornWrite = number == numbers.getLast();
                 deleteSegmentsAfter(numbers, ending == SegmentFile.Ending.UNSEALED ? number : number - 1, tornWrite);
@@ -82,6 +87,7 @@ final class SegmentDirectory {
                 return tornWrite;
             }
         }
+        salvageSegmentsAfter(numbers, lastNumber, salvage);
         deleteSegmentsAfter(numbers, lastNumber, false);
         return lastNumber == numbers.getLast();
     }
@@ -121,6 +127,23 @@ final class SegmentDirectory {
                 sparePaths.add(sparePath);
             } else {
                 disk.deletePath(sparePath);
+            }
+        }
+    }
+
+    private void salvageSegmentsAfter(List<Long> numbers, long keptNumber, WalSalvage salvage) {
+        long continuingNumber = 0;
+        for (long number :
+                numbers.stream().filter(number -> number > keptNumber).toList()) {
+            if (number != continuingNumber) {
+                salvage.recordGap();
+            }
+            try (SegmentFile segment = openSegment(number)) {
+                switch (segment.replayRecords(salvage::addRecord)) {
+                    case SEALED -> continuingNumber = number + 1;
+                    case UNSEALED -> segment.salvageRecords(salvage);
+                    case NO_HEADER -> {}
+                }
             }
         }
     }

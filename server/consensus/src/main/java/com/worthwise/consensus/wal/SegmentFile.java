@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One file of the write-ahead log. Not thread-safe. All integers are big-endian.
@@ -99,26 +100,61 @@ final class SegmentFile implements AutoCloseable {
         if (!readHeader()) {
             return Ending.NO_HEADER;
         }
+        return replayFrames(consumer);
+    }
+
+    /** Passes the valid records that follow the invalid frame at which {@link #replayRecords} ended to {@code salvage}. */
+    void salvageRecords(WalSalvage salvage) {
+        long validEndOffset = fileOffset;
+        do {
+            salvage.recordGap();
+        } while (skipFrame() && replayFrames(salvage::addRecord) == Ending.UNSEALED);
+        fileOffset = validEndOffset;
+    }
+
+    private Ending replayFrames(Consumer<WalRecord> consumer) {
         long fileBytes = file.getSizeBytes();
-        ByteBuffer frameHeader = ByteBuffer.allocate(FRAME_HEADER_BYTES);
-        while (file.read(fileOffset, frameHeader.clear()) == FRAME_HEADER_BYTES) {
-            int length = frameHeader.getInt(0);
-            long payloadOffset = fileOffset + FRAME_HEADER_BYTES;
-            if (length < 0 || length > fileBytes - payloadOffset) {
-                break;
-            }
-            byte[] payload = new byte[length];
-            file.read(payloadOffset, ByteBuffer.wrap(payload));
-            if (frameHeader.getInt(Integer.BYTES) != computeFrameChecksum(ByteBuffer.wrap(payload))) {
-                break;
-            }
-            if (length == 0) {
+        for (byte[] payload = readPayload(fileOffset, fileBytes);
+                payload != null;
+                payload = readPayload(fileOffset, fileBytes)) {
+            if (payload.length == 0) {
                 return Ending.SEALED;
             }
             consumer.accept(parseRecord(payload));
-            fileOffset = payloadOffset + length;
+            fileOffset += FRAME_HEADER_BYTES + payload.length;
         }
         return Ending.UNSEALED;
+    }
+
+    /** Moves past an invalid frame if a valid one follows it. One bit of its length can be wrong. */
+    private boolean skipFrame() {
+        ByteBuffer length = ByteBuffer.allocate(Integer.BYTES);
+        file.read(fileOffset, length);
+        for (int bitIndex = -1; bitIndex < Integer.SIZE; bitIndex++) {
+            long nextOffset = fileOffset
+                    + FRAME_HEADER_BYTES
+                    + Integer.toUnsignedLong(length.getInt(0) ^ (bitIndex < 0 ? 0 : 1 << bitIndex));
+            if (readPayload(nextOffset, file.getSizeBytes()) != null) {
+                fileOffset = nextOffset;
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns null unless a valid frame starts at {@code offset}. */
+    private byte @Nullable [] readPayload(long offset, long fileBytes) {
+        long maxLength = fileBytes - offset - FRAME_HEADER_BYTES;
+        ByteBuffer header = ByteBuffer.allocate(FRAME_HEADER_BYTES);
+        if (maxLength < 0
+                || file.read(offset, header) < FRAME_HEADER_BYTES
+                || header.getInt(0) < 0
+                || header.getInt(0) > maxLength) {
+            return null;
+        }
+        byte[] payload = new byte[header.getInt(0)];
+        file.read(offset + FRAME_HEADER_BYTES, ByteBuffer.wrap(payload));
+        return header.getInt(Integer.BYTES) == computeFrameChecksum(ByteBuffer.wrap(payload)) ? payload : null;
     }
 
     @Override

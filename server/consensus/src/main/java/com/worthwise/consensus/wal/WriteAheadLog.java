@@ -30,13 +30,16 @@ public final class WriteAheadLog {
 
     private static final int SEGMENTS_PER_CHECKPOINT = 8;
     private static final int MAX_SEGMENT_COUNT = 8 * SEGMENTS_PER_CHECKPOINT;
+    private static final long MIN_SEGMENT_BYTES = 2 << 20;
+    private static final int STATE_BYTES_PER_WAL_BYTE = 6;
     private static final long MAX_QUEUED_BYTES = 128 << 20;
     private static final long MAX_RESERVED_DISK_BYTES = 512 << 20;
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
 
     private final NodeEnvironment environment;
     private final EventLoop loop;
-    private final long segmentBytes;
+    private final long maxSegmentBytes;
+    private final WalSalvage salvage = new WalSalvage();
     private final Timer syncTimer;
     private final boolean intactAtStart;
     private final Map<Long, Long> pinnedSegmentsByLogId = new ConcurrentHashMap<>();
@@ -55,6 +58,7 @@ public final class WriteAheadLog {
     private boolean syncScheduled;
 
     private volatile long durableSequence;
+    private volatile long segmentBytes;
     private volatile long firstSegment;
     private volatile long currentSegment;
     private volatile long minRetainedSegment;
@@ -70,11 +74,12 @@ public final class WriteAheadLog {
     public WriteAheadLog(
             NodeEnvironment environment, long checkpointBytes, Timer syncTimer, Consumer<WalRecord> replayConsumer) {
         this.environment = environment;
-        this.segmentBytes = checkpointBytes / SEGMENTS_PER_CHECKPOINT;
+        this.maxSegmentBytes = checkpointBytes / SEGMENTS_PER_CHECKPOINT;
+        this.segmentBytes = maxSegmentBytes;
         this.syncTimer = syncTimer;
         this.directory =
                 new SegmentDirectory(environment.getDisk(), environment.createRandom(), SEGMENTS_PER_CHECKPOINT);
-        this.intactAtStart = directory.replaySegments(replayConsumer);
+        this.intactAtStart = directory.replaySegments(replayConsumer, salvage);
         this.segment = directory.createSegment();
         this.firstSegment = directory.getFirstNumber();
         this.currentSegment = directory.getLastNumber();
@@ -84,6 +89,17 @@ public final class WriteAheadLog {
     /** Returns false if replay found damage before the last segment. Damage in the last one looks like a torn write. */
     public boolean wasIntactAtStart() {
         return intactAtStart;
+    }
+
+    public WalSalvage getSalvage() {
+        return salvage;
+    }
+
+    /** Keeps the WAL of a node with only {@code stateBytes} of databases in proportion to them. */
+    public void limitSize(long stateBytes) {
+        segmentBytes = Math.min(
+                maxSegmentBytes,
+                Math.max(MIN_SEGMENT_BYTES, stateBytes / STATE_BYTES_PER_WAL_BYTE / SEGMENTS_PER_CHECKPOINT));
     }
 
     /** Call it once every replayed log that is still needed has been pinned. */
@@ -174,7 +190,9 @@ public final class WriteAheadLog {
         if (queueFull) {
             return "more than " + MAX_QUEUED_BYTES + " bytes are waiting for the WAL";
         }
-        return getSegmentCount() > MAX_SEGMENT_COUNT ? "the WAL has more than " + MAX_SEGMENT_COUNT + " segments" : "";
+        return getSegmentCount() * segmentBytes > MAX_SEGMENT_COUNT * maxSegmentBytes
+                ? "the WAL has more than " + MAX_SEGMENT_COUNT * maxSegmentBytes + " bytes"
+                : "";
     }
 
     public long getFirstSegment() {

@@ -12,9 +12,9 @@ import com.worthwise.runtime.rpc.RpcStatus;
  * The position and descriptor of a replica at one time.
  *
  * @param copying true while the rows are a mixture of states, because a state copy is unfinished
- * @param copyPageCount the pages of state copies written since the replica was opened
+ * @param copyBatchCount the batches of state copies written since the replica was opened
  */
-public record AppliedState(PositionRow position, PartitionDescriptor partition, boolean copying, long copyPageCount) {
+public record AppliedState(PositionRow position, PartitionDescriptor partition, boolean copying, long copyBatchCount) {
     public long getAppliedVersion() {
         return position.getAppliedVersion();
     }

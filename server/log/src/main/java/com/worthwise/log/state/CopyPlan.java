@@ -1,8 +1,8 @@
 package com.worthwise.log.state;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.log.message.CopyBatch;
 import com.worthwise.log.message.CopyCursor;
-import com.worthwise.log.message.CopyPage;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -17,7 +17,7 @@ public final class CopyPlan {
     /** Call it with each response, in the order in which they are written. */
     public void recordResponse(ByteString response) {
         if (rangeEnds.isEmpty()) {
-            CopyPage parsed = LogTables.parseMessage(CopyPage.parser(), response);
+            CopyBatch parsed = LogTables.parseMessage(CopyBatch.parser(), response);
             rangeEnds.addAll(parsed.getNextRangeEndsList());
             sourceIndex = parsed.getSourcePosition().getAppliedIndex();
         }

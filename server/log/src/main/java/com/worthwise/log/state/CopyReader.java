@@ -2,8 +2,8 @@ package com.worthwise.log.state;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import com.worthwise.log.message.CopyBatch;
 import com.worthwise.log.message.CopyCursor;
-import com.worthwise.log.message.CopyPage;
 import com.worthwise.log.message.DocumentRow;
 import com.worthwise.log.message.PositionRow;
 import com.worthwise.log.message.WorkspaceRow;
@@ -27,12 +27,12 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads one page of a {@link StateCopy}. It omits the text that it cannot read and, from a damaged database, also rows.
+ * Reads one batch of a {@link StateCopy}. It omits the text that it cannot read and, from a damaged database, also rows.
  * {@link CopyRepair} then takes those from other members.
  */
 public final class CopyReader {
-    /** A larger page is a humongous object for G1, and causes marking pauses at the source, which leads partitions. */
-    private static final int PAGE_BYTES = 448 << 10;
+    /** A larger batch is a humongous object for G1, and causes marking pauses at the source, which leads partitions. */
+    private static final int BATCH_BYTES = 448 << 10;
 
     private static final int MAX_ENTRY_COUNT = 2048;
     private static final int MAX_INCOMPLETE_COUNT = 64;
@@ -42,9 +42,9 @@ public final class CopyReader {
     private final PartitionReader reader;
     private final CopyCursor cursor;
     private final boolean damaged;
-    private final CopyPage.Builder page = CopyPage.newBuilder();
-    private final Map<ByteString, CopyPage.Workspace.Builder> workspaces = new HashMap<>();
-    private int pageBytes;
+    private final CopyBatch.Builder batch = CopyBatch.newBuilder();
+    private final Map<ByteString, CopyBatch.Workspace.Builder> workspaces = new HashMap<>();
+    private int batchBytes;
     private int entryCount;
     private int incompleteCount;
 
@@ -57,16 +57,16 @@ public final class CopyReader {
         reader = new PartitionReader(snapshot);
     }
 
-    /** Returns the page for {@code request}. Unless the database is known to be {@code damaged}, a corrupt row throws. */
-    public static ByteString readPage(Database database, ByteString request, boolean damaged) {
+    /** Returns the batch for {@code request}. Unless the database is known to be {@code damaged}, a corrupt row throws. */
+    public static ByteString readBatch(Database database, ByteString request, boolean damaged) {
         try (Database.Snapshot snapshot = database.createSnapshot()) {
             return new CopyReader(snapshot, LogTables.parseMessage(CopyCursor.parser(), request), damaged)
-                    .createPage()
+                    .createBatch()
                     .toByteString();
         }
     }
 
-    private CopyPage createPage() {
+    private CopyBatch createBatch() {
         PositionRow position = reader.readPosition();
         boolean hasChanges = position.getAppliedVersion() > cursor.getAfterVersion();
         // A damaged database never catches up, and can have the only intact copy of a part of the index.
@@ -78,29 +78,29 @@ public final class CopyReader {
                             + ": appliedIndex=" + position.getAppliedIndex());
         }
         PartitionDescriptor partition = reader.readPartition();
-        page.setSourcePosition(position);
+        batch.setSourcePosition(position);
         if (!hasChanges || addChanges(partition.getRange())) {
-            page.setThroughVersion(position.getAppliedVersion()).setPartition(partition);
+            batch.setThroughVersion(position.getAppliedVersion()).setPartition(partition);
         } else if (cursor.getThroughVersion() == 0 && !damaged) {
             addNextRangeEnds();
         }
-        return page.build();
+        return batch.build();
     }
 
     /** A range has fewer entries than this response, because one that does not fit costs a further round trip. */
     private void addNextRangeEnds() {
         int rangeEntryCount = Math.max(1, entryCount * 3 / 4);
         try (DatabaseReader.Cursor index = snapshot.openCursor(
-                LogTables.CHANGES, LogTables.encodeLong(page.getThroughVersion() + 1), LogTables.UNBOUNDED)) {
-            for (int count = 1; page.getNextRangeEndsCount() < MAX_RANGE_COUNT && index.advance(); count++) {
+                LogTables.CHANGES, LogTables.encodeLong(batch.getThroughVersion() + 1), LogTables.UNBOUNDED)) {
+            for (int count = 1; batch.getNextRangeEndsCount() < MAX_RANGE_COUNT && index.advance(); count++) {
                 if (count % rangeEntryCount == 0) {
-                    page.addNextRangeEnds(LogTables.decodeLong(index.getKey()));
+                    batch.addNextRangeEnds(LogTables.decodeLong(index.getKey()));
                 }
             }
         }
     }
 
-    /** Returns true if the page reaches the end of the change index. */
+    /** Returns true if the batch reaches the end of the change index. */
     private boolean addChanges(KeyRange range) {
         try (DatabaseReader.Cursor index = snapshot.openCursor(
                 LogTables.CHANGES, LogTables.encodeLong(cursor.getAfterVersion() + 1), LogTables.UNBOUNDED)) {
@@ -124,7 +124,7 @@ public final class CopyReader {
         }
     }
 
-    /** Derives more entries of the change index than a page takes, if there are that many, by a scan of all rows. */
+    /** Derives more entries of the change index than a batch takes, if there are that many, by a scan of all rows. */
     private Collection<IndexEntry> deriveEntries() {
         NavigableMap<Long, IndexEntry> entries = new TreeMap<>();
         try (DatabaseReader.Cursor rows =
@@ -154,21 +154,21 @@ public final class CopyReader {
         return List.of(new IndexEntry(row.getVersion(), row.getLogTimeMillis(), key));
     }
 
-    /** Returns false, without adding {@code entry}, if the page is full or the requested range has ended. */
+    /** Returns false, without adding {@code entry}, if the batch is full or the requested range has ended. */
     private boolean addEntry(IndexEntry entry, KeyRange range) {
         if (cursor.getThroughVersion() != 0 && entry.version() > cursor.getThroughVersion()) {
-            page.setThroughVersion(cursor.getThroughVersion());
+            batch.setThroughVersion(cursor.getThroughVersion());
             return false;
         }
-        if (pageBytes >= PAGE_BYTES || entryCount == MAX_ENTRY_COUNT || incompleteCount >= MAX_INCOMPLETE_COUNT) {
+        if (batchBytes >= BATCH_BYTES || entryCount == MAX_ENTRY_COUNT || incompleteCount >= MAX_INCOMPLETE_COUNT) {
             return false;
         }
         entryCount++;
-        page.setThroughVersion(entry.version());
+        batch.setThroughVersion(entry.version());
         if (KeyRanges.containsKey(range, entry.key())) {
-            pageBytes += entry.key().size();
+            batchBytes += entry.key().size();
             boolean document = !LogTables.isWorkspaceKey(entry.key());
-            CopyPage.Workspace.Builder workspace =
+            CopyBatch.Workspace.Builder workspace =
                     workspaces.computeIfAbsent(Keys.getWorkspaceKey(entry.key()), this::addWorkspace);
             if (!workspace.hasRow()) {
                 workspace
@@ -184,8 +184,8 @@ public final class CopyReader {
         return true;
     }
 
-    private CopyPage.Workspace.Builder addWorkspace(ByteString key) {
-        CopyPage.Workspace.Builder workspace = page.addWorkspacesBuilder().setKey(key);
+    private CopyBatch.Workspace.Builder addWorkspace(ByteString key) {
+        CopyBatch.Workspace.Builder workspace = batch.addWorkspacesBuilder().setKey(key);
         WorkspaceRow row = readRow(() -> reader.readWorkspace(key));
         incompleteCount += row == null ? 1 : 0;
         return row == null ? workspace : workspace.setRow(row);
@@ -194,7 +194,7 @@ public final class CopyReader {
     private void addDocument(IndexEntry entry) {
         DocumentRow row = readRow(() -> LogTables.decodeDocument(
                 snapshot.getValue(LogTables.ROWS, entry.key().toByteArray())));
-        CopyPage.Document document;
+        CopyBatch.Document document;
         if (row == null) {
             document = createDocument(
                     entry.key(), Changes.createLostRow(entry.version(), entry.logTimeMillis()), StoredText.NONE, true);
@@ -204,8 +204,8 @@ public final class CopyReader {
         } else {
             return;
         }
-        page.addDocuments(document);
-        pageBytes += document.getSerializedSize();
+        batch.addDocuments(document);
+        batchBytes += document.getSerializedSize();
         incompleteCount += document.getIncomplete() ? 1 : 0;
     }
 
@@ -213,9 +213,9 @@ public final class CopyReader {
         return damaged ? LogTables.readIfIntact(read) : read.get();
     }
 
-    static CopyPage.Document createDocument(ByteString key, DocumentRow row, StoredText text, boolean incomplete) {
-        CopyPage.Document.Builder document =
-                CopyPage.Document.newBuilder().setKey(key).setRow(row).setIncomplete(incomplete);
+    static CopyBatch.Document createDocument(ByteString key, DocumentRow row, StoredText text, boolean incomplete) {
+        CopyBatch.Document.Builder document =
+                CopyBatch.Document.newBuilder().setKey(key).setRow(row).setIncomplete(incomplete);
         Optional.ofNullable(text.page()).ifPresent(document::setPageText);
         Optional.ofNullable(text.literals()).ifPresent(document::setLiterals);
         return document.build();

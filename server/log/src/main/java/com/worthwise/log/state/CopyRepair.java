@@ -2,7 +2,7 @@ package com.worthwise.log.state;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.consensus.RepairSource;
-import com.worthwise.log.message.CopyPage;
+import com.worthwise.log.message.CopyBatch;
 import com.worthwise.log.message.DocumentRow;
 import com.worthwise.log.message.RepairRows;
 import com.worthwise.log.message.WorkspaceRow;
@@ -16,7 +16,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Completes one page of a state copy with the rows and texts that its source could not read, by asking all members for
+ * Completes one batch of a state copy with the rows and texts that its source could not read, by asking all members for
  * one key at a time. What stays incomplete is lost. Confined to the group's event loop.
  */
 public final class CopyRepair {
@@ -26,32 +26,32 @@ public final class CopyRepair {
     private final RepairSource source;
     private final EventLoop loop;
     private final LossPolicy lossPolicy;
-    private final CopyPage original;
-    private final CopyPage.Builder page;
+    private final CopyBatch original;
+    private final CopyBatch.Builder batch;
     private long addedBytes;
 
-    private CopyRepair(CopyPage original, RepairSource source, EventLoop loop, LossPolicy lossPolicy) {
+    private CopyRepair(CopyBatch original, RepairSource source, EventLoop loop, LossPolicy lossPolicy) {
         this.original = original;
         this.source = source;
         this.loop = loop;
         this.lossPolicy = lossPolicy;
-        page = original.toBuilder().clearDocuments().clearWorkspaces();
+        batch = original.toBuilder().clearDocuments().clearWorkspaces();
     }
 
     /** The future fails with UNAVAILABLE if a member that can have a missing row has not supplied it yet. */
-    public static CompletableFuture<ByteString> completePage(
+    public static CompletableFuture<ByteString> completeBatch(
             ByteString bytes, RepairSource source, EventLoop loop, LossPolicy lossPolicy) {
-        CopyPage page = LogTables.parseMessage(CopyPage.parser(), bytes);
-        boolean complete = page.getDocumentsList().stream().noneMatch(CopyPage.Document::getIncomplete)
-                && page.getWorkspacesList().stream().allMatch(CopyPage.Workspace::hasRow);
+        CopyBatch batch = LogTables.parseMessage(CopyBatch.parser(), bytes);
+        boolean complete = batch.getDocumentsList().stream().noneMatch(CopyBatch.Document::getIncomplete)
+                && batch.getWorkspacesList().stream().allMatch(CopyBatch.Workspace::hasRow);
         return complete
                 ? CompletableFuture.completedFuture(bytes)
-                : new CopyRepair(page, source, loop, lossPolicy).repairRows();
+                : new CopyRepair(batch, source, loop, lossPolicy).repairRows();
     }
 
     private CompletableFuture<ByteString> repairRows() {
         CompletableFuture<?> steps = CompletableFuture.completedFuture(true);
-        for (CopyPage.Document document : original.getDocumentsList()) {
+        for (CopyBatch.Document document : original.getDocumentsList()) {
             if (document.getIncomplete()) {
                 steps = addQuery(
                         steps,
@@ -59,12 +59,12 @@ public final class CopyRepair {
                         document.getRow().getVersion(),
                         copies -> repairDocument(document, copies));
             } else {
-                page.addDocuments(document);
+                batch.addDocuments(document);
             }
         }
-        for (CopyPage.Workspace workspace : original.getWorkspacesList()) {
+        for (CopyBatch.Workspace workspace : original.getWorkspacesList()) {
             if (workspace.hasRow()) {
-                page.addWorkspaces(workspace);
+                batch.addWorkspaces(workspace);
             } else {
                 long version = workspace.getIndexEntriesList().getLast().getVersion();
                 steps = addQuery(
@@ -72,10 +72,10 @@ public final class CopyRepair {
             }
         }
         return steps.thenApply(_ -> {
-            List<CopyPage.Document> covered = page.getDocumentsList().stream()
-                    .filter(document -> document.getRow().getVersion() <= page.getThroughVersion())
+            List<CopyBatch.Document> covered = batch.getDocumentsList().stream()
+                    .filter(document -> document.getRow().getVersion() <= batch.getThroughVersion())
                     .toList();
-            return page.clearDocuments().addAllDocuments(covered).build().toByteString();
+            return batch.clearDocuments().addAllDocuments(covered).build().toByteString();
         });
     }
 
@@ -85,9 +85,9 @@ public final class CopyRepair {
                 .thenAcceptAsync(handler, loop);
     }
 
-    private void repairDocument(CopyPage.Document document, MemberCopies copies) {
+    private void repairDocument(CopyBatch.Document document, MemberCopies copies) {
         long version = document.getRow().getVersion();
-        if (version > page.getThroughVersion()) {
+        if (version > batch.getThroughVersion()) {
             return;
         }
         DocumentRow row = copies.findDocument().orElse(document.getRow());
@@ -104,15 +104,15 @@ public final class CopyRepair {
             }
             TextRepair.logLoss(document.getKey(), version);
         }
-        CopyPage.Document repaired = CopyReader.createDocument(document.getKey(), row, text, incomplete);
-        page.addDocuments(repaired);
+        CopyBatch.Document repaired = CopyReader.createDocument(document.getKey(), row, text, incomplete);
+        batch.addDocuments(repaired);
         addedBytes += repaired.getSerializedSize();
         if (addedBytes >= MAX_ADDED_BYTES) {
-            page.setThroughVersion(version).clearPartition();
+            batch.setThroughVersion(version).clearPartition();
         }
     }
 
-    private void repairWorkspace(CopyPage.Workspace workspace, long version, MemberCopies copies) {
+    private void repairWorkspace(CopyBatch.Workspace workspace, long version, MemberCopies copies) {
         Optional<WorkspaceRow> row =
                 copies.findWorkspace(original.getSourcePosition().getAppliedVersion());
         Optional<RepairRows> newer = copies.findWorkspaceState();
@@ -121,25 +121,26 @@ public final class CopyRepair {
             row = Optional.of(newer.get().getWorkspace());
         }
         if (row.isPresent()) {
-            page.addWorkspacesBuilder().setKey(workspace.getKey()).setRow(row.get());
+            batch.addWorkspacesBuilder().setKey(workspace.getKey()).setRow(row.get());
         } else if (copies.isExhaustive()) {
             LOGGER.error(
                     "reconstructing a workspace row that no replica can read: workspaceId={}",
                     Keys.getWorkspaceId(workspace.getKey()));
-            page.addWorkspacesBuilder()
+            batch.addWorkspacesBuilder()
                     .setKey(workspace.getKey())
                     .addAllIndexEntries(workspace.getIndexEntriesList().stream()
-                            .filter(entry -> entry.getVersion() <= page.getThroughVersion())
+                            .filter(entry -> entry.getVersion() <= batch.getThroughVersion())
                             .toList());
         } else {
             throw LossPolicy.createWaitingException(workspace.getKey(), version);
         }
     }
 
-    /** The page now reflects {@code state}, so the copy must not end before it. */
+    /** The batch now reflects {@code state}, so the copy must not end before it. */
     private void requireState(RepairRows state) {
-        page.setRepairIndex(Math.max(page.getRepairIndex(), state.getPosition().getAppliedIndex()));
-        page.setRepairVersion(
-                Math.max(page.getRepairVersion(), state.getPosition().getAppliedVersion()));
+        batch.setRepairIndex(
+                Math.max(batch.getRepairIndex(), state.getPosition().getAppliedIndex()));
+        batch.setRepairVersion(
+                Math.max(batch.getRepairVersion(), state.getPosition().getAppliedVersion()));
     }
 }

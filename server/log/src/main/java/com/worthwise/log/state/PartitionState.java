@@ -2,7 +2,7 @@ package com.worthwise.log.state;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.consensus.Membership;
-import com.worthwise.log.message.CopyPage;
+import com.worthwise.log.message.CopyBatch;
 import com.worthwise.log.message.DocumentRow;
 import com.worthwise.log.message.LogCommand;
 import com.worthwise.log.message.PositionRow;
@@ -54,7 +54,7 @@ public final class PartitionState {
     /** Receives the effects of commands, on the group's event loop. */
     public interface Listener {
         /** Is called before {@link #getApplied} includes the versions in ({@code afterVersion}, {@code position}]. */
-        void onVersionsAssigned(long afterVersion, PositionRow position, AppliedWrites writes);
+        void onVersionsAssigned(long afterVersion, PositionRow position, List<Change> changes);
 
         /** There is work for the {@link RowPurger}. */
         void onPurgeQueued();
@@ -120,10 +120,10 @@ public final class PartitionState {
         boolean purgeQueued = transaction.writeRows(batch);
         PositionRow newPosition =
                 position.setAppliedVersion(transaction.getLastVersion()).build();
-        writeBatch(database, batch, newPosition);
+        transaction.commitRows(afterVersion, () -> writeBatch(database, batch, newPosition));
         if (newPosition.getAppliedVersion() != afterVersion) {
-            transaction.updateVersionMap();
-            listener.onVersionsAssigned(afterVersion, newPosition, transaction.getWrites());
+
+            listener.onVersionsAssigned(afterVersion, newPosition, transaction.getChanges());
         }
         publishState(newPosition, applied.partition());
         if (purgeQueued) {
@@ -142,7 +142,7 @@ public final class PartitionState {
         WriteBatch batch = new WriteBatch();
         batch.put(LogTables.CONTROL, LogTables.PARTITION_KEY, partition.toByteArray());
         writeBatch(database, batch, skipped);
-        listener.onVersionsAssigned(afterVersion, skipped, new AppliedWrites(List.of(), List.of()));
+        listener.onVersionsAssigned(afterVersion, skipped, List.of());
         publishState(skipped, partition);
     }
 
@@ -304,21 +304,21 @@ public final class PartitionState {
         return StateCopy.readCursor(database).toByteString();
     }
 
-    public ByteString readCopyPage(ByteString request) {
-        return CopyReader.readPage(database, request, false);
+    public ByteString readCopyBatch(ByteString request) {
+        return CopyReader.readBatch(database, request, false);
     }
 
-    /** Writes a page of a state copy, and returns true if it was the last. */
-    public boolean applyCopyPage(ByteString page) {
-        applied = new AppliedState(applied.position(), applied.partition(), true, applied.copyPageCount() + 1);
+    /** Writes a batch of a state copy, and returns true if it was the last. */
+    public boolean applyCopyBatch(ByteString copied) {
+        applied = new AppliedState(applied.position(), applied.partition(), true, applied.copyBatchCount() + 1);
         versionMap.close();
-        CopyPage parsed = LogTables.parseMessage(CopyPage.parser(), page);
+        CopyBatch parsed = LogTables.parseMessage(CopyBatch.parser(), copied);
         copyBacklogShare = copyProgress.recordBatch(
                 StateCopy.readCursor(database).getAfterVersion(),
                 parsed.getThroughVersion(),
                 parsed.getSourcePosition().getAppliedVersion());
-        StateCopy.writePage(database, parsed);
-        applied = loadAppliedState(applied.copyPageCount());
+        StateCopy.writeBatch(database, parsed);
+        applied = loadAppliedState(applied.copyBatchCount());
         if (!applied.copying()) {
             copyProgress = new CatchUpProgress();
             listener.onPurgeQueued();
@@ -334,13 +334,13 @@ public final class PartitionState {
     /** Throws unless the rows that were read since {@code before} are of no state copy and pass {@code rangeCheck}. */
     private void checkStateSince(AppliedState before, Consumer<AppliedState> rangeCheck) {
         AppliedState after = applied;
-        if (after.copyPageCount() != before.copyPageCount()) {
+        if (after.copyBatchCount() != before.copyBatchCount()) {
             throw new RpcException(RpcStatus.UNAVAILABLE, "partitionId=" + partitionId + " began a state copy");
         }
         rangeCheck.accept(after);
     }
 
-    private AppliedState loadAppliedState(long copyPageCount) {
+    private AppliedState loadAppliedState(long copyBatchCount) {
         try (DatabaseReader.Cursor lostTexts = database.openCursor(
                 LogTables.CONTROL, LogTables.encodeLostTextKey(0), LogTables.encodeLostTextKey(Long.MAX_VALUE))) {
             hasLostTexts = lostTexts.advance();
@@ -350,7 +350,7 @@ public final class PartitionState {
                 reader.readPosition(),
                 reader.readPartition().toBuilder().setPartitionId(partitionId).build(),
                 StateCopy.isUnfinished(database),
-                copyPageCount);
+                copyBatchCount);
         if (!loaded.copying()) {
             versionMap.resetState(loaded.getAppliedVersion());
         }
@@ -378,7 +378,7 @@ public final class PartitionState {
     }
 
     private void publishState(PositionRow position, PartitionDescriptor partition) {
-        applied = new AppliedState(position, partition, false, applied.copyPageCount());
+        applied = new AppliedState(position, partition, false, applied.copyBatchCount());
     }
 
     private static void initializeChild(Database childDatabase, PartitionDescriptor child, PositionRow position) {

@@ -1,8 +1,8 @@
 package com.worthwise.log.state;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.log.message.CopyBatch;
 import com.worthwise.log.message.CopyCursor;
-import com.worthwise.log.message.CopyPage;
 import com.worthwise.log.message.DocumentRow;
 import com.worthwise.log.message.PositionRow;
 import com.worthwise.log.message.WorkspaceRow;
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Copies a partition's state along the change index. A row that changes after it was copied moves to the end of the
- * index and is copied again, so the receiver equals the source as soon as one page reaches the end. The cursor is a
+ * index and is copied again, so the receiver equals the source as soon as one batch reaches the end. The cursor is a
  * version, which means the same on every replica. {@link CopyReader} is the source's side.
  */
 final class StateCopy {
@@ -50,11 +50,11 @@ final class StateCopy {
                 && source.getAppliedVersion() >= cursor.getMinSourceVersion();
     }
 
-    static void writePage(Database database, CopyPage page) {
+    static void writeBatch(Database database, CopyBatch copied) {
         PartitionReader reader = new PartitionReader(database);
         WriteBatch batch = new WriteBatch();
         Map<ByteString, WorkspaceReconstruction> reconstructions = new LinkedHashMap<>();
-        for (CopyPage.Workspace workspace : page.getWorkspacesList()) {
+        for (CopyBatch.Workspace workspace : copied.getWorkspacesList()) {
             WorkspaceRow stored = reader.readWorkspace(workspace.getKey());
             if (!workspace.hasRow()) {
                 reconstructions.put(
@@ -63,12 +63,12 @@ final class StateCopy {
                 LogTables.putWorkspace(batch, workspace.getKey().toByteArray(), stored, workspace.getRow());
             }
         }
-        List<byte[]> keys = page.getDocumentsList().stream()
+        List<byte[]> keys = copied.getDocumentsList().stream()
                 .map(document -> document.getKey().toByteArray())
                 .toList();
         List<byte @Nullable []> storedRows = keys.isEmpty() ? List.of() : database.getValues(LogTables.ROWS, keys);
         for (int index = 0; index < keys.size(); index++) {
-            CopyPage.Document document = page.getDocuments(index);
+            CopyBatch.Document document = copied.getDocuments(index);
             DocumentRow stored = LogTables.decodeDocument(storedRows.get(index));
             LogTables.putDocument(batch, keys.get(index), stored, document.getRow(), getNewText(document, stored));
             if (document.getIncomplete() && document.getRow().hasHeader()) {
@@ -81,19 +81,19 @@ final class StateCopy {
             }
         }
         reconstructions.forEach((key, reconstruction) -> reconstruction.writeRow(batch, key));
-        CopyCursor cursor = advanceCursor(readCursor(database), page);
-        if (page.hasPartition() && canFinishCopy(page.getSourcePosition(), cursor)) {
-            if (!page.getPartition().getRange().equals(reader.readPartition().getRange())) {
-                LogTables.deleteForeignRows(batch, page.getPartition().getRange());
+        CopyCursor cursor = advanceCursor(readCursor(database), copied);
+        if (copied.hasPartition() && canFinishCopy(copied.getSourcePosition(), cursor)) {
+            if (!copied.getPartition().getRange().equals(reader.readPartition().getRange())) {
+                LogTables.deleteForeignRows(batch, copied.getPartition().getRange());
             }
             batch.put(
                     LogTables.CONTROL,
                     LogTables.PARTITION_KEY,
-                    page.getPartition().toByteArray());
+                    copied.getPartition().toByteArray());
             batch.put(
                     LogTables.CONTROL,
                     LogTables.POSITION_KEY,
-                    page.getSourcePosition().toByteArray());
+                    copied.getSourcePosition().toByteArray());
             batch.delete(LogTables.CONTROL, LogTables.COPY_KEY);
         } else {
 
@@ -103,7 +103,7 @@ final class StateCopy {
     }
 
     /** Throws CORRUPT, which rebuilds the replica, if {@code document} omits text that {@code stored} does not have. */
-    private static StoredText getNewText(CopyPage.Document document, DocumentRow stored) {
+    private static StoredText getNewText(CopyBatch.Document document, DocumentRow stored) {
         DocumentRow row = document.getRow();
         if (!document.getIncomplete() && (lacksPage(document, stored) || lacksLiterals(document, stored))) {
             throw new DiskException(
@@ -116,7 +116,7 @@ final class StateCopy {
     }
 
     /** Also deletes the values of earlier versions, which would be taken for the missing ones. */
-    private static void markTextLost(WriteBatch batch, CopyPage.Document document, DocumentRow stored) {
+    private static void markTextLost(WriteBatch batch, CopyBatch.Document document, DocumentRow stored) {
         byte[] key = document.getKey().toByteArray();
         batch.put(
                 LogTables.CONTROL, LogTables.encodeLostTextKey(document.getRow().getTextVersion()), new byte[0]);
@@ -128,26 +128,26 @@ final class StateCopy {
         }
     }
 
-    private static boolean lacksPage(CopyPage.Document document, DocumentRow stored) {
+    private static boolean lacksPage(CopyBatch.Document document, DocumentRow stored) {
         return document.getRow().hasHeader()
                 && !document.hasPageText()
                 && Changes.getBaseVersion(stored) != Changes.getBaseVersion(document.getRow());
     }
 
-    private static boolean lacksLiterals(CopyPage.Document document, DocumentRow stored) {
+    private static boolean lacksLiterals(CopyBatch.Document document, DocumentRow stored) {
         return document.getRow().hasDelta()
                 && !document.hasLiterals()
                 && stored.getTextVersion() != document.getRow().getTextVersion();
     }
 
-    private static CopyCursor advanceCursor(CopyCursor cursor, CopyPage page) {
-        PositionRow source = page.getSourcePosition();
+    private static CopyCursor advanceCursor(CopyCursor cursor, CopyBatch copied) {
+        PositionRow source = copied.getSourcePosition();
         return cursor.toBuilder()
-                .setAfterVersion(page.getThroughVersion())
-                .setMinSourceIndex(
-                        Math.max(cursor.getMinSourceIndex(), Math.max(source.getAppliedIndex(), page.getRepairIndex())))
+                .setAfterVersion(copied.getThroughVersion())
+                .setMinSourceIndex(Math.max(
+                        cursor.getMinSourceIndex(), Math.max(source.getAppliedIndex(), copied.getRepairIndex())))
                 .setMinSourceVersion(Math.max(
-                        cursor.getMinSourceVersion(), Math.max(source.getAppliedVersion(), page.getRepairVersion())))
+                        cursor.getMinSourceVersion(), Math.max(source.getAppliedVersion(), copied.getRepairVersion())))
                 .build();
     }
 }

@@ -1,7 +1,7 @@
 package com.worthwise.log.state;
 
 import com.google.protobuf.ByteString;
-import com.worthwise.log.message.CopyPage;
+import com.worthwise.log.message.CopyBatch;
 import com.worthwise.log.message.DocumentRow;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.PutDocument;
@@ -12,7 +12,7 @@ public record StoredText(
         @Nullable ByteString page, @Nullable ByteString literals) {
     public static final StoredText NONE = new StoredText(null, null);
 
-    static StoredText fromCopy(CopyPage.Document document) {
+    static StoredText fromCopy(CopyBatch.Document document) {
         return new StoredText(
                 document.hasPageText() ? document.getPageText() : null,
                 document.hasLiterals() ? document.getLiterals() : null);

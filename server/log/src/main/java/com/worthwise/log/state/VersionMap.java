@@ -51,18 +51,34 @@ public final class VersionMap {
         recentChanges.resetVersions(appliedVersion);
     }
 
-    /** Applies the changes of one write batch, which ends at {@code appliedVersion}. */
-    synchronized void applyUpdates(
-            long appliedVersion, List<DocumentUpdate> documents, Map<ByteString, WorkspaceRow> workspaceRows) {
-        for (DocumentUpdate document : documents) {
-            recentChanges.recordChange(document.key(), appliedVersion);
-            removeVersion(document.replacedVersion());
-            addVersion(document.liveVersion());
+    /**
+     * Applies the changes of one write batch, with the versions in ({@code previousVersion}, {@code appliedVersion}],
+     * around {@code databaseWrite}. What the
+     * batch makes obsolete goes first, so that a check never contradicts an earlier read of the rows.
+     */
+    void applyUpdates(
+            long previousVersion,
+            long appliedVersion,
+            List<DocumentUpdate> documents,
+            Map<ByteString, WorkspaceRow> workspaceRows,
+            Runnable databaseWrite) {
+        synchronized (this) {
+            for (DocumentUpdate document : documents) {
+                recentChanges.recordChange(document.key(), appliedVersion);
+                removeVersion(document.replacedVersion());
+            }
+            workspaceRows.forEach((key, row) -> {
+                recentChanges.recordChange(key, appliedVersion);
+                if (row.getDeletedVersion() > previousVersion || row.getOpenedVersion() > previousVersion) {
+                    workspaces.putRow(key, WorkspaceRow.getDefaultInstance());
+                }
+            });
         }
-        workspaceRows.forEach((key, row) -> {
-            recentChanges.recordChange(key, appliedVersion);
-            workspaces.putRow(key, row);
-        });
+        databaseWrite.run();
+        synchronized (this) {
+            documents.forEach(document -> addVersion(document.liveVersion()));
+            workspaceRows.forEach(workspaces::putRow);
+        }
     }
 
     /** Returns true if a row of {@code key} that was read after {@code readVersion} had been applied is still current. */

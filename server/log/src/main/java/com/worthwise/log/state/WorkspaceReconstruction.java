@@ -1,7 +1,7 @@
 package com.worthwise.log.state;
 
 import com.google.protobuf.ByteString;
-import com.worthwise.log.message.CopyPage;
+import com.worthwise.log.message.CopyBatch;
 import com.worthwise.log.message.DocumentRow;
 import com.worthwise.log.message.WorkspaceRow;
 import com.worthwise.protocol.ChunkList;
@@ -9,14 +9,14 @@ import com.worthwise.runtime.disk.WriteBatch;
 import java.util.List;
 
 /**
- * Derives a workspace row that no member can read from the change index and the documents, in one page of a state copy.
+ * Derives a workspace row that no member can read from the change index and the documents, in one batch of a state copy.
  * An index entry of the workspace key is its deletion or its opening. It counts as the deletion until a document follows.
  */
 final class WorkspaceReconstruction {
     private final WorkspaceRow stored;
     private final WorkspaceRow.Builder row;
 
-    WorkspaceReconstruction(WorkspaceRow stored, List<CopyPage.IndexEntry> entries) {
+    WorkspaceReconstruction(WorkspaceRow stored, List<CopyBatch.IndexEntry> entries) {
         this.stored = stored;
         row = stored.toBuilder();
         entries.stream()
@@ -35,7 +35,7 @@ final class WorkspaceReconstruction {
         LogTables.putWorkspace(batch, key.toByteArray(), stored, row.build());
     }
 
-    private void addEntry(CopyPage.IndexEntry entry) {
+    private void addEntry(CopyBatch.IndexEntry entry) {
         WorkspaceRow previous = row.build();
         row.setLatestVersion(entry.getVersion());
         if (Changes.isDeleted(previous)) {

@@ -45,6 +45,7 @@ final class WorkspaceTable {
                 : LogTables.parseMessage(WorkspaceRow.parser(), ByteString.copyFrom(value, rowBytes));
     }
 
+    /** An empty {@code row} makes the workspace unknown. */
     void putRow(ByteString key, WorkspaceRow row) {
         int slot = findSlot(key);
         if (slots[slot] == 0) {

@@ -53,7 +53,7 @@ final class WriteTransaction {
     private final Map<ByteString, Workspace> workspaces = new LinkedHashMap<>();
     private final Map<ByteString, Document> documents = new LinkedHashMap<>();
     private final List<Change> changes = new ArrayList<>();
-    private final List<ByteString> replacedChunkLists = new ArrayList<>();
+
     private long lastVersion;
     private long rowBytes;
 
@@ -75,8 +75,8 @@ final class WriteTransaction {
         return rowBytes >= MAX_ROW_BYTES;
     }
 
-    AppliedWrites getWrites() {
-        return new AppliedWrites(changes, replacedChunkLists);
+    List<Change> getChanges() {
+        return changes;
     }
 
     /** Applies {@code operation} in memory. A key outside {@code range} gets MOVED. */
@@ -104,8 +104,8 @@ final class WriteTransaction {
         return applyToDocument(operation, hint, document);
     }
 
-    /** Call it once the batch of {@link #writeRows} is in the database. */
-    void updateVersionMap() {
+    /** {@code databaseWrite} must write the batch of {@link #writeRows}, whose versions follow {@code previousVersion}. */
+    void commitRows(long previousVersion, Runnable databaseWrite) {
         List<VersionMap.DocumentUpdate> updates = new ArrayList<>(documents.size());
         for (Document document : documents.values()) {
             if (document.row.getVersion() != document.stored.getVersion()) {
@@ -121,7 +121,7 @@ final class WriteTransaction {
                 workspaceRows.put(workspace.key, workspace.row);
             }
         }
-        versionMap.applyUpdates(lastVersion, updates, workspaceRows);
+        versionMap.applyUpdates(previousVersion, lastVersion, updates, workspaceRows, databaseWrite);
     }
 
     /** Adds the changed rows to {@code batch}, and returns true if that queued a purge. */
@@ -204,7 +204,7 @@ final class WriteTransaction {
                 .clearChunkCount()
                 .build();
         changes.add(Changes.createDeletionChange(operation.getKey(), workspace.row));
-        replacedChunkLists.add(ByteString.EMPTY);
+
         return createResult(Outcome.APPLIED, lastVersion);
     }
 
@@ -258,7 +258,7 @@ final class WriteTransaction {
         StoredText text = putsText ? StoredText.fromPut(operation.getPut()) : StoredText.NONE;
         changes.add(
                 Changes.addPrevious(Changes.createDocumentChange(operation.getKey(), document.row, text), previous));
-        replacedChunkLists.add(previous.getHeader().getChunkList());
+
         return createResult(Outcome.APPLIED, lastVersion);
     }
 

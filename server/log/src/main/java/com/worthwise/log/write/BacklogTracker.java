@@ -2,7 +2,6 @@ package com.worthwise.log.write;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.log.state.AppliedState;
-import com.worthwise.log.state.AppliedWrites;
 import com.worthwise.protocol.ChunkHash;
 import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.KeyRanges;
@@ -90,20 +89,18 @@ final class BacklogTracker {
     }
 
     /** Adds the new chunks of applied puts, and cancels the backlog of deleted workspaces. */
-    void recordWrites(AppliedWrites writes, long nowMillis) {
-        if (!writes.changes().isEmpty()) {
-            appliedVersions.recordValue(writes.changes().getLast().getVersion(), nowMillis);
+    void recordWrites(List<Change> changes, long nowMillis) {
+        if (!changes.isEmpty()) {
+            appliedVersions.recordValue(changes.getLast().getVersion(), nowMillis);
         }
-        for (int index = 0; index < writes.changes().size(); index++) {
-            Change change = writes.changes().get(index);
+        for (Change change : changes) {
             if (change.getKind() == Change.Kind.WORKSPACE_DELETION) {
                 vectorShardsByStartKey
                         .values()
                         .forEach(shard -> shard.removeWorkspace(change.getVersion(), change.getKey()));
             } else if (change.getTextVersion() == change.getVersion()) {
                 int addedCount = countAddedChunks(
-                        writes.replacedChunkLists().get(index),
-                        change.getHeader().getChunkList());
+                        change.getPrevious().getChunkList(), change.getHeader().getChunkList());
                 if (addedCount > 0) {
                     Objects.requireNonNull(vectorShardsByStartKey.floorEntry(change.getKey()))
                             .getValue()

@@ -5,7 +5,6 @@ import com.worthwise.consensus.RaftGroup;
 import com.worthwise.log.message.LogCommand;
 import com.worthwise.log.message.RowHint;
 import com.worthwise.log.state.AppliedState;
-import com.worthwise.log.state.AppliedWrites;
 import com.worthwise.log.state.PartitionState;
 import com.worthwise.log.write.WriteQueue.QueuedWrite;
 import com.worthwise.protocol.KeyRanges;
@@ -122,9 +121,9 @@ public final class LeaderWriter {
     }
 
     /** Accounts for the writes of a command that has just been applied. */
-    public void recordWrites(AppliedWrites writes) {
-        tracker.recordWrites(writes, clock.getMonotonicMillis());
-        for (Change change : writes.changes()) {
+    public void recordWrites(List<Change> changes) {
+        tracker.recordWrites(changes, clock.getMonotonicMillis());
+        for (Change change : changes) {
             statistics.recordWrite(Keys.getWorkspaceKey(change.getKey()));
         }
     }

@@ -3,9 +3,10 @@ package com.worthwise.runtime.memory;
 /** A use of {@code storage.memory}, which a node divides by weight among the budgets that its roles need. */
 public enum OffHeapBudget {
     /** Memtables, and the row, chunk and block caches. */
-    STORAGE_ENGINE(27),
+    STORAGE_ENGINE(33),
     VECTOR_CODES(64),
-    VERSION_MAP(9);
+    /** The workspace rows of the log replicas. */
+    VERSION_MAP(3);
 
     final int weight;
 
