@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.worthwise.protocol.DocumentMatcher;
+import com.worthwise.protocol.HeapSizes;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.DocumentHeader;
 import com.worthwise.protocol.message.DocumentMetadata;
@@ -17,6 +18,7 @@ import com.worthwise.runtime.disk.WriteBatch;
 import com.worthwise.store.ChangeBatch;
 import com.worthwise.store.ChangeBatch.DocumentChange;
 import com.worthwise.store.DocumentRows;
+import com.worthwise.store.ReadCost;
 import com.worthwise.store.Store;
 import com.worthwise.store.VerificationReport;
 import java.io.IOException;
@@ -36,6 +38,7 @@ final class MetadataStore implements Store {
     /** Bounds the stored rows that one read holds at a time. */
     private static final int MAX_SLICE_BYTES = 4 << 20;
 
+    private static final int MAX_LOOKUP_BYTES = 2 << 20;
     private static final int MAX_SLICE_ROW_COUNT = 64;
 
     private final AtomicInteger largestRowBytes = new AtomicInteger(1);
@@ -96,6 +99,13 @@ final class MetadataStore implements Store {
         return responseBytes <= maxResponseBytes
                 ? response
                 : response.clearRows().setRequiredBytes(responseBytes);
+    }
+
+    /** A read that can take megabytes must not occupy the threads that writes and small reads need. */
+    ReadCost estimateCost(GetMetadataRequest request) {
+        long maxBytes = (long) request.getDocumentKeysCount() * largestRowBytes.get()
+                + HeapSizes.estimateBytes(request.getFilter());
+        return maxBytes > MAX_LOOKUP_BYTES ? ReadCost.SHORT_SCAN : ReadCost.LOOKUP;
     }
 
     private DocumentMetadata selectFields(byte[] storedRow, DocumentMatcher matcher) {

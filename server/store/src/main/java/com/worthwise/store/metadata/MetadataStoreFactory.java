@@ -15,6 +15,7 @@ import com.worthwise.runtime.format.RowMigration;
 import com.worthwise.runtime.format.StoredFormat;
 import com.worthwise.runtime.rpc.Transport;
 import com.worthwise.store.ReadAdmission;
+import com.worthwise.store.ReadCost;
 import com.worthwise.store.ReadOperation;
 import com.worthwise.store.ReplicaHandle;
 import com.worthwise.store.Store;
@@ -55,6 +56,11 @@ public final class MetadataStoreFactory implements StoreFactory {
         @Override
         public ByteString getFirstKey() {
             return request.getDocumentKeysCount() == 0 ? ByteString.EMPTY : request.getDocumentKeys(0);
+        }
+
+        @Override
+        public ReadCost estimateCost(MetadataStore store) {
+            return store.estimateCost(request);
         }
 
         @Override

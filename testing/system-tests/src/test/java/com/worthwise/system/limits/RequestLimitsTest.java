@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.core.JsonParser;
 import com.worthwise.client.Json;
 import com.worthwise.client.WorthwiseClient;
+import com.worthwise.client.model.BatchResult;
+import com.worthwise.client.model.DocumentWrite;
+import com.worthwise.client.model.WriteOperation;
 import com.worthwise.launcher.ClusterFile;
 import com.worthwise.launcher.ClusterSpec;
 import com.worthwise.launcher.LocalCluster;
@@ -103,10 +106,12 @@ final class RequestLimitsTest {
 
     @Test
     void survivesLargeSearchesOfDocumentsWithManyReaders() {
-        List<String> readers = new LimitRequests(1).createNames(1000, 24);
-        sendUntilAccepted(
-                ApiCall.ofBatch("put", "heavy", 1000, index -> Map.of("text", "apple " + index, "readers", readers)));
+        DocumentWrite fields = DocumentWrite.ofText("apple").withReaders(new LimitRequests(1).createNames(1000, 256));
         try (WorthwiseClient client = cluster.createClient()) {
+            assertThat(client.writeBatch(IntStream.range(0, 1000)
+                            .mapToObj(index -> WriteOperation.put("heavy", "d" + index, fields))
+                            .toList()))
+                    .allMatch(BatchResult::isAcknowledged);
             assertThat(Polling.waitUntil(
                             Duration.ofMinutes(3),
                             () -> client.getWorkspace("heavy")
@@ -119,6 +124,7 @@ final class RequestLimitsTest {
         ApiCall search = ApiCall.ofJson(
                 "POST", HEAVY + "/search", Map.of("query", "apple", "top_k", 1000, "timeout_ms", 30_000));
 
+        sendUntilAccepted(search);
         runBesideSmallWorkspace(
                 144, client -> Collections.nCopies(3, search).forEach(call -> sendHeavyCall(call, client)));
     }
@@ -187,13 +193,15 @@ final class RequestLimitsTest {
     private Set<String> sendHeavyCall(ApiCall call, int gatewayIndex) {
         Set<String> problems = sendCall(call, gatewayIndex);
         problems.remove("404 the document does not exist");
+        // A store that trails the workspace's own writes cannot confirm their candidates.
+        problems.remove("partial with lag");
         problems.stream()
                 .filter(problem -> !problem.startsWith("429"))
                 .forEach(problem -> violations.add(call + ": " + problem));
         return problems;
     }
 
-    /** Returns the status and detail of each error in the response, which must be whole and not partial. */
+    /** Returns the status and detail of each error in the response, which must be whole. */
     private Set<String> sendCall(ApiCall call, int gatewayIndex) {
         HttpRequest request = HttpRequest.newBuilder(
                         URI.create(clusterFile.gateways().get(gatewayIndex % 3) + call.path()))
@@ -214,12 +222,18 @@ final class RequestLimitsTest {
         try (JsonParser parser = Json.MAPPER.createParser(
                 http.send(request, HttpResponse.BodyHandlers.ofInputStream()).body())) {
             int status = 0;
+            long lagMillis = 0;
             while (parser.nextValue() != null) {
                 switch (String.valueOf(parser.currentName())) {
                     case "status" -> status = parser.getIntValue();
                     case "detail" ->
                         problems.add(status + " " + parser.getText().replaceAll("\\d+", "N"));
-                    case "partial" -> problems.addAll(parser.getBooleanValue() ? Set.of("partial") : Set.of());
+                    case "lag_ms" -> lagMillis = parser.getLongValue();
+                    case "partial" -> {
+                        if (parser.getBooleanValue()) {
+                            problems.add(lagMillis > 0 ? "partial with lag" : "partial");
+                        }
+                    }
                     default -> {}
                 }
             }
