@@ -12,7 +12,6 @@ import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
@@ -29,8 +28,6 @@ public final class TimeSlices {
     private static final long SLICE_NANOS = 500_000;
     private static final long SCAN_INTERVAL_NANOS = 2_000_000_000;
     private static final String TASK_DIRECTORY = "/proc/self/task";
-    private static final Map<String, Long> SCHED_SETATTR_BY_PLATFORM =
-            Map.of("Linux amd64", 314L, "Linux aarch64", 274L);
     private static final int SCHED_ATTR_BYTES = 48;
     private static final long SCHED_FLAG_RESET_ON_FORK = 1;
 
@@ -39,20 +36,16 @@ public final class TimeSlices {
     private static final int POLICY_INDEX = 38;
 
     private final MethodHandle syscall;
-    private final long syscallNumber;
 
-    private TimeSlices(MethodHandle syscall, long syscallNumber) {
+    private TimeSlices(MethodHandle syscall) {
         this.syscall = syscall;
-        this.syscallNumber = syscallNumber;
     }
 
     /** Starts a daemon thread that adjusts current and future threads. It has no effect on other platforms. */
     public static void startAdjusting() {
-        Long number =
-                SCHED_SETATTR_BY_PLATFORM.get(System.getProperty("os.name") + " " + System.getProperty("os.arch"));
         MethodHandle syscall = NativeFunctions.linkFunction("syscall", JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG);
-        if (number != null && syscall != null) {
-            Thread.ofPlatform().name("slice-adjuster").daemon().start(new TimeSlices(syscall, number)::scanThreads);
+        if (syscall != null && SystemCalls.areAllowed(SystemCalls.Call.SCHED_SETATTR)) {
+            Thread.ofPlatform().name("slice-adjuster").daemon().start(new TimeSlices(syscall)::scanThreads);
         }
     }
 
@@ -96,7 +89,7 @@ public final class TimeSlices {
             attributes.set(JAVA_LONG, 8, SCHED_FLAG_RESET_ON_FORK);
             attributes.set(JAVA_INT, 16, nice);
             attributes.set(JAVA_LONG, 24, SLICE_NANOS);
-            syscall.invokeExact(syscallNumber, threadId, attributes, 0L);
+            syscall.invokeExact(SystemCalls.Call.SCHED_SETATTR.getNumber(), threadId, attributes, 0L);
         } catch (Throwable e) {
             throw new IllegalStateException("cannot call sched_setattr for threadId=" + threadId, e);
         }

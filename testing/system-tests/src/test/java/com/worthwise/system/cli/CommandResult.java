@@ -28,7 +28,7 @@ public record CommandResult(int exitCode, String output, String errors) {
     }
 
     /** Appends {@code --data-dir} to {@code arguments}. */
-    static CommandResult runOnCluster(LocalCluster cluster, String... arguments) {
+    public static CommandResult runOnCluster(LocalCluster cluster, String... arguments) {
         return runCommand(Stream.concat(
                         Stream.of(arguments),
                         Stream.of("--data-dir", cluster.getDirectory().toString()))
@@ -58,12 +58,12 @@ public record CommandResult(int exitCode, String output, String errors) {
     }
 
     /** Returns the output of a command that must have succeeded. */
-    String requireOutput() {
+    public String requireOutput() {
         assertThat(exitCode).as("exit code, with output:%n%s%s", output, errors).isZero();
         return output;
     }
 
-    JsonNode requireJson() throws IOException {
+    public JsonNode requireJson() throws IOException {
         return Json.MAPPER.readTree(requireOutput());
     }
 }

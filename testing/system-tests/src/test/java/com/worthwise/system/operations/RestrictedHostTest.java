@@ -1,0 +1,68 @@
+package com.worthwise.system.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.worthwise.launcher.ClusterSpec;
+import com.worthwise.launcher.LocalCluster;
+import com.worthwise.launcher.TemporaryCluster;
+import com.worthwise.runtime.SystemCalls;
+import com.worthwise.system.cli.CommandResult;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.jar.JarOutputStream;
+import java.util.jar.Manifest;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+@EnabledOnOs(value = OS.LINUX, architectures = "amd64")
+class RestrictedHostTest {
+    @Test
+    void nodeServesWithoutAvx2UnderAFilterThatKillsOnEveryOptionalCall(@TempDir Path directory) throws Exception {
+        String log = runNode(directory, List.of(SystemCalls.Call.values()), "-XX:UseAVX=1");
+        assertThat(log).contains("calls=[sched_setattr]", "calls=[fadvise]");
+    }
+
+    @Test
+    void nodeUsesTheCallsThatItsFilterAllows(@TempDir Path directory) throws Exception {
+        String log = runNode(directory, List.of(SystemCalls.Call.SCHED_SETATTR), "-XX:UseAVX=2");
+        assertThat(log).contains("calls=[sched_setattr]").containsOnlyOnce("seccomp");
+    }
+
+    /** Writes, compacts and searches, and returns the node's log. */
+    private static String runNode(Path directory, List<SystemCalls.Call> forbiddenCalls, String javaOption)
+            throws Exception {
+        Manifest manifest = new Manifest();
+        manifest.getMainAttributes().putValue("Manifest-Version", "1.0");
+        manifest.getMainAttributes().putValue("Premain-Class", SeccompAgent.class.getName());
+        Path agent = directory.resolve("agent.jar");
+        new JarOutputStream(Files.newOutputStream(agent), manifest).close();
+        String numbers = forbiddenCalls.stream()
+                .map(call -> Long.toString(call.getNumber()))
+                .collect(Collectors.joining(","));
+        ClusterSpec spec = ClusterSpec.parseNodes("all=1")
+                .withSetting("node.memory", "1GiB")
+                .withJavaOptions(List.of("-javaagent:" + agent + "=" + numbers, javaOption));
+        try (TemporaryCluster temporary = TemporaryCluster.startCluster(spec)) {
+            LocalCluster cluster = temporary.getCluster();
+            String version = CommandResult.runOnCluster(
+                            cluster, "put", "page", "--workspace", "w", "--text", "hardened host", "--json")
+                    .requireJson()
+                    .required("version")
+                    .asText();
+            String[] search = {"search", "hardened", "--workspace", "w", "--min-version", version};
+            assertThat(CommandResult.runOnCluster(cluster, search).requireOutput())
+                    .contains("hardened host");
+            CommandResult.runOnCluster(cluster, "compact").requireOutput();
+            cluster.stopCluster();
+            cluster.startCluster();
+            assertThat(CommandResult.runOnCluster(cluster, search).requireOutput())
+                    .contains("hardened host");
+            return Files.readString(cluster.getLogFile(
+                    cluster.readClusterFile().nodes().getFirst().name()));
+        }
+    }
+}
