@@ -1,5 +1,7 @@
 package com.worthwise.testkit.bench;
 
+import java.util.Map;
+import com.worthwise.testkit.workload.PageFilter;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
@@ -55,6 +57,13 @@ final class ApiCodec {
             json.writeStringField("query", search.getQuery());
             json.writeNumberField("top_k", search.getTopK());
             writeStrings(json, "principals", search.listPrincipals());
+PageFilter.Range range = search.getAttributeRange();
+if (range != null) {
+json.writeObjectFieldStart("filter");
+json.writeFieldName(PageFilter.ATTRIBUTE_NAME);
+json.writeObject(range.min() == range.max() ? range.min() : Map.of("gte", range.min(), "lte", range.max()));
+json.writeEndObject();
+}
             if (search.isExact()) {
                 json.writeBooleanField("exact", true);
             }
@@ -116,6 +125,10 @@ final class ApiCodec {
     private static void writeEditFields(JsonGenerator json, Edit edit) throws IOException {
         json.writeStringField("title", edit.page().getTitle());
         writeStrings(json, "readers", edit.page().listReaders());
+Long attributeValue = edit.page().getAttributeValue();
+if (attributeValue != null) {
+json.writeObjectField("attributes", Map.of(PageFilter.ATTRIBUTE_NAME, attributeValue));
+}
         byte[] text = edit.text();
         if (text != null) {
             json.writeFieldName("text");

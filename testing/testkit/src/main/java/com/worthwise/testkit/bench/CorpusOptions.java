@@ -1,5 +1,6 @@
 package com.worthwise.testkit.bench;
 
+import com.worthwise.testkit.workload.FilterShape;
 import com.worthwise.testkit.workload.CorpusShape;
 import java.util.Map;
 import picocli.CommandLine.Option;
@@ -52,6 +53,9 @@ final class CorpusOptions {
     @Option(names = "--users", paramLabel = "N", description = "Users of a workspace.")
     private int userCount = REFERENCE.userCount();
 
+    @Option(names = "--filter-shape", paramLabel = "NAME", description = "Readers, attributes and filters: reference, many-principals, reader-lists, guest, own-topics, other-topics, unique-value, range or revocation.")
+    private String filterShape = "reference";
+
     CorpusShape createShape() {
         Long chunkCount = size.matches("\\d{1,12}") ? Long.valueOf(size) : CHUNK_COUNTS.get(size);
         if (chunkCount == null) {
@@ -69,6 +73,6 @@ final class CorpusOptions {
                 paragraphMeanBytes,
                 restrictedShare,
                 readerCount,
-                userCount);
+                userCount, FilterShape.parseName(filterShape));
     }
 }

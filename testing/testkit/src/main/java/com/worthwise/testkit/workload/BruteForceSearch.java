@@ -100,7 +100,7 @@ public final class BruteForceSearch {
         }
 
         void offerChunks(Page page, List<float[]> vectors) {
-            if (capacity > 0 && page.isReadableBy(search.users)) {
+            if (capacity > 0 && search.admitsPage(page)) {
                 for (float[] vector : vectors) {
                     float score = computeDotProduct(query, vector);
                     if (score > threshold) {

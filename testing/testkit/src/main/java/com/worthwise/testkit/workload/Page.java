@@ -1,5 +1,6 @@
 package com.worthwise.testkit.workload;
 
+import java.nio.charset.StandardCharsets;
 import static com.worthwise.embedder.fake.FakeEmbedding.mixBits;
 
 import com.worthwise.protocol.Chunker;
@@ -82,8 +83,28 @@ public final class Page {
 
     /** Returns null for a page that every member of the workspace can read. That never changes for one page. */
     public @Nullable List<String> listReaders() {
+if (shape.filterShape() != FilterShape.REFERENCE) {
+return shape.filterShape().listReaders(seed, headerRevision);
+}
         UserRange readers = getReaders();
         return readers == null ? null : readers.listPrincipals();
+    }
+
+    /** Returns the value of {@link PageFilter#ATTRIBUTE_NAME}, or null if pages have no attributes. */
+    public @Nullable Long getAttributeValue() {
+        return shape.filterShape().hasAttribute() ? FilterShape.computeAttributeValue(seed) : null;
+    }
+
+    /** Returns the filter of a search for text of this page. */
+    public PageFilter createFilter(RandomGenerator random) {
+        return shape.filterShape().createFilter(seed, random);
+    }
+
+    /** Returns up to {@code wordCount} consecutive words of a random paragraph. */
+    public String createQuery(int wordCount, RandomGenerator random) {
+        String[] words = new String(createRandomParagraph(random), StandardCharsets.UTF_8).split(" ", -1);
+        int first = random.nextInt(Math.max(0, words.length - wordCount) + 1);
+        return String.join(" ", Arrays.copyOfRange(words, first, Math.min(words.length, first + wordCount)));
     }
 
     /** Returns the text in UTF-8. */
@@ -159,7 +180,7 @@ public final class Page {
         return new Page(shape, id, changed, headerRevision);
     }
 
-    Page changeHeader() {
+    public Page changeHeader() {
         Page changed = new Page(shape, id, paragraphs, headerRevision + 1);
         changed.chunkCount = chunkCount;
         return changed;

@@ -171,7 +171,7 @@ final class PageHistory {
                 || !page.containsText(hit.startByte(), hit.text())) {
             return Promise.CONTENT_MATCHES_VERSION;
         }
-        return page.isReadableBy(search.users) ? null : Promise.HIT_IS_PERMITTED;
+        return search.admitsPage(page) ? null : Promise.HIT_IS_PERMITTED;
     }
 
     /** A late PATCH combines its header with the text of another write, so each part is matched separately. */
@@ -189,7 +189,7 @@ final class PageHistory {
         if (candidates.isEmpty()) {
             return Promise.CONTENT_MATCHES_VERSION;
         }
-        return candidates.getFirst().isReadableBy(search.users) ? null : Promise.HIT_IS_PERMITTED;
+        return search.admitsPage(candidates.getFirst()) ? null : Promise.HIT_IS_PERMITTED;
     }
 
     private void addUncertainPage(Page page) {

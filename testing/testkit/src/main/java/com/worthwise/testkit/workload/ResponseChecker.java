@@ -61,7 +61,7 @@ final class ResponseChecker {
     private void checkCompleteness(Search search, SearchRules rules) {
         for (int slot = 0; slot < pages.getSlotCount(search.workspace); slot++) {
             Page page = pages.readHistory(search.workspace, slot).getPageUnchangedSince(search.startNanos);
-            if (page == null || !page.isReadableBy(search.users)) {
+            if (page == null || !search.admitsPage(page)) {
                 continue;
             }
             String documentId = page.getId().getDocumentId();

@@ -6,20 +6,24 @@ import org.jspecify.annotations.Nullable;
 /** One search request, and what its client knew before sending it. */
 public final class Search {
     final int workspace;
-    final @Nullable UserRange users;
     final long startNanos;
     final long ackedWorkspaceVersion;
     private final String workspaceId;
     private final String query;
     private final int topK;
     private final boolean exact;
+    private final @Nullable UserRange users;
 
-    Search(PageStates pages, int workspace, String query, int topK, @Nullable UserRange users, boolean exact) {
+    /** If it is not null, it replaces {@link #users}. */
+    private final @Nullable PageFilter filter;
+
+    Search(PageStates pages, int workspace, String query, int topK, @Nullable UserRange users, @Nullable PageFilter filter, boolean exact) {
         this.workspace = workspace;
         this.workspaceId = pages.getCorpus().getWorkspaceId(workspace);
         this.query = query;
         this.topK = topK;
         this.users = users;
+this.filter = filter;
         this.exact = exact;
         this.ackedWorkspaceVersion = pages.getAckedVersion(workspace);
         this.startNanos = pages.getClock().getMonotonicNanos();
@@ -45,8 +49,19 @@ public final class Search {
         return exact;
     }
 
+    public PageFilter.@Nullable Range getAttributeRange() {
+        return filter == null ? null : filter.attributeRange();
+    }
+
+    boolean admitsPage(Page page) {
+        return filter == null ? page.isReadableBy(users) : filter.admitsPage(page);
+    }
+
     /** Returns null for the default, which is {@code *} alone. */
     public @Nullable List<String> listPrincipals() {
+if (filter != null) {
+return List.copyOf(filter.principals());
+}
         if (users == null) {
             return null;
         }

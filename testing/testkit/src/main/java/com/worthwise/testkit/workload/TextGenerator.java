@@ -56,6 +56,12 @@ public final class TextGenerator {
 
     private TextGenerator() {}
 
+    /** Returns the number of a page's first topic. Consecutive numbers mostly share a domain. */
+    static int getFirstTopic(long pageSeed) {
+        long pageHash = mixBits(pageSeed + GOLDEN_GAMMA);
+        return Math.floorMod(pageHash, DOMAIN_COUNT) * TOPICS_PER_DOMAIN + (int) ((pageHash >>> 8) % TOPICS_PER_DOMAIN);
+    }
+
     /** Returns the first revision of a paragraph of {@code sizeBytes}, or of 32 bytes if that is more. */
     public static byte[] createParagraph(long pageSeed, int paragraphId, int sizeBytes) {
         int size = Math.max(MIN_PARAGRAPH_BYTES, sizeBytes);

@@ -1,5 +1,6 @@
 package com.worthwise.testkit.workload;
 
+import java.util.Objects;
 import com.worthwise.protocol.ChunkHash;
 import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.Chunker;
@@ -153,7 +154,8 @@ public final class Workload {
 
     /** Returns a search for {@code query} by a reader of {@code page}. */
     public Search createSearchAsReader(Page page, String query, int topK, boolean exact) {
-        return new Search(pages, page.getId().workspace(), query, topK, page.getReaders(), exact);
+PageFilter filter = shape.filterShape() == FilterShape.REFERENCE ? null : PageFilter.ofPrincipals(Objects.requireNonNullElse(page.listReaders(), PageFilter.EVERYONE));
+        return new Search(pages, page.getId().workspace(), query, topK, page.getReaders(), filter, exact);
     }
 
     public void checkSearch(Search search, SearchResult result) {
@@ -165,13 +167,12 @@ public final class Workload {
                 .getLatest()
                 .page();
         int wordCount = random.nextInt(traffic.minQueryWords(), traffic.maxQueryWords() + 1);
-        String[] words = new String(page.createRandomParagraph(random), StandardCharsets.UTF_8).split(" ", -1);
-        int first = random.nextInt(Math.max(0, words.length - wordCount) + 1);
-        String query = String.join(" ", Arrays.copyOfRange(words, first, Math.min(words.length, first + wordCount)));
+String query = page.createQuery(wordCount, random);
+PageFilter filter = shape.filterShape() == FilterShape.REFERENCE ? null : page.createFilter(random);
         UserRange users = random.nextDouble() < traffic.principalShare()
                 ? new UserRange(random.nextInt(shape.userCount()), traffic.principalCount(), shape.userCount())
                 : null;
-        return new Search(pages, workspace, query, traffic.topKs().get(topKs.drawIndex(random)), users, false);
+        return new Search(pages, workspace, query, traffic.topKs().get(topKs.drawIndex(random)), users, filter, false);
     }
 
     private int drawSlot(int workspace, RandomGenerator random) {
