@@ -6,6 +6,7 @@ import com.worthwise.runtime.ClusterSecret;
 import com.worthwise.runtime.ProcessEnvironment;
 import com.worthwise.runtime.ProcessHalt;
 import com.worthwise.runtime.RuntimeSettings;
+import com.worthwise.runtime.SystemCalls;
 import com.worthwise.runtime.TimeSlices;
 import com.worthwise.runtime.memory.MemoryPlan;
 import com.worthwise.runtime.memory.OffHeapBudget;
@@ -42,6 +43,7 @@ public final class NodeProcess {
      * @throws IllegalArgumentException if an option, a setting or the data directory is unusable
      */
     public static void runNode(NodeOptions options) {
+        SystemCalls.checkRequiredCalls();
         // Loading these subclasses under load would invalidate all compiled code that uses a buffer.
         List.of(ByteBuffer.allocate(0), ByteBuffer.allocateDirect(0)).forEach(ByteBuffer::asReadOnlyBuffer);
         Settings settings = options.settings();

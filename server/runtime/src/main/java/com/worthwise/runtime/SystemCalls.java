@@ -16,18 +16,30 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.LoggerFactory;
 
 /**
- * Tells whether this process survives an optional system call. A seccomp filter, such as systemd's {@code
+ * Tells whether this process survives a system call. A seccomp filter, such as systemd's {@code
  * SystemCallFilter}, can kill a process instead of returning an error, and the process cannot read its filter. So a child
  * process, which inherits the filter, tries the call first.
  */
 public final class SystemCalls {
+    /** RocksDB makes these calls, and has no option to omit them all. A node can run without the others. */
+    public static final List<Call> REQUIRED_CALLS =
+            List.of(Call.FADVISE64, Call.FALLOCATE, Call.SYNC_FILE_RANGE, Call.READAHEAD, Call.FSYNC, Call.FDATASYNC);
+
+    /** The exit status of a process that SIGSYS ended. */
+    private static final int KILLED_STATUS = 159;
+
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(30);
 
-    /** The Linux system calls that a node can run without. */
+    /** The Linux system calls that a node makes beyond those of every JVM. */
     public enum Call {
         SCHED_SETATTR(314, 274),
-        FADVISE(221, 223),
+        FADVISE64(221, 223),
+        FALLOCATE(285, 47),
+        SYNC_FILE_RANGE(277, 84),
+        READAHEAD(187, 213),
+        FSYNC(74, 82),
+        FDATASYNC(75, 83),
         IO_SETUP(206, 0),
         IO_DESTROY(207, 1),
         IO_SUBMIT(209, 2),
@@ -56,7 +68,7 @@ public final class SystemCalls {
         if (Arrays.stream(calls).anyMatch(call -> call.number < 0)) {
             return false;
         }
-        if (!hasFilter() || runProbe(calls)) {
+        if (!hasFilter() || runProbe(calls) == 0) {
             return true;
         }
         LoggerFactory.getLogger(SystemCalls.class)
@@ -64,6 +76,20 @@ public final class SystemCalls {
                         "running more slowly without system calls that the seccomp filter forbids: calls={}",
                         Arrays.toString(calls).toLowerCase(Locale.ROOT));
         return false;
+    }
+
+    /** Throws {@link IllegalArgumentException} if one of {@link #REQUIRED_CALLS} would end the process. */
+    public static void checkRequiredCalls() {
+        if (Call.FSYNC.number >= 0 && hasFilter() && runProbe(REQUIRED_CALLS.toArray(Call[]::new)) == KILLED_STATUS) {
+            List<Call> forbidden = REQUIRED_CALLS.stream()
+                    .filter(call -> runProbe(call) == KILLED_STATUS)
+                    .toList();
+            if (!forbidden.isEmpty()) {
+                throw new IllegalArgumentException("the seccomp filter forbids the system calls "
+                        + forbidden.toString().toLowerCase(Locale.ROOT)
+                        + ", which a node needs: allow them, for example in the SystemCallFilter of systemd");
+            }
+        }
     }
 
     /** The child process. It makes each named call with invalid arguments, which has no effect. */
@@ -83,7 +109,7 @@ public final class SystemCalls {
                 finished.countDown();
             }
         });
-        Runtime.getRuntime().halt(finished.await(CALL_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS) ? 0 : 1);
+        Runtime.getRuntime().halt(finished.await(CALL_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS) ? 0 : KILLED_STATUS);
     }
 
     private static boolean hasFilter() {
@@ -95,7 +121,8 @@ public final class SystemCalls {
         }
     }
 
-    private static boolean runProbe(Call... calls) {
+    /** Returns the exit status of the child process, or -1 if it did not run to an end. */
+    private static int runProbe(Call... calls) {
         // The shell prevents a core dump.
         List<String> command = new ArrayList<>(List.of("/bin/sh", "-c", "ulimit -c 0; exec \"$@\"", "sh"));
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
@@ -109,15 +136,15 @@ public final class SystemCalls {
         try {
             Process probe = builder.start();
             try {
-                return probe.waitFor(PROBE_TIMEOUT) && probe.exitValue() == 0;
+                return probe.waitFor(PROBE_TIMEOUT) ? probe.exitValue() : -1;
             } finally {
                 probe.destroyForcibly();
             }
         } catch (IOException _) {
-            return false;
+            return -1;
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
-            return false;
+            return -1;
         }
     }
 }

@@ -4,7 +4,6 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import com.worthwise.runtime.NativeFunctions;
-import com.worthwise.runtime.SystemCalls;
 import java.io.FileDescriptor;
 import java.lang.invoke.MethodHandle;
 import java.lang.reflect.Field;
@@ -20,9 +19,8 @@ final class FileAdvice {
     private static final int POSIX_FADV_RANDOM = 1;
     private static final int POSIX_FADV_WILLNEED = 3;
     private static final int POSIX_FADV_DONTNEED = 4;
-    private static final @Nullable MethodHandle POSIX_FADVISE = !SystemCalls.areAllowed(SystemCalls.Call.FADVISE)
-            ? null
-            : NativeFunctions.linkFunction("posix_fadvise", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
+    private static final @Nullable MethodHandle POSIX_FADVISE =
+            NativeFunctions.linkFunction("posix_fadvise", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
 
     /** -1 if the JVM does not expose it. */
     private final int descriptor;

@@ -1,6 +1,7 @@
 package com.worthwise.system.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.worthwise.launcher.ClusterSpec;
 import com.worthwise.launcher.LocalCluster;
@@ -9,6 +10,7 @@ import com.worthwise.runtime.SystemCalls;
 import com.worthwise.system.cli.CommandResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
@@ -22,14 +24,17 @@ import org.junit.jupiter.api.io.TempDir;
 class RestrictedHostTest {
     @Test
     void nodeServesWithoutAvx2UnderAFilterThatKillsOnEveryOptionalCall(@TempDir Path directory) throws Exception {
-        String log = runNode(directory, List.of(SystemCalls.Call.values()), "-XX:UseAVX=1");
-        assertThat(log).contains("calls=[sched_setattr]", "calls=[fadvise]");
+        String log = runNode(
+                directory,
+                List.copyOf(EnumSet.complementOf(EnumSet.copyOf(SystemCalls.REQUIRED_CALLS))),
+                "-XX:UseAVX=1");
+        assertThat(log).contains("calls=[sched_setattr]");
     }
 
     @Test
-    void nodeUsesTheCallsThatItsFilterAllows(@TempDir Path directory) throws Exception {
-        String log = runNode(directory, List.of(SystemCalls.Call.SCHED_SETATTR), "-XX:UseAVX=2");
-        assertThat(log).contains("calls=[sched_setattr]").containsOnlyOnce("seccomp");
+    void nodeNamesARequiredCallThatItsFilterForbids(@TempDir Path directory) {
+        assertThatThrownBy(() -> runNode(directory, List.of(SystemCalls.Call.FADVISE64), "-XX:UseAVX=1"))
+                .hasMessageContaining("forbids the system calls [fadvise64]");
     }
 
     /** Writes, compacts and searches, and returns the node's log. */

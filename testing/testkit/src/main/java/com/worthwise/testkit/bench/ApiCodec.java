@@ -1,7 +1,5 @@
 package com.worthwise.testkit.bench;
 
-import java.util.Map;
-import com.worthwise.testkit.workload.PageFilter;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
@@ -10,6 +8,7 @@ import com.fasterxml.jackson.core.util.ByteArrayBuilder;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.worthwise.client.Json;
 import com.worthwise.testkit.workload.Edit;
+import com.worthwise.testkit.workload.PageFilter;
 import com.worthwise.testkit.workload.Search;
 import com.worthwise.testkit.workload.SearchResult;
 import com.worthwise.testkit.workload.SearchResult.Freshness;
@@ -19,6 +18,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Streaming JSON for the requests and responses that the load generator handles at a high rate. */
@@ -57,13 +57,14 @@ final class ApiCodec {
             json.writeStringField("query", search.getQuery());
             json.writeNumberField("top_k", search.getTopK());
             writeStrings(json, "principals", search.listPrincipals());
-PageFilter.Range range = search.getAttributeRange();
-if (range != null) {
-json.writeObjectFieldStart("filter");
-json.writeFieldName(PageFilter.ATTRIBUTE_NAME);
-json.writeObject(range.min() == range.max() ? range.min() : Map.of("gte", range.min(), "lte", range.max()));
-json.writeEndObject();
-}
+            PageFilter.Range range = search.getAttributeRange();
+            if (range != null) {
+                json.writeObjectFieldStart("filter");
+                json.writeFieldName(PageFilter.ATTRIBUTE_NAME);
+                json.writeObject(
+                        range.min() == range.max() ? range.min() : Map.of("gte", range.min(), "lte", range.max()));
+                json.writeEndObject();
+            }
             if (search.isExact()) {
                 json.writeBooleanField("exact", true);
             }
@@ -125,10 +126,10 @@ json.writeEndObject();
     private static void writeEditFields(JsonGenerator json, Edit edit) throws IOException {
         json.writeStringField("title", edit.page().getTitle());
         writeStrings(json, "readers", edit.page().listReaders());
-Long attributeValue = edit.page().getAttributeValue();
-if (attributeValue != null) {
-json.writeObjectField("attributes", Map.of(PageFilter.ATTRIBUTE_NAME, attributeValue));
-}
+        Long attributeValue = edit.page().getAttributeValue();
+        if (attributeValue != null) {
+            json.writeObjectField("attributes", Map.of(PageFilter.ATTRIBUTE_NAME, attributeValue));
+        }
         byte[] text = edit.text();
         if (text != null) {
             json.writeFieldName("text");

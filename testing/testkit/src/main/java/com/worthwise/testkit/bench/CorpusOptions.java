@@ -1,7 +1,7 @@
 package com.worthwise.testkit.bench;
 
-import com.worthwise.testkit.workload.FilterShape;
 import com.worthwise.testkit.workload.CorpusShape;
+import com.worthwise.testkit.workload.FilterShape;
 import java.util.Map;
 import picocli.CommandLine.Option;
 
@@ -53,7 +53,11 @@ final class CorpusOptions {
     @Option(names = "--users", paramLabel = "N", description = "Users of a workspace.")
     private int userCount = REFERENCE.userCount();
 
-    @Option(names = "--filter-shape", paramLabel = "NAME", description = "Readers, attributes and filters: reference, many-principals, reader-lists, guest, own-topics, other-topics, unique-value, range or revocation.")
+    @Option(
+            names = "--filter-shape",
+            paramLabel = "NAME",
+            description =
+                    "Readers, attributes and filters: reference, many-principals, reader-lists, guest, own-topics, other-topics, unique-value, range or revocation.")
     private String filterShape = "reference";
 
     CorpusShape createShape() {
@@ -73,6 +77,7 @@ final class CorpusOptions {
                 paragraphMeanBytes,
                 restrictedShare,
                 readerCount,
-                userCount, FilterShape.parseName(filterShape));
+                userCount,
+                FilterShape.parseName(filterShape));
     }
 }

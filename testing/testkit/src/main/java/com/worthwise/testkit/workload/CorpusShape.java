@@ -21,7 +21,8 @@ public record CorpusShape(
         int paragraphMeanBytes,
         double restrictedShare,
         int readerCount,
-        int userCount, FilterShape filterShape) {
+        int userCount,
+        FilterShape filterShape) {
     public static final int MAX_PAGE_BYTES = 4 << 20;
     public static final int REFERENCE_PARAGRAPH_BYTES = 600;
 
@@ -45,12 +46,25 @@ public record CorpusShape(
     /** Returns the reference shape at a size of {@code chunkCount}. */
     public static CorpusShape createReference(long seed, String workspacePrefix, long chunkCount) {
         return new CorpusShape(
-                seed, workspacePrefix, chunkCount, 83, 2, 0.15, 4000, 1, REFERENCE_PARAGRAPH_BYTES, 0.3, 3, 50, FilterShape.REFERENCE);
+                seed,
+                workspacePrefix,
+                chunkCount,
+                83,
+                2,
+                0.15,
+                4000,
+                1,
+                REFERENCE_PARAGRAPH_BYTES,
+                0.3,
+                3,
+                50,
+                FilterShape.REFERENCE);
     }
 
     /** Returns the reference shape with all chunks in one workspace. */
     public static CorpusShape createSingleWorkspace(long chunkCount, FilterShape filterShape) {
-        return new CorpusShape(1, "large", chunkCount, 83, 2, 1, 4000, 1, REFERENCE_PARAGRAPH_BYTES, 0.3, 3, 50, filterShape);
+        return new CorpusShape(
+                1, "large", chunkCount, 83, 2, 1, 4000, 1, REFERENCE_PARAGRAPH_BYTES, 0.3, 3, 50, filterShape);
     }
 
     /** Throws {@link IllegalArgumentException} unless {@code value} is from {@code min} to {@code max}. */

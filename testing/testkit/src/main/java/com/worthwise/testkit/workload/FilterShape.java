@@ -33,8 +33,11 @@ public enum FilterShape {
     private static final int TOPICS_PER_TEAM = 10;
 
     public static FilterShape parseName(String name) {
-        return Arrays.stream(values()).filter(shape -> shape.getName().equals(name)).findFirst()
-                .orElseThrow(() -> new IllegalArgumentException("filterShape=" + name + " must be one of " + Arrays.stream(values()).map(FilterShape::getName).toList()));
+        return Arrays.stream(values())
+                .filter(shape -> shape.getName().equals(name))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException("filterShape=" + name + " must be one of "
+                        + Arrays.stream(values()).map(FilterShape::getName).toList()));
     }
 
     public String getName() {
@@ -50,7 +53,8 @@ public enum FilterShape {
     }
 
     /** Returns null for the default readers. */
-    @Nullable List<String> listReaders(long pageSeed, int headerRevision) {
+    @Nullable
+    List<String> listReaders(long pageSeed, int headerRevision) {
         RandomGenerator random = new SplittableRandom(~pageSeed + headerRevision);
         return switch (this) {
             case REFERENCE, UNIQUE_VALUE, RANGE -> null;
@@ -90,6 +94,10 @@ public enum FilterShape {
     }
 
     private static List<String> drawNames(String prefix, int count, int nameCount, RandomGenerator random) {
-        return random.ints(0, nameCount).distinct().limit(count).mapToObj(number -> prefix + number).toList();
+        return random.ints(0, nameCount)
+                .distinct()
+                .limit(count)
+                .mapToObj(number -> prefix + number)
+                .toList();
     }
 }

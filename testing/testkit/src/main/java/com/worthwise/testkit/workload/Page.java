@@ -1,12 +1,12 @@
 package com.worthwise.testkit.workload;
 
-import java.nio.charset.StandardCharsets;
 import static com.worthwise.embedder.fake.FakeEmbedding.mixBits;
 
 import com.worthwise.protocol.Chunker;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -83,9 +83,9 @@ public final class Page {
 
     /** Returns null for a page that every member of the workspace can read. That never changes for one page. */
     public @Nullable List<String> listReaders() {
-if (shape.filterShape() != FilterShape.REFERENCE) {
-return shape.filterShape().listReaders(seed, headerRevision);
-}
+        if (shape.filterShape() != FilterShape.REFERENCE) {
+            return shape.filterShape().listReaders(seed, headerRevision);
+        }
         UserRange readers = getReaders();
         return readers == null ? null : readers.listPrincipals();
     }

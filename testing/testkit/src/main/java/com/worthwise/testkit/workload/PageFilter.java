@@ -21,6 +21,7 @@ public record PageFilter(Set<String> principals, @Nullable Range attributeRange)
     public boolean admitsPage(Page page) {
         Long value = page.getAttributeValue();
         return (attributeRange == null || (value != null && value >= attributeRange.min && value <= attributeRange.max))
-                && Objects.requireNonNullElse(page.listReaders(), EVERYONE).stream().anyMatch(principals::contains);
+                && Objects.requireNonNullElse(page.listReaders(), EVERYONE).stream()
+                        .anyMatch(principals::contains);
     }
 }

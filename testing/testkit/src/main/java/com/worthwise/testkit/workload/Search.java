@@ -17,13 +17,20 @@ public final class Search {
     /** If it is not null, it replaces {@link #users}. */
     private final @Nullable PageFilter filter;
 
-    Search(PageStates pages, int workspace, String query, int topK, @Nullable UserRange users, @Nullable PageFilter filter, boolean exact) {
+    Search(
+            PageStates pages,
+            int workspace,
+            String query,
+            int topK,
+            @Nullable UserRange users,
+            @Nullable PageFilter filter,
+            boolean exact) {
         this.workspace = workspace;
         this.workspaceId = pages.getCorpus().getWorkspaceId(workspace);
         this.query = query;
         this.topK = topK;
         this.users = users;
-this.filter = filter;
+        this.filter = filter;
         this.exact = exact;
         this.ackedWorkspaceVersion = pages.getAckedVersion(workspace);
         this.startNanos = pages.getClock().getMonotonicNanos();
@@ -59,9 +66,9 @@ this.filter = filter;
 
     /** Returns null for the default, which is {@code *} alone. */
     public @Nullable List<String> listPrincipals() {
-if (filter != null) {
-return List.copyOf(filter.principals());
-}
+        if (filter != null) {
+            return List.copyOf(filter.principals());
+        }
         if (users == null) {
             return null;
         }

@@ -1,6 +1,5 @@
 package com.worthwise.testkit.workload;
 
-import java.util.Objects;
 import com.worthwise.protocol.ChunkHash;
 import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.Chunker;
@@ -9,8 +8,8 @@ import com.worthwise.testkit.check.Violation;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -154,7 +153,9 @@ public final class Workload {
 
     /** Returns a search for {@code query} by a reader of {@code page}. */
     public Search createSearchAsReader(Page page, String query, int topK, boolean exact) {
-PageFilter filter = shape.filterShape() == FilterShape.REFERENCE ? null : PageFilter.ofPrincipals(Objects.requireNonNullElse(page.listReaders(), PageFilter.EVERYONE));
+        PageFilter filter = shape.filterShape() == FilterShape.REFERENCE
+                ? null
+                : PageFilter.ofPrincipals(Objects.requireNonNullElse(page.listReaders(), PageFilter.EVERYONE));
         return new Search(pages, page.getId().workspace(), query, topK, page.getReaders(), filter, exact);
     }
 
@@ -167,8 +168,8 @@ PageFilter filter = shape.filterShape() == FilterShape.REFERENCE ? null : PageFi
                 .getLatest()
                 .page();
         int wordCount = random.nextInt(traffic.minQueryWords(), traffic.maxQueryWords() + 1);
-String query = page.createQuery(wordCount, random);
-PageFilter filter = shape.filterShape() == FilterShape.REFERENCE ? null : page.createFilter(random);
+        String query = page.createQuery(wordCount, random);
+        PageFilter filter = shape.filterShape() == FilterShape.REFERENCE ? null : page.createFilter(random);
         UserRange users = random.nextDouble() < traffic.principalShare()
                 ? new UserRange(random.nextInt(shape.userCount()), traffic.principalCount(), shape.userCount())
                 : null;
