@@ -7,6 +7,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.protocol.message.KeyRange;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds and parses keys, which sort in unsigned byte order.
@@ -39,6 +40,13 @@ public final class Keys {
     /** Returns the workspace key that {@code key} starts with. It shares the bytes of {@code key}. */
     public static ByteString getWorkspaceKey(ByteString key) {
         return key.substring(0, getSegmentEnd(key, 0));
+    }
+
+    /** Like {@link #getWorkspaceKey}, but returns null if {@code boundary} is too short to start with a workspace key. */
+    public static @Nullable ByteString findWorkspaceKey(ByteString boundary) {
+        return boundary.size() < SEGMENT_HEADER_BYTES || boundary.size() < getSegmentEnd(boundary, 0)
+                ? null
+                : getWorkspaceKey(boundary);
     }
 
     /** Returns the document key that {@code rowKey} starts with. It shares the bytes of {@code rowKey}. */

@@ -34,7 +34,7 @@ final class ReplicaDatabase {
         allTables = Stream.of(rangeTables, factory.getLocalTables(), List.of(CHECKPOINT_TABLE))
                 .flatMap(List::stream)
                 .toList();
-        database = factory.getRowFormat().openDatabase(disk, path, allTables);
+        database = factory.openDatabase(disk, path, allTables);
         try {
             checkpoint = readCheckpoint(database);
         } catch (DiskException e) {

@@ -1,6 +1,8 @@
 package com.worthwise.store;
 
 import com.worthwise.protocol.message.Role;
+import com.worthwise.runtime.disk.Database;
+import com.worthwise.runtime.disk.Disk;
 import com.worthwise.runtime.disk.Table;
 import com.worthwise.runtime.format.RowFormat;
 import com.worthwise.runtime.rpc.Transport;
@@ -30,6 +32,11 @@ public interface StoreFactory {
     /** Returns the tables for derived state with keys of any form. The runtime never copies or changes their rows. */
     default List<Table> getLocalTables() {
         return List.of();
+    }
+
+    /** Opens or creates the database of a replica, with {@code tables} in the current format. */
+    default Database openDatabase(Disk disk, String path, List<Table> tables) {
+        return getRowFormat().openDatabase(disk, path, tables);
     }
 
     /** Registers the store's RPC handlers. It is called once, before any replica is opened. */

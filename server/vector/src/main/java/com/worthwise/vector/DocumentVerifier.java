@@ -14,10 +14,15 @@ import com.worthwise.vector.rows.DocumentRow;
 import com.worthwise.vector.rows.ModelIdentity;
 import com.worthwise.vector.rows.VectorRows;
 import com.worthwise.vector.rows.VectorTables;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
-/** Checks that each chunk of a document has exactly one of a vector, a pending entry and a rejection. */
+/**
+ * Checks that each chunk of a document has a vector, a pending entry or a rejection, and that nothing else does. A chunk
+ * that returned to its document can have its earlier vector while it is pending.
+ */
 final class DocumentVerifier {
     private final ModelIdentity model;
     private final VectorCodec codec;
@@ -35,22 +40,26 @@ final class DocumentVerifier {
         if (!row.getAccess().equals(DocumentRow.encodeAccess(document))) {
             report.addMismatched(key, "readers or attributes differ");
         }
-        Set<ChunkHash> unseenHashes = new ChunkList(document.getHeader().getChunkList()).collectHashes();
+        Set<ChunkHash> hashes = new ChunkList(document.getHeader().getChunkList()).collectHashes();
+        if (!hashes.equals(new HashSet<>(row.listHashes()))) {
+            report.addMismatched(key, "chunk hashes differ");
+        }
+        Set<ChunkHash> unseenHashes = new LinkedHashSet<>(hashes);
         try (DatabaseReader.Cursor cursor = VectorTables.openPrefixCursor(snapshot, VectorTables.VECTORS, key)) {
             while (cursor.advance()) {
                 byte[] value = cursor.getValue();
                 ChunkHash hash = VectorRows.getHash(value);
                 if (!unseenHashes.remove(hash)) {
                     report.addOrphaned(key, "vector of chunkHash=" + hash);
-                } else if (!hash.equals(row.getHash(VectorRows.getSlot(cursor.getKey())))
-                        || !codec.isCodeSize(VectorRows.getCode(value).size())) {
-                    report.addMismatched(key, "the vector of chunkHash=" + hash + " has a wrong slot or size");
+                } else if (!codec.isCodeSize(VectorRows.getCode(value).size())) {
+                    report.addMismatched(key, "the vector of chunkHash=" + hash + " has a wrong size");
                 }
             }
         }
         Set<ChunkHash> rejectedHashes = RejectedChunks.readHashes(snapshot, key);
         for (ChunkHash hash : rejectedHashes) {
-            if (!unseenHashes.remove(hash)) {
+            unseenHashes.remove(hash);
+            if (!hashes.contains(hash)) {
                 report.addOrphaned(key, "rejected chunkHash=" + hash);
             }
         }
@@ -65,10 +74,10 @@ final class DocumentVerifier {
             if (chunk.isRetry() && rejectedHashes.contains(chunk.getHash())) {
                 continue;
             }
-            if (!unseenHashes.remove(chunk.getHash())) {
+            unseenHashes.remove(chunk.getHash());
+            if (!hashes.contains(chunk.getHash())) {
                 report.addOrphaned(key, "pending chunkHash=" + chunk.getHash());
-            } else if (!chunk.getHash().equals(row.getHash(chunk.getSlot()))) {
-                report.addMismatched(key, "pending chunkHash=" + chunk.getHash() + " has a wrong slot");
+
             } else {
                 report.addPendingChunks(1);
             }

@@ -26,10 +26,10 @@ public final class VectorSettings {
             "Heap for the sign codes of large workspaces, and with the rest the vectors of searched ones. 0 selects 40% of the heap, or up to 60% if the heap is below 960 MiB or those sign codes need it.");
     public static final Setting<Integer> CACHE_THRESHOLD = Setting.ofInteger(
             "vector.cache_threshold_chunks",
-            2000,
+            50_000,
             1,
             Integer.MAX_VALUE,
-            "Size of a workspace in one shard from which its sign codes are cached even if its vectors do not fit.");
+            "Size of a workspace in one shard from which a search gives it an index.");
     public static final Setting<Integer> CLUSTERING_THRESHOLD = Setting.ofInteger(
             "vector.clustering_threshold_chunks",
             100_000,
@@ -37,10 +37,16 @@ public final class VectorSettings {
             Integer.MAX_VALUE,
             "Size of a workspace in one shard from which its cached sign codes form an inverted file.");
 
+    public static final Setting<Long> WRITE_BUFFER_SIZE = Setting.ofSize(
+            "vector.write_buffer_size",
+            "256MiB",
+            "Heap for the vectors that are not in segment files yet. By default at most 6% of the heap.");
+
     public static final List<Setting<?>> ALL = List.of(
             MAX_CONCURRENT_EMBEDDER_CALLS,
             OWNER_TIMEOUT,
             MAX_RESIDENT_CHUNKS,
+            WRITE_BUFFER_SIZE,
             INDEX_CACHE_SIZE,
             CACHE_THRESHOLD,
             CLUSTERING_THRESHOLD);

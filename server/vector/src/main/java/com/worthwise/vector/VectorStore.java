@@ -7,6 +7,7 @@ import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.Freshness;
+import com.worthwise.protocol.message.PreviousDocument;
 import com.worthwise.protocol.message.ReportBacklogRequest;
 import com.worthwise.protocol.message.SearchVectorsRequest;
 import com.worthwise.protocol.message.SearchVectorsResponse;
@@ -22,23 +23,23 @@ import com.worthwise.vector.embedding.EmbeddingContext;
 import com.worthwise.vector.embedding.PullServer;
 import com.worthwise.vector.embedding.VectorSink;
 import com.worthwise.vector.embedding.VectorSupplier;
+import com.worthwise.vector.extent.ExtentDatabase;
 import com.worthwise.vector.pending.PendingAge;
 import com.worthwise.vector.pending.PendingChunk;
 import com.worthwise.vector.pending.PendingSet;
 import com.worthwise.vector.pending.RejectedChunks;
+import com.worthwise.vector.rows.ChunkChanges;
 import com.worthwise.vector.rows.DocumentRow;
-import com.worthwise.vector.rows.SlotChanges;
 import com.worthwise.vector.rows.VectorRows;
 import com.worthwise.vector.rows.VectorTables;
 import com.worthwise.vector.search.ReplicaIndexes;
 import com.worthwise.vector.search.SearchContext;
 import com.worthwise.vector.search.VectorSearch;
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -118,9 +119,10 @@ final class VectorStore implements Store, VectorSink {
                         pendingSet.readWorkspaceAge(request.getWorkspaceKey()).limitFreshness(freshness).toBuilder()
                                 .setRejectedChunkCount(rejectedChunks.getCount(request.getWorkspaceKey())));
         if (request.getCandidateCount() > 0) {
-            new VectorSearch(search, replica.getDatabase(), indexes, request, deadlineMillis).findCandidates(response);
+            new VectorSearch(search, (ExtentDatabase) replica.getDatabase(), indexes, request, deadlineMillis)
+                    .findCandidates(response);
         } else if (request.getStandby()) {
-            indexes.loadStandbyWorkspace(request.getWorkspaceKey());
+            ((ExtentDatabase) replica.getDatabase()).loadStandbyWorkspace(request.getWorkspaceKey());
         }
         return response.build();
     }
@@ -149,6 +151,11 @@ final class VectorStore implements Store, VectorSink {
     public void compareDocument(
             DatabaseReader snapshot, Change document, byte[] documentRow, VerificationReport report) {
         verifier.compareDocument(snapshot, document, new DocumentRow(documentRow), report);
+    }
+
+    @Override
+    public boolean needsPreviousRow(Change first) {
+        return false;
     }
 
     @Override
@@ -202,32 +209,42 @@ final class VectorStore implements Store, VectorSink {
     }
 
     private void applyChange(ChangeBatch.DocumentChange change, PendingAge age, WriteBatch mutations) {
-        byte[] previousRow = change.previousRow();
-        SlotChanges slots = SlotChanges.compareChunks(
-                previousRow == null ? null : new DocumentRow(previousRow),
+        ChunkChanges chunks = ChunkChanges.compareChunks(
+                listPreviousHashes(change),
                 new ChunkList(change.change().getHeader().getChunkList()));
         byte[] row = null;
         if (change.isTombstone()) {
             mutations.delete(VectorTables.DOCUMENTS, change.key());
         } else {
-            row = DocumentRow.encodeRow(change.change(), embedding.model().getFingerprint(), slots.slots());
+            row = DocumentRow.encodeRow(change.change(), embedding.model().getFingerprint(), chunks.hashes());
             mutations.put(VectorTables.DOCUMENTS, change.key(), row);
         }
-        BitSet removedSlots = slots.removedSlots();
-        for (int slot = removedSlots.nextSetBit(0); slot >= 0; slot = removedSlots.nextSetBit(slot + 1)) {
-            byte[] key = VectorRows.createKey(UnsafeByteOperations.unsafeWrap(change.key()), slot);
+        ByteString documentKey = UnsafeByteOperations.unsafeWrap(change.key());
+        for (ChunkHash hash : chunks.removedHashes()) {
+            byte[] key = VectorRows.createKey(documentKey, hash);
             mutations.delete(VectorTables.VECTORS, key);
-            ChunkHash hash = new DocumentRow(Objects.requireNonNull(previousRow)).getHash(slot);
-            rejectedChunks.removeChunk(VectorRows.getDocumentKey(key), Objects.requireNonNull(hash), mutations);
+            rejectedChunks.removeChunk(documentKey, hash, mutations);
             if (VectorRows.isSampled(key)) {
                 mutations.delete(VectorTables.SAMPLES, key);
             }
         }
-        if (!removedSlots.isEmpty() || !slots.addedSlots().isEmpty()) {
-            pendingSet.applyChange(change, slots, age, mutations);
+        if (!chunks.removedHashes().isEmpty() || !chunks.addedHashes().isEmpty()) {
+            pendingSet.applyChange(change, chunks, age, mutations);
         }
-        indexes.applyDocument(change.key(), row, removedSlots, age);
-        embedding.metrics().unchangedChunks.increment(slots.unchangedCount());
+        indexes.applyDocument(change.key(), row, age);
+        embedding
+                .metrics()
+                .unchangedChunks
+                .increment(chunks.hashes().size() - chunks.addedHashes().size());
+    }
+
+    private static Collection<ChunkHash> listPreviousHashes(ChangeBatch.DocumentChange change) {
+        PreviousDocument previous = change.previous();
+        if (previous != null) {
+            return new ChunkList(previous.getChunkList()).collectHashes();
+        }
+        byte[] previousRow = change.previousRow();
+        return previousRow == null ? List.of() : new DocumentRow(previousRow).listHashes();
     }
 
     @Override
@@ -259,7 +276,7 @@ final class VectorStore implements Store, VectorSink {
                 embedding.metrics().discardedResults.increment();
                 continue;
             }
-            byte[] key = VectorRows.createKey(chunk.getDocument().getKey(), chunk.getSlot());
+            byte[] key = VectorRows.createKey(chunk.getDocument().getKey(), chunk.getHash());
             byte[] value = VectorRows.createValue(chunk.getHash(), vector.code());
             mutations.put(VectorTables.VECTORS, key, value);
             if (VectorRows.isSampled(key)) {

@@ -16,11 +16,14 @@ import com.worthwise.protocol.message.SearchVectorsRequest;
 import com.worthwise.protocol.message.SearchVectorsResponse;
 import com.worthwise.routing.NodeContext;
 import com.worthwise.runtime.NodeEnvironment;
+import com.worthwise.runtime.disk.Database;
+import com.worthwise.runtime.disk.Disk;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.Table;
 import com.worthwise.runtime.format.RowFormat;
-import com.worthwise.runtime.format.RowMigration;
 import com.worthwise.runtime.format.StoredFormat;
+import com.worthwise.runtime.memory.HeapBudget;
+import com.worthwise.runtime.memory.OffHeapBudget;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import com.worthwise.runtime.rpc.Transport;
@@ -33,7 +36,13 @@ import com.worthwise.store.Store;
 import com.worthwise.store.StoreFactory;
 import com.worthwise.vector.embedding.EmbeddingContext;
 import com.worthwise.vector.embedding.EmbeddingScheduler;
+import com.worthwise.vector.embedding.PullBatcher;
 import com.worthwise.vector.embedding.PullServer;
+import com.worthwise.vector.extent.ExtentContext;
+import com.worthwise.vector.extent.ExtentDatabase;
+import com.worthwise.vector.extent.ExtentMigration;
+import com.worthwise.vector.message.PullVectorsRequest;
+import com.worthwise.vector.message.PullVectorsResponse;
 import com.worthwise.vector.metrics.VectorMetrics;
 import com.worthwise.vector.rows.ModelIdentity;
 import com.worthwise.vector.rows.VectorTables;
@@ -42,6 +51,7 @@ import com.worthwise.vector.search.SearchContext;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -59,12 +69,14 @@ public final class VectorStoreFactory implements StoreFactory {
     /** After a start or the failure of a peer, searches miss thousands of workspaces at once. */
     private static final double INDEX_LOAD_CORE_SHARE = 0.25;
 
+    private static final int MIGRATION_BATCH_BYTES = 32 << 20;
     private static final int MAX_CANDIDATE_COUNT = 1 << 17;
 
     private final NodeEnvironment environment;
     private final String modelName;
     private final EmbeddingContext embedding;
     private final SearchContext search;
+    private final ExtentContext extents;
     private final OpenStores openStores;
     private volatile @Nullable ReadAdmission admission;
 
@@ -78,6 +90,7 @@ public final class VectorStoreFactory implements StoreFactory {
         embedding = new EmbeddingContext(
                 context,
                 new EmbeddingScheduler(embedder, codec, environment, maxCallCount, metrics),
+                new PullBatcher(environment, settings.get(VectorSettings.OWNER_TIMEOUT)),
                 codec,
                 ModelIdentity.describeModel(modelName, codec),
                 settings.get(VectorSettings.OWNER_TIMEOUT),
@@ -99,6 +112,15 @@ public final class VectorStoreFactory implements StoreFactory {
                 environment.createWorkerPool(INDEX_LOAD_CORE_SHARE),
                 environment.getClock(),
                 metrics);
+        long codeCacheBytes = environment.getMemoryPlan().getBytes(OffHeapBudget.VECTOR_CODES);
+        extents = new ExtentContext(
+                environment.getDisk(),
+                environment.getBackgroundExecutor(),
+                environment.createWorkerPool(0),
+                codec,
+                () -> codeCacheBytes,
+                environment.getMemoryPlan().getBytes(HeapBudget.VECTOR_BUFFERS),
+                metrics);
         openStores = new OpenStores(settings.get(VectorSettings.MAX_RESIDENT_CHUNKS));
     }
 
@@ -116,7 +138,14 @@ public final class VectorStoreFactory implements StoreFactory {
 
     @Override
     public RowFormat getRowFormat() {
-        return new RowFormat(StoredFormat.VECTOR_ROWS, Map.of(1, RowMigration.COMPATIBLE));
+        return new RowFormat(
+                StoredFormat.VECTOR_ROWS, Map.of(1, new ExtentMigration(search.codec(), MIGRATION_BATCH_BYTES)));
+    }
+
+    @Override
+    public Database openDatabase(Disk disk, String path, List<Table> tables) {
+        return new ExtentDatabase(
+                extents, getRowFormat().openDatabase(disk, path, ExtentDatabase.listRowTables(tables)), path);
     }
 
     @Override
@@ -141,12 +170,13 @@ public final class VectorStoreFactory implements StoreFactory {
             validateSearch(request);
             return admission.submitRead(VectorStore.class, request.getTarget(), new SearchOperation(request));
         });
+        transport.registerHandler(PullServer.PULL_VECTORS, this::handlePull);
         transport.registerHandler(
-                PullServer.PULL_VECTORS,
-                request -> openStores
-                        .getStore(request.getReplicaId())
-                        .getPullServer()
-                        .handleRequest(request));
+                PullBatcher.PULL_BATCH, batch -> embedding.pullBatcher().handleBatch(batch, this::handlePull));
+    }
+
+    private CompletableFuture<PullVectorsResponse> handlePull(PullVectorsRequest request) {
+        return openStores.getStore(request.getReplicaId()).getPullServer().handleRequest(request);
     }
 
     @Override

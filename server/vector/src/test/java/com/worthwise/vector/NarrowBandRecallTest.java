@@ -28,14 +28,14 @@ class NarrowBandRecallTest {
     private final Map<ByteString, float[]> vectorsByHash = new HashMap<>();
 
     @ParameterizedTest
-    @CsvSource({"1.5, 100000, 1GiB", "3, 100000, 1GiB", "3, 3000, 1GiB", "3, 100000, 4MiB"})
+    @CsvSource({"1.5, 100000, 2000", "3, 100000, 2000", "3, 3000, 2000", "3, 100000, 50000"})
     void recallHoldsInAWorkspaceThatGrowsAfterItsFirstSearch(
-            float commonWeight, String clusteringThreshold, String cacheSize) {
+            float commonWeight, String clusteringThreshold, int indexThreshold) {
         VectorCluster cluster = new VectorCluster(
                 4,
                 Settings.DEFAULTS
                         .with(VectorSettings.CLUSTERING_THRESHOLD, clusteringThreshold)
-                        .with(VectorSettings.INDEX_CACHE_SIZE, cacheSize));
+                        .with(VectorSettings.CACHE_THRESHOLD, String.valueOf(indexThreshold)));
         cluster.embedder.embedding = text -> embedText(text, commonWeight);
         for (int document = 0; document < DOCUMENT_COUNT; document++) {
             String[] chunks = new String[CHUNKS_PER_DOCUMENT];
@@ -54,7 +54,8 @@ class NarrowBandRecallTest {
         double previousScanCount = cluster.getReplica(2).getMeter("searches.scan");
         assertThat(measureRecall(cluster, 10, false)).isGreaterThan(0.95);
         assertThat(measureRecall(cluster, 50, false)).isGreaterThan(0.95);
-        assertThat(cluster.getReplica(2).getMeter("searches.scan")).isEqualTo(previousScanCount);
+        assertThat(cluster.getReplica(2).getMeter("searches.scan") > previousScanCount)
+                .isEqualTo(indexThreshold > vectorsByHash.size());
         assertThat(measureRecall(cluster, 50, true)).isGreaterThan(0.98);
     }
 

@@ -14,6 +14,7 @@ import com.worthwise.protocol.message.SearchVectorsResponse;
 import com.worthwise.protocol.message.VerificationCounts;
 import com.worthwise.runtime.disk.WriteBatch;
 import com.worthwise.runtime.settings.Settings;
+import com.worthwise.vector.rows.DocumentRow;
 import com.worthwise.vector.rows.VectorRows;
 import com.worthwise.vector.rows.VectorTables;
 import java.time.Duration;
@@ -173,10 +174,16 @@ class PendingChunksTest {
         cluster.assertConverged();
         TestReplica replica = cluster.getReplica(2);
         WriteBatch damage = new WriteBatch();
-        damage.delete(VectorTables.VECTORS, VectorRows.createKey(document.getKey(), 0));
+        byte[] key = document.getKey().toByteArray();
+        // A row without "alpha" ends its vector.
+        damage.put(
+                VectorTables.DOCUMENTS,
+                key,
+                DocumentRow.encodeRow(document, 0, List.of(ChunkHash.fromBytes(hashText("beta")))));
+        damage.put(VectorTables.DOCUMENTS, key, replica.database.getValue(VectorTables.DOCUMENTS, key));
         damage.put(
                 VectorTables.VECTORS,
-                VectorRows.createKey(document.getKey(), 7),
+                VectorRows.createKey(document.getKey(), new ChunkHash(1, 2)),
                 VectorRows.createValue(new ChunkHash(1, 2), ByteString.EMPTY));
         replica.database.write(damage);
         cluster.log.patchReaders("w", "page", "ann");

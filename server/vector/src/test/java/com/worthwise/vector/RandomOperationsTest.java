@@ -35,6 +35,7 @@ class RandomOperationsTest {
                 Settings.DEFAULTS
                         .with(VectorSettings.MAX_RESIDENT_CHUNKS, seed % 3 == 0 ? "1000" : "16")
                         .with(VectorSettings.INDEX_CACHE_SIZE, seed % 2 == 0 ? "1GiB" : "48KiB")
+                        .with(VectorSettings.WRITE_BUFFER_SIZE, seed % 4 == 0 ? "1MiB" : "16KiB")
                         .with(VectorSettings.CACHE_THRESHOLD, "20"));
         cluster.simulation.getNetwork().setFaults(new SimulatedNetwork.Faults(0, 0, 0.02, Duration.ofMillis(1500)));
         for (int step = 0; step < 600; step++) {

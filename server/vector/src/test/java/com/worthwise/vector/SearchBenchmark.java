@@ -13,11 +13,13 @@ import com.worthwise.protocol.message.SearchVectorsResponse;
 import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.SystemClock;
 import com.worthwise.runtime.ThreadEventLoop;
-import com.worthwise.runtime.disk.Database;
+import com.worthwise.runtime.disk.Disk;
 import com.worthwise.runtime.disk.WriteBatch;
 import com.worthwise.runtime.settings.Settings;
 import com.worthwise.storage.LocalDisk;
 import com.worthwise.testkit.workload.TextGenerator;
+import com.worthwise.vector.extent.ExtentContext;
+import com.worthwise.vector.extent.ExtentDatabase;
 import com.worthwise.vector.metrics.VectorMetrics;
 import com.worthwise.vector.rows.DocumentRow;
 import com.worthwise.vector.rows.VectorRows;
@@ -40,7 +42,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Measures the recall and the CPU time of searches on RocksDB, for workspaces of reference text. Arguments: an empty
+ * Measures the recall and the CPU time of searches on disk, for workspaces of reference text. Arguments: an empty
  * directory, the bits per dimension, and chunk counts.
  */
 public final class SearchBenchmark {
@@ -50,7 +52,8 @@ public final class SearchBenchmark {
     private static final int[] RESULT_COUNTS = {10, 50, 200};
 
     private final VectorCodec codec;
-    private final Database database;
+    private final ExtentDatabase database;
+    private long sectionCacheBytes = 1 << 30;
     private final VectorMetrics metrics = new VectorMetrics(new SimpleMeterRegistry());
     private final EventLoop loop = new ThreadEventLoop("replica", failure -> {
         throw new IllegalStateException(failure);
@@ -58,8 +61,12 @@ public final class SearchBenchmark {
 
     private SearchBenchmark(Path directory, int bitCount) {
         codec = new VectorCodec(DIMENSIONS, bitCount);
-        database = new LocalDisk(directory, 256 << 20)
-                .openDatabase("replica", List.of(VectorTables.DOCUMENTS, VectorTables.VECTORS, VectorTables.SAMPLES));
+        Disk disk = new LocalDisk(directory, 256 << 20);
+        database = new ExtentDatabase(
+                new ExtentContext(disk, loop, loop, codec, () -> sectionCacheBytes, 64 << 20, metrics),
+                disk.openDatabase(
+                        "replica", ExtentDatabase.listRowTables(List.of(VectorTables.DOCUMENTS, VectorTables.SAMPLES))),
+                "replica");
     }
 
     public static void main(String[] arguments) {
@@ -89,19 +96,21 @@ public final class SearchBenchmark {
                 .parallel()
                 .map(SearchBenchmark::sortScores)
                 .toArray(float[][]::new);
-        for (String method : List.of("scan", "signs", "memory")) {
-            long cacheBytes = switch (method) {
-                case "scan" -> 0;
-                case "signs" -> 300L * chunkCount;
-                default -> Long.MAX_VALUE;
-            };
-            if (cacheBytes == 0 && chunkCount > 20_000) {
+        for (String method : List.of("uncached", "one plane", "two planes", "index", "memory")) {
+            sectionCacheBytes = (long) chunkCount
+                    * switch (method) {
+                        case "uncached" -> 0;
+                        case "one plane" -> 110;
+                        case "two planes", "index" -> 220;
+                        default -> 1000;
+                    };
+            if (!method.equals("index") && chunkCount > 200_000) {
                 continue;
             }
             SearchContext context = new SearchContext(
                     codec,
-                    new IndexCache(cacheBytes, cacheBytes, metrics),
-                    method.equals("scan") ? Integer.MAX_VALUE : 1,
+                    new IndexCache(Long.MAX_VALUE, Long.MAX_VALUE, metrics),
+                    method.equals("index") ? 1 : Integer.MAX_VALUE,
                     Settings.DEFAULTS.get(VectorSettings.CLUSTERING_THRESHOLD),
                     loop,
                     loop,
@@ -135,6 +144,8 @@ public final class SearchBenchmark {
             queries.forEach(query -> searcher.findCandidates(query, resultCount));
         }
         double previousScored = countFullCodes();
+        double previousReads = metrics.extentReads.count();
+        double previousReadBytes = metrics.extentReadBytes.count();
         double previousScanned = metrics.scannedSignCodes.count();
         long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
         List<List<Candidate>> results = queries.stream()
@@ -153,12 +164,14 @@ public final class SearchBenchmark {
             }
         }
         System.out.printf(
-                "    top_k=%d recall=%.3f cpuMicros=%d fullCodes=%.0f signCodes=%.0f maxScoreError=%.4f%n",
+                "    top_k=%d recall=%.3f cpuMicros=%d fullCodes=%.0f signCodes=%.0f reads=%.1f readKB=%.0f maxScoreError=%.4f%n",
                 resultCount,
                 (double) foundCount / (QUERY_COUNT * expectedCount),
                 cpuNanos / 1000 / QUERY_COUNT,
                 (countFullCodes() - previousScored) / QUERY_COUNT,
                 (metrics.scannedSignCodes.count() - previousScanned) / QUERY_COUNT,
+                (metrics.extentReads.count() - previousReads) / QUERY_COUNT,
+                (metrics.extentReadBytes.count() - previousReadBytes) / QUERY_COUNT / 1000,
                 maxError);
     }
 
@@ -186,11 +199,11 @@ public final class SearchBenchmark {
             for (int query = 0; query < QUERY_COUNT; query++) {
                 scores[query][chunkIndex] = TestRequests.computeInnerProduct(queries.get(query), vector);
             }
-            hashes.add(new ChunkHash(1, chunkIndex));
+            hashes.add(new ChunkHash(FakeEmbedding.mixBits(chunkIndex + 1), chunkIndex));
             ByteString code = ByteString.copyFrom(codec.encodeVector(vector));
             batch.put(
                     VectorTables.VECTORS,
-                    VectorRows.createKey(key, slot),
+                    VectorRows.createKey(key, hashes.getLast()),
                     VectorRows.createValue(hashes.getLast(), code));
         }
         Change document =

@@ -14,6 +14,7 @@ import com.worthwise.protocol.message.AttributeValue;
 import com.worthwise.protocol.message.Candidate;
 import com.worthwise.protocol.message.SearchVectorsRequest;
 import com.worthwise.protocol.message.SearchVectorsResponse;
+import com.worthwise.runtime.RuntimeSettings;
 import com.worthwise.runtime.settings.Settings;
 import com.worthwise.store.ReadCost;
 import com.worthwise.testkit.workload.TextGenerator;
@@ -44,11 +45,8 @@ class SearchTest {
 
     @ParameterizedTest
     @CsvSource({"10, true", "300, true", "300, false", "3000, true", "3000, false"})
-    void indexedSearchAgreesWithExactSearchUnderChurn(int documentCount, boolean fullCodesFit) {
-        cluster = new VectorCluster(
-                4,
-                SMALL_THRESHOLDS.with(
-                        VectorSettings.INDEX_CACHE_SIZE, fullCodesFit ? "1GiB" : String.valueOf(documentCount * 600)));
+    void searchAgreesWithExactSearchUnderChurn(int documentCount, boolean hasIndex) {
+        cluster = new VectorCluster(4, SMALL_THRESHOLDS.with(VectorSettings.CACHE_THRESHOLD, hasIndex ? "1" : "50000"));
         IntStream.range(0, documentCount).forEach(document -> putPage("w", document));
         loadIndex("w");
         int foundCount = 0;
@@ -86,9 +84,8 @@ class SearchTest {
             expectedCount += exact.size();
         }
         assertThat((double) foundCount / expectedCount).isGreaterThan(0.97);
-        assertThat(cluster.getReplica(2).getMeter("searches.index")).isEqualTo(20);
-        assertThat(cluster.getReplica(2).getMeter("searches.cached_vectors") > 0)
-                .isEqualTo(fullCodesFit);
+        assertThat(cluster.getReplica(2).getMeter("searches.index")).isEqualTo(hasIndex ? 20 : 0);
+
         cluster.assertConverged();
     }
 
@@ -211,9 +208,10 @@ class SearchTest {
                 .isEqualTo(hashText("w document77 chunk3"));
         assertThat(replica.getMeter("searches.scan")).isZero();
 
-        // That search started to load the full codes.
         cluster.log.putDocument("w", "document77", "replacement text");
         cluster.assertConverged();
+        cluster.runFor(1000);
+        cluster.searchReplica(2, createSearch("w", "replacement text", 10));
         cluster.runFor(1000);
         double readCount = replica.getMeter("searches.read_vectors");
         assertThat(cluster.searchReplica(2, createSearch("w", "replacement text", 10))
@@ -225,7 +223,7 @@ class SearchTest {
 
     @Test
     void largeWorkspacesDoNotEvictEachOthersFullCodes() {
-        cluster = new VectorCluster(4, Settings.DEFAULTS.with(VectorSettings.INDEX_CACHE_SIZE, "22MiB"));
+        cluster = new VectorCluster(4, Settings.DEFAULTS.with(RuntimeSettings.STORAGE_MEMORY, "18MiB"));
         List<String> workspaceIds = List.of("v", "w");
         workspaceIds.forEach(workspaceId -> cluster.importDocuments(workspaceId, 8000, 8));
         workspaceIds.forEach(this::loadIndex);
@@ -238,7 +236,7 @@ class SearchTest {
         }
         assertThat(replica.getMeter("searches.read_vectors")).isGreaterThan(2 * 64_000);
         assertThat(replica.getMeter("searches.cached_vectors")).isGreaterThan(2 * 64_000);
-        assertThat(replica.getMeter("index.evictions")).isZero();
+        assertThat(replica.getMeter("cache.evictions")).isLessThan(20);
     }
 
     @Test

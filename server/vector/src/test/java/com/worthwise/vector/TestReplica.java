@@ -63,12 +63,12 @@ final class TestReplica implements ReadAdmission {
                 node, NodeDescriptor.newBuilder().setAddress(node.getAddress()).build(), List.of(FakeLog.ADDRESS));
         factory = new VectorStoreFactory(context, embedder);
         factory.registerHandlers(node.getTransport(), this);
-        database = node.getDisk()
-                .openDatabase(
-                        "replica",
-                        Stream.of(COPIED_TABLES, factory.getLocalTables(), List.of(POSITION))
-                                .flatMap(List::stream)
-                                .toList());
+        database = factory.openDatabase(
+                node.getDisk(),
+                "replica",
+                Stream.of(COPIED_TABLES, factory.getLocalTables(), List.of(POSITION))
+                        .flatMap(List::stream)
+                        .toList());
         handle = new FakeReplicaHandle(
                 replicaId, node.createEventLoop("replica"), node.getBackgroundExecutor(), database);
         handle.route = context.router()
@@ -139,11 +139,13 @@ final class TestReplica implements ReadAdmission {
 
     VerificationCounts verifyRows() {
         VerificationReport report = new VerificationReport();
-        for (Change document : log.liveDocuments.values()) {
-            if (KeyRanges.containsKey(handle.getRange(), document.getKey())) {
-                byte[] row = database.getValue(
-                        VectorTables.DOCUMENTS, document.getKey().toByteArray());
-                store.compareDocument(database, document, row, report);
+        try (Database.Snapshot snapshot = database.createSnapshot()) {
+            for (Change document : log.liveDocuments.values()) {
+                if (KeyRanges.containsKey(handle.getRange(), document.getKey())) {
+                    byte[] row = database.getValue(
+                            VectorTables.DOCUMENTS, document.getKey().toByteArray());
+                    store.compareDocument(snapshot, document, row, report);
+                }
             }
         }
         return report.toResponse().getCounts();

@@ -40,7 +40,9 @@ final class VectorCluster {
     private long epoch;
 
     VectorCluster(long seed, Settings settings) {
-        this.settings = settings;
+        this.settings = settings.values().containsKey(VectorSettings.WRITE_BUFFER_SIZE.key())
+                ? settings
+                : settings.with(VectorSettings.WRITE_BUFFER_SIZE, "1MiB");
         simulation = new Simulation(seed);
         log = new FakeLog(simulation);
         embedder = new ScriptedEmbedder(simulation);

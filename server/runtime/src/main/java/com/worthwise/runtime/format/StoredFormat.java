@@ -31,7 +31,9 @@ public enum StoredFormat {
     METADATA_ROWS(1, 2),
 
     /** The rows of a vector replica. */
-    VECTOR_ROWS(1, 2);
+    VECTOR_ROWS(1, 2),
+    /** The segment files of a vector replica. */
+    VECTOR_SEGMENT(1, 1);
 
     private final int oldestReadableVersion;
     private final int currentVersion;

@@ -14,6 +14,7 @@ import java.time.Duration;
 public record EmbeddingContext(
         NodeContext node,
         EmbeddingScheduler scheduler,
+        PullBatcher pullBatcher,
         VectorCodec codec,
         ModelIdentity model,
         Duration ownerTimeout,

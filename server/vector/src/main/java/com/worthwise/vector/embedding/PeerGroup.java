@@ -6,9 +6,7 @@ import com.worthwise.protocol.message.StoreReplicaStatus;
 import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.rpc.RpcException;
-import com.worthwise.runtime.rpc.RpcMethod;
 import com.worthwise.runtime.rpc.RpcStatus;
-import com.worthwise.runtime.rpc.Transport;
 import com.worthwise.store.ReplicaHandle;
 import com.worthwise.vector.message.PullVectorsRequest;
 import com.worthwise.vector.message.PullVectorsResponse;
@@ -33,7 +31,7 @@ import org.slf4j.LoggerFactory;
  */
 final class PeerGroup {
     private static final Logger LOGGER = LoggerFactory.getLogger(PeerGroup.class);
-    private static final RpcMethod<PullVectorsRequest, PullVectorsResponse> METHOD = PullServer.PULL_VECTORS;
+
     private static final Duration PROBE_INTERVAL = Duration.ofMillis(250);
     private static final Duration PAUSE_MARGIN = Duration.ofSeconds(1);
     private static final long NEVER = Long.MAX_VALUE;
@@ -211,18 +209,20 @@ final class PeerGroup {
     }
 
     /** Sends {@code request} to {@code peer}. {@code callback} runs on the loop, with null if the call failed. */
-    void callPeer(Peer peer, PullVectorsRequest.Builder request, Consumer<@Nullable PullVectorsResponse> callback) {
+    void callPeer(
+            Peer peer,
+            PullVectorsRequest.Builder request,
+            boolean batched,
+            Consumer<@Nullable PullVectorsResponse> callback) {
         request.setReplicaId(peer.replica.getReplicaId())
                 .setSubstitutionVersion(mode == Mode.SUBSTITUTE ? substitutionVersion : 0)
                 .setModelIdentity(context.model().description());
         long startMillis = clock.getMonotonicMillis();
-        Transport transport = context.node().environment().getTransport();
+        String address = peer.replica.getAddress();
         Futures.handleOnLoop(
-                transport.call(
-                        peer.replica.getAddress(),
-                        METHOD,
-                        request.build(),
-                        context.ownerTimeout().plusMillis(request.getMaxWaitMillis())),
+                batched
+                        ? context.pullBatcher().sendInBatch(address, request.build())
+                        : context.pullBatcher().sendAlone(address, request.build()),
                 replica.getLoop(),
                 response -> {
                     peer.failingSinceMillis = NEVER;
@@ -265,7 +265,7 @@ final class PeerGroup {
     private void probePeer(Peer peer) {
         long probeGeneration = generation;
         long ownerEpoch = mode == Mode.OWNER ? replica.getShard().getEpoch() : 0;
-        callPeer(peer, PullVectorsRequest.newBuilder().setOwnerEpoch(ownerEpoch), response -> {
+        callPeer(peer, PullVectorsRequest.newBuilder().setOwnerEpoch(ownerEpoch), false, response -> {
             if (response != null && probeGeneration == generation && mode == Mode.OWNER) {
                 peer.awaitingProbe = false;
                 peerAppliedVersion = Math.max(peerAppliedVersion, response.getAppliedVersion());

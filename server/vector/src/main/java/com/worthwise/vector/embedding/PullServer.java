@@ -21,6 +21,7 @@ import com.worthwise.vector.rows.VectorRows;
 import com.worthwise.vector.rows.VectorTables;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -149,10 +150,21 @@ public final class PullServer {
                 .setAppliedVersion(replica.getAppliedVersion())
                 .setEmbedding(supplier.isEmbedding());
         Supplier<PullVectorsResponse> read = () -> {
+            List<byte[]> keys = new ArrayList<>();
+            for (int index = 0; index < chunks.size(); index++) {
+                RequestedChunk chunk = chunks.get(index);
+                if (knownVectors.get(index) == null) {
+                    keys.add(VectorRows.createKey(chunk.getDocumentKey(), ChunkHash.fromBytes(chunk.getChunkHash())));
+                }
+            }
+            Iterator<byte @Nullable []> values =
+                    replica.getDatabase().getValues(VectorTables.VECTORS, keys).iterator();
             for (int index = 0; index < chunks.size(); index++) {
                 PulledVector known = knownVectors.get(index);
                 response.addVectors(
-                        known != null ? known : readVector(chunks.get(index), response.getAppliedVersion()));
+                        known != null
+                                ? known
+                                : describeVector(chunks.get(index), values.next(), response.getAppliedVersion()));
             }
             return response.build();
         };
@@ -179,30 +191,24 @@ public final class PullServer {
         return createMiss(supplier.isSubmitted(chunk) ? PulledVector.Status.EMBEDDING : PulledVector.Status.PENDING);
     }
 
-    private PulledVector readVector(RequestedChunk requested, long appliedVersion) {
-        ByteString documentKey = requested.getDocumentKey();
+    /** {@code value} is the chunk's row of {@link VectorTables#VECTORS}, or null. */
+    private PulledVector describeVector(RequestedChunk requested, byte @Nullable [] value, long appliedVersion) {
+        if (value != null) {
+            return PulledVector.newBuilder().setCode(VectorRows.getCode(value)).build();
+        }
         ChunkHash hash = ChunkHash.fromBytes(requested.getChunkHash());
-        PulledVector vector = readSlot(documentKey, requested.getSlot(), hash);
-        if (vector != null) {
-            return vector;
+        byte[] row = replica.getDatabase()
+                .getValue(VectorTables.DOCUMENTS, requested.getDocumentKey().toByteArray());
+        if (row == null || !new DocumentRow(row).listHashes().contains(hash)) {
+            return createMiss(
+                    appliedVersion >= requested.getDocumentVersion()
+                            ? PulledVector.Status.SUPERSEDED
+                            : PulledVector.Status.PENDING);
         }
-        if (RejectedChunks.isRejected(replica.getDatabase(), documentKey, hash)) {
-            return createMiss(PulledVector.Status.REJECTED);
-        }
-        byte[] row = replica.getDatabase().getValue(VectorTables.DOCUMENTS, documentKey.toByteArray());
-        int slot = row == null ? -1 : new DocumentRow(row).findSlot(hash);
-        if (slot < 0 && appliedVersion >= requested.getDocumentVersion()) {
-            return createMiss(PulledVector.Status.SUPERSEDED);
-        }
-        vector = slot < 0 || slot == requested.getSlot() ? null : readSlot(documentKey, slot, hash);
-        return vector != null ? vector : createMiss(PulledVector.Status.PENDING);
-    }
-
-    private @Nullable PulledVector readSlot(ByteString documentKey, int slot, ChunkHash hash) {
-        byte[] value = replica.getDatabase().getValue(VectorTables.VECTORS, VectorRows.createKey(documentKey, slot));
-        return value == null || !VectorRows.getHash(value).equals(hash)
-                ? null
-                : PulledVector.newBuilder().setCode(VectorRows.getCode(value)).build();
+        return createMiss(
+                RejectedChunks.isRejected(replica.getDatabase(), requested.getDocumentKey(), hash)
+                        ? PulledVector.Status.REJECTED
+                        : PulledVector.Status.PENDING);
     }
 
     private @Nullable PendingChunk findResidentChunk(RequestedChunk requested) {

@@ -165,12 +165,13 @@ final class VectorPuller {
                 request.addChunks(RequestedChunk.newBuilder()
                         .setDocumentKey(chunk.getDocument().getKey())
                         .setChunkHash(chunk.getHash().toBytes())
-                        .setSlot(chunk.getSlot())
                         .setDocumentVersion(chunk.getDocument().getVersion()));
             }
             long firstVersion = minVersion;
             PeerGroup.Peer peer = sources.next();
-            peers.callPeer(peer, request, response -> {
+            // A pull of a backlog is often held for its whole wait, which would delay the others of a batch.
+            boolean batched = !origin.blocked && requestedCount < MAX_BATCH_SIZE;
+            peers.callPeer(peer, request, batched, response -> {
                 if (response != null) {
                     answeredPeers.add(peer);
                     ownerActive |= peer.recordProgress(response, firstVersion);

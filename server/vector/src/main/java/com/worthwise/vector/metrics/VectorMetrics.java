@@ -22,11 +22,16 @@ public final class VectorMetrics {
     public final Counter readVectors;
     public final Counter cachedVectors;
     public final Counter scannedSignCodes;
+    public final Counter extentReads;
+    public final Counter extentReadBytes;
+    public final Counter segmentWrittenBytes;
+    public final Counter cacheEvictions;
     public final Counter indexLoads;
     public final Counter indexEvictions;
     public final AtomicLong pendingChunks = new AtomicLong();
     public final AtomicLong rejectedChunks = new AtomicLong();
     public final AtomicLong concurrencyLimit = new AtomicLong();
+    public final AtomicLong cacheBytes = new AtomicLong();
     public final AtomicLong indexBytes = new AtomicLong();
 
     private final MeterRegistry registry;
@@ -43,13 +48,19 @@ public final class VectorMetrics {
         discardedResults = registerCounter("results.discarded", "Vectors that arrived for a chunk no longer pending");
         fetchedDocuments = registerCounter("documents.fetched", "Documents whose text was read again from the log");
         ownerTimeouts = registerCounter("owner.timeouts", "Times that a replica began to embed in place of its owner");
-        scanSearches = registerCounter("searches.scan", "Searches that scanned the database");
-        indexSearches = registerCounter("searches.index", "Searches that used cached sign codes");
+        scanSearches = registerCounter("searches.scan", "Searches that scanned extents");
+        indexSearches = registerCounter("searches.index", "Searches that used a workspace's index");
         readVectors = registerCounter("searches.read_vectors", "Full codes that searches read from the database");
         cachedVectors = registerCounter("searches.cached_vectors", "Full codes that searches found in memory");
         scannedSignCodes = registerCounter("searches.scanned_sign_codes", "Cached sign codes that searches read");
+        extentReads = registerCounter("extents.reads", "Disk reads of searches and of cache loads");
+        extentReadBytes = registerCounter("extents.read_bytes", "Bytes of those reads");
+        segmentWrittenBytes =
+                registerCounter("extents.written_bytes", "Bytes written to segment files, merges included");
+        cacheEvictions = registerCounter("cache.evictions", "Sections of extents evicted for more useful ones");
+        registerGauge("cache.bytes", "Bytes of the cached sections of extents, off the heap", cacheBytes);
         indexLoads = registerCounter("index.loads", "Workspaces whose sign codes were loaded");
-        indexEvictions = registerCounter("index.evictions", "Evictions of a workspace's full codes or sign codes");
+        indexEvictions = registerCounter("index.evictions", "Evictions of a workspace's index");
         registerGauge("chunks.pending", "Chunks without a vector", pendingChunks);
         registerGauge("chunks.rejected", "Chunks that the embedder refuses in every form", rejectedChunks);
         registerGauge("embedding.concurrency_limit", "Current limit on concurrent embedder calls", concurrencyLimit);

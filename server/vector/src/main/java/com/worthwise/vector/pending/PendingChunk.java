@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PendingChunk {
     private final PendingDocument document;
-    private final int slot;
+
     private final ChunkHash hash;
     private final PendingAge age;
 
@@ -20,9 +20,9 @@ public final class PendingChunk {
     private @Nullable ByteString storedCode;
     private long peerCheckGeneration;
 
-    PendingChunk(PendingDocument document, int slot, ChunkHash hash, PendingAge age) {
+    PendingChunk(PendingDocument document, ChunkHash hash, PendingAge age) {
         this.document = document;
-        this.slot = slot;
+
         this.hash = hash;
         this.age = age;
     }
@@ -33,10 +33,6 @@ public final class PendingChunk {
 
     public ByteString getWorkspaceKey() {
         return document.getWorkspaceKey();
-    }
-
-    public int getSlot() {
-        return slot;
     }
 
     public ChunkHash getHash() {

@@ -19,7 +19,7 @@ import java.util.Map;
  *
  * <pre>
  * row   = version of the document (8 bytes) | chunk...
- * chunk = slot (2 bytes) | hash (16 bytes) | version (8 bytes) | log time (8 bytes), all big-endian
+ * chunk = unused (2 bytes) | hash (16 bytes) | version (8 bytes) | log time (8 bytes), all big-endian
  * </pre>
  */
 public final class PendingDocument {
@@ -43,9 +43,9 @@ public final class PendingDocument {
         ByteBuffer buffer = ByteBuffer.wrap(row);
         document.version = buffer.getLong();
         while (buffer.hasRemaining()) {
+            buffer.getChar();
             document.chunks.add(new PendingChunk(
                     document,
-                    buffer.getChar(),
                     new ChunkHash(buffer.getLong(), buffer.getLong()),
                     new PendingAge(buffer.getLong(), buffer.getLong())));
         }
@@ -103,7 +103,7 @@ public final class PendingDocument {
         ByteBuffer row =
                 ByteBuffer.allocate(Long.BYTES + chunks.size() * CHUNK_BYTES).putLong(version);
         for (PendingChunk chunk : chunks) {
-            row.putChar((char) chunk.getSlot())
+            row.putChar((char) 0)
                     .putLong(chunk.getHash().high())
                     .putLong(chunk.getHash().low())
                     .putLong(chunk.getAge().version())

@@ -10,11 +10,10 @@ import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.runtime.disk.WriteBatch;
 import com.worthwise.store.ChangeBatch;
 import com.worthwise.vector.metrics.VectorMetrics;
+import com.worthwise.vector.rows.ChunkChanges;
 import com.worthwise.vector.rows.DocumentRow;
-import com.worthwise.vector.rows.SlotChanges;
 import com.worthwise.vector.rows.VectorTables;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -129,18 +128,18 @@ public final class PendingSet {
     }
 
     /**
-     * Cancels the pending chunks in the removed slots and makes those in the added slots pending. They get the version
+     * Cancels the removed {@code chunks} that are pending, and makes the added ones pending. They get the version
      * of {@code age}, and its log time unless a cancelled chunk's is earlier.
      */
     public void applyChange(
-            ChangeBatch.DocumentChange change, SlotChanges slots, PendingAge age, WriteBatch mutations) {
+            ChangeBatch.DocumentChange change, ChunkChanges chunks, PendingAge age, WriteBatch mutations) {
         ByteString key = UnsafeByteOperations.unsafeWrap(change.key());
         ByteString workspaceKey = Keys.getWorkspaceKey(key);
         WorkspaceBacklog backlog = findOrTrackBacklog(workspaceKey);
         PendingDocument document = backlog == null ? null : backlog.residentDocuments.get(key);
         boolean resident = document != null;
         SpilledRow previousSpilledRow = null;
-        if (!resident && change.previousRow() != null && (backlog == null || backlog.spilledCount > 0)) {
+        if (!resident && change.replacesDocument() && (backlog == null || backlog.spilledCount > 0)) {
             document = readDocument(key);
             previousSpilledRow = document == null ? null : SpilledRow.describeDocument(document);
         }
@@ -151,7 +150,7 @@ public final class PendingSet {
         int cancelledCount = 0;
         long logTimeMillis = age.logTimeMillis();
         for (PendingChunk chunk : document.chunks) {
-            if (slots.removedSlots().get(chunk.getSlot())) {
+            if (chunks.removedHashes().contains(chunk.getHash())) {
                 logTimeMillis = Math.min(logTimeMillis, chunk.getAge().logTimeMillis());
                 cancelledCount++;
                 chunk.pending = false;
@@ -161,15 +160,13 @@ public final class PendingSet {
                 }
             }
         }
-        int addedCount = slots.addedSlots().cardinality();
+        int addedCount = chunks.addedHashes().size();
         if (cancelledCount == 0 && addedCount == 0) {
             return;
         }
         PendingAge addedAge = new PendingAge(age.version(), logTimeMillis);
-        BitSet added = slots.addedSlots();
-        for (int slot = added.nextSetBit(0); slot >= 0; slot = added.nextSetBit(slot + 1)) {
-            ChunkHash hash = Objects.requireNonNull(slots.slots().get(slot));
-            document.chunks.add(new PendingChunk(document, slot, hash, addedAge));
+        for (ChunkHash hash : chunks.addedHashes()) {
+            document.chunks.add(new PendingChunk(document, hash, addedAge));
         }
         document.version = change.change().getVersion();
         document.writeRow(mutations);
@@ -224,8 +221,7 @@ public final class PendingSet {
         PendingDocument document = new PendingDocument(documentKey, backlog.key);
         document.version = row.getVersion();
         if (mayAdmitDocument(backlog, document)) {
-            hashes.forEach(
-                    hash -> document.chunks.add(new PendingChunk(document, row.findSlot(hash), hash, PendingAge.NONE)));
+            hashes.forEach(hash -> document.chunks.add(new PendingChunk(document, hash, PendingAge.NONE)));
             document.writeRow(mutations);
             countChunks(backlog, hashes.size());
             admitChunks(backlog, document, hashes.size());

@@ -47,7 +47,7 @@ public final class RejectedChunks {
     }
 
     public static boolean isRejected(DatabaseReader reader, ByteString documentKey, ChunkHash hash) {
-        return reader.getValue(VectorTables.REJECTED, createKey(documentKey, hash)) != null;
+        return reader.getValue(VectorTables.REJECTED, VectorRows.createKey(documentKey, hash)) != null;
     }
 
     /** Returns the hashes of the rejected chunks of the document with {@code documentKey}. */
@@ -55,7 +55,7 @@ public final class RejectedChunks {
         Set<ChunkHash> hashes = new LinkedHashSet<>();
         try (DatabaseReader.Cursor cursor = VectorTables.openPrefixCursor(reader, VectorTables.REJECTED, documentKey)) {
             while (cursor.advance()) {
-                hashes.add(getHash(cursor.getKey()));
+                hashes.add(VectorRows.getKeyHash(cursor.getKey()));
             }
         }
         return hashes;
@@ -78,7 +78,10 @@ public final class RejectedChunks {
 
     public void addChunk(PendingChunk chunk, WriteBatch mutations) {
         if (!chunk.isRetry()) {
-            mutations.put(VectorTables.REJECTED, createKey(chunk.getDocument().getKey(), chunk.getHash()), new byte[0]);
+            mutations.put(
+                    VectorTables.REJECTED,
+                    VectorRows.createKey(chunk.getDocument().getKey(), chunk.getHash()),
+                    new byte[0]);
             countChunks(chunk.getWorkspaceKey(), 1);
         }
     }
@@ -102,7 +105,7 @@ public final class RejectedChunks {
         if (!countsByWorkspace.isEmpty()
                 && getCount(Keys.getWorkspaceKey(documentKey)) > 0
                 && isRejected(database, documentKey, hash)) {
-            mutations.delete(VectorTables.REJECTED, createKey(documentKey, hash));
+            mutations.delete(VectorTables.REJECTED, VectorRows.createKey(documentKey, hash));
             countChunks(Keys.getWorkspaceKey(documentKey), -1);
         }
     }
@@ -133,7 +136,7 @@ public final class RejectedChunks {
                 hashesByDocument
                         .computeIfAbsent(
                                 Keys.getDocumentKey(UnsafeByteOperations.unsafeWrap(key)), _ -> new ArrayList<>())
-                        .add(getHash(key));
+                        .add(VectorRows.getKeyHash(key));
             }
         }
         WriteBatch mutations = new WriteBatch();
@@ -153,13 +156,5 @@ public final class RejectedChunks {
         } else {
             countsByWorkspace.put(workspaceKey, count);
         }
-    }
-
-    private static byte[] createKey(ByteString documentKey, ChunkHash hash) {
-        return documentKey.concat(hash.toBytes()).toByteArray();
-    }
-
-    private static ChunkHash getHash(byte[] key) {
-        return VectorRows.getHash(key, key.length - ChunkHash.BYTES);
     }
 }

@@ -7,12 +7,13 @@ import com.worthwise.protocol.message.Change;
 import com.worthwise.store.DocumentRows;
 import com.worthwise.vector.message.DocumentAccess;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A view of one value of {@link VectorTables#DOCUMENTS}. Each distinct chunk hash of the document has one slot, which
- * it keeps until it leaves the document. A slot that is not free has either a vector or a pending chunk.
+ * can change with every version. Only rows of format 1 have free slots.
  *
  * <pre>
  * row = prefix of DocumentRows | model fingerprint (4 bytes) | slot count (2 bytes)
@@ -30,9 +31,9 @@ public final class DocumentRow {
         this.row = ByteBuffer.wrap(row);
     }
 
-    /** Returns the row of {@code document}, whose chunk hashes are {@code slots}, with null for a free slot. */
+    /** Returns the row of {@code document}, whose chunk hashes are {@code slots}. */
     @SuppressWarnings("ByteBufferBackingArray") // allocateRow returns a buffer of ByteBuffer.allocate.
-    public static byte[] encodeRow(Change document, int modelFingerprint, List<@Nullable ChunkHash> slots) {
+    public static byte[] encodeRow(Change document, int modelFingerprint, List<ChunkHash> slots) {
         if (slots.size() > Character.MAX_VALUE) {
             throw new IllegalArgumentException("slotCount=" + slots.size() + " exceeds " + (int) Character.MAX_VALUE);
         }
@@ -41,7 +42,7 @@ public final class DocumentRow {
         ByteBuffer row = DocumentRows.allocateRow(document, payloadBytes);
         row.putInt(modelFingerprint).putChar((char) slots.size());
         for (ChunkHash hash : slots) {
-            row.putLong(hash == null ? 0 : hash.high()).putLong(hash == null ? 0 : hash.low());
+            row.putLong(hash.high()).putLong(hash.low());
         }
         access.copyTo(row);
         return row.array();
@@ -77,14 +78,16 @@ public final class DocumentRow {
         return high == 0 && low == 0 ? null : new ChunkHash(high, low);
     }
 
-    /** Returns the slot of {@code hash}, or -1. */
-    public int findSlot(ChunkHash hash) {
+    /** Returns the chunk hashes in a new list. */
+    public List<ChunkHash> listHashes() {
+        List<ChunkHash> hashes = new ArrayList<>(getSlotCount());
         for (int slot = 0; slot < getSlotCount(); slot++) {
-            if (hash.equals(getHash(slot))) {
-                return slot;
+            ChunkHash hash = getHash(slot);
+            if (hash != null) {
+                hashes.add(hash);
             }
         }
-        return -1;
+        return hashes;
     }
 
     /** Returns the encoded {@link DocumentAccess}, which shares the bytes of the row. */

@@ -7,11 +7,10 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
- * The rows of {@link VectorTables#VECTORS}. A chunk that replaces another takes its slot, so an edit overwrites keys
- * instead of leaving tombstones for scans to skip.
+ * The rows of {@link VectorTables#VECTORS}.
  *
  * <pre>
- * key   = document key | slot (2 bytes, big-endian)
+ * key   = document key | chunk hash (16 bytes)
  * value = chunk hash (16 bytes) | code of VectorCodec
  * </pre>
  */
@@ -21,27 +20,20 @@ public final class VectorRows {
     /** One vector in this many has a row in {@link VectorTables#SAMPLES}. */
     public static final int SAMPLE_INTERVAL = 1024;
 
-    private static final int SLOT_BYTES = Character.BYTES;
-
     private VectorRows() {}
 
-    public static byte[] createKey(ByteString documentKey, int slot) {
-        ByteBuffer key = ByteBuffer.allocate(documentKey.size() + SLOT_BYTES);
+    public static byte[] createKey(ByteString documentKey, ChunkHash hash) {
+        ByteBuffer key = ByteBuffer.allocate(documentKey.size() + ChunkHash.BYTES);
         documentKey.copyTo(key);
-        return key.putChar((char) slot).array();
+        return key.putLong(hash.high()).putLong(hash.low()).array();
     }
 
     public static ByteString getDocumentKey(byte[] key) {
-        return UnsafeByteOperations.unsafeWrap(key, 0, key.length - SLOT_BYTES);
+        return UnsafeByteOperations.unsafeWrap(key, 0, key.length - ChunkHash.BYTES);
     }
 
-    public static int getSlot(byte[] key) {
-        return ByteBuffer.wrap(key).getChar(key.length - SLOT_BYTES);
-    }
-
-    /** Compares the document of the vector with {@code key} to {@code documentKey}, in key order. */
-    public static int compareToDocument(byte[] key, byte[] documentKey) {
-        return Arrays.compareUnsigned(key, 0, key.length - SLOT_BYTES, documentKey, 0, documentKey.length);
+    public static ChunkHash getKeyHash(byte[] key) {
+        return getHash(key, key.length - ChunkHash.BYTES);
     }
 
     public static byte[] createValue(ChunkHash hash, ByteString code) {

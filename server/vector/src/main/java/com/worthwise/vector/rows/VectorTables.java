@@ -10,8 +10,17 @@ public final class VectorTables {
     /** Document key to {@link DocumentRow}. */
     public static final Table DOCUMENTS = new Table("documents", Table.Layout.SMALL_VALUES);
 
-    /** See {@link VectorRows}. */
-    public static final Table VECTORS = new Table("vectors", Table.Layout.SCANNED_VALUES);
+    /** See {@link VectorRows}. Its rows are in extents, and not in the storage engine. */
+    public static final Table VECTORS = new Table("extents", Table.Layout.SCANNED_VALUES);
+
+    /** The vectors of row format 1. It is empty after the migration. */
+    public static final Table VERSION_1_VECTORS = new Table("vectors", Table.Layout.SCANNED_VALUES);
+
+    /** Sequence number to a {@code JournalRecord}. */
+    public static final Table JOURNAL = new Table("journal", Table.Layout.QUEUE);
+
+    /** One row, with the {@code SegmentManifest}. */
+    public static final Table MANIFEST = new Table("manifest", Table.Layout.SMALL_VALUES);
 
     /** The keys of a sample of {@link #VECTORS}, with empty values. Counting them estimates a workspace's size. */
     public static final Table SAMPLES = new Table("samples", Table.Layout.SMALL_VALUES);

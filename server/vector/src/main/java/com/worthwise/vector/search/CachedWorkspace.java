@@ -4,14 +4,10 @@ import com.google.protobuf.ByteString;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.store.ReplicaHandle;
 import com.worthwise.vector.rows.VectorRows;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
  * Keeps one {@link WorkspaceIndex} within the node's memory budget, and loads it. Thread-safe.
- *
- * <p>A workspace below the cache threshold is cached with its full codes or not at all. A larger one keeps its sign
- * codes when it loses its full codes, and regains those when there is free memory or its searches have paid for it.
  */
 final class CachedWorkspace {
     /** The size from which a workspace is loaded without a search. Scanning it from the database takes 20 ms or more. */
@@ -28,18 +24,13 @@ final class CachedWorkspace {
     private final WorkspaceIndex index;
     private final Consumer<CachedWorkspace> dropListener;
     private final IndexCache.Reservation signReservation = new IndexCache.Reservation(this::dropIndex);
-    private final IndexCache.Reservation fullCodeReservation = new IndexCache.Reservation(this::dropFullCodes);
 
     private final IndexMaintenance maintenance;
-    private final AtomicLong databaseReadCount = new AtomicLong();
-
-    /** The cache's use count when {@link #databaseReadCount} was 0. */
-    private volatile long firstReadUseCount;
 
     // Written under the cache's lock.
     private volatile long reservedChunkCount;
     private volatile long reservedSignBytes;
-    private volatile int reservedBytesPerFullCode;
+
     private volatile boolean refused;
 
     CachedWorkspace(
@@ -54,12 +45,6 @@ final class CachedWorkspace {
         this.dropListener = dropListener;
         index = new WorkspaceIndex(workspaceKey, context.codec(), context.clusteringThreshold());
         maintenance = new IndexMaintenance(replica, context.clusteringExecutor(), index, this::updateReservations);
-    }
-
-    /** Returns the size of a workspace with its full codes. */
-    static long estimateTotalBytes(SearchContext context, long chunkCount) {
-        return estimateSignBytes(context, chunkCount)
-                + WorkspaceIndex.estimateFullCodeBytes(context.codec(), chunkCount);
     }
 
     WorkspaceIndex getIndex() {
@@ -80,10 +65,8 @@ final class CachedWorkspace {
     }
 
     /** Loads about {@code chunkCount} vectors in the background. Call it on the replica's loop. */
-    void startLoad(long chunkCount, boolean withFullCodes, Runnable onCompletion) {
-        if (withFullCodes) {
-            index.startKeepingFullCodes();
-        }
+    void startLoad(long chunkCount, Runnable onCompletion) {
+
         reserveMemory(chunkCount, estimateSignBytes(context, chunkCount));
         loadNextDocuments(onCompletion);
     }
@@ -98,36 +81,8 @@ final class CachedWorkspace {
         }
     }
 
-    /** Records a search that read {@code readCount} full codes from the database. */
-    void recordSearch(int readCount) {
-        cache.recordUse(isSmall() ? fullCodeReservation : signReservation);
-        if (!isSmall()) {
-            cache.recordUse(fullCodeReservation);
-        }
-        if (readCount > 0 && !index.keepsFullCodes()) {
-            long previousCount = databaseReadCount.getAndAdd(readCount);
-            if (previousCount == 0) {
-                firstReadUseCount = cache.getUseCount();
-            }
-            long sizeBytes = reservedChunkCount * index.getBytesPerFullCode();
-            // A read by key costs about eight times as much as loading a row, which bounds the share of loading.
-            if (previousCount + readCount >= reservedChunkCount || cache.hasFreeMemory(sizeBytes)) {
-                databaseReadCount.set(0);
-                // Workspaces or shards that are searched equally often would otherwise evict each other in turn.
-                if (cache.hasIdleMemory(sizeBytes, firstReadUseCount)) {
-                    replica.getLoop().execute(this::loadFullCodes);
-                }
-            }
-        }
-    }
-
-    /** Loads the full codes for a failover, if memory is plentiful. */
-    void loadStandbyCodes() {
-        if (index.isLoaded()
-                && !index.keepsFullCodes()
-                && cache.hasStandbyMemory(reservedChunkCount * index.getBytesPerFullCode())) {
-            replica.getLoop().execute(this::loadFullCodes);
-        }
+    void recordSearch() {
+        cache.recordUse(signReservation);
     }
 
     void dropIndex() {
@@ -135,36 +90,9 @@ final class CachedWorkspace {
             if (!index.isDropped()) {
                 index.markDropped();
                 cache.releaseMemory(signReservation);
-                cache.releaseMemory(fullCodeReservation);
+
                 dropListener.accept(this);
             }
-        }
-    }
-
-    private boolean isSmall() {
-        return reservedChunkCount < context.cacheThreshold();
-    }
-
-    private void dropFullCodes() {
-        index.dropFullCodes();
-        if (isSmall()) {
-            dropIndex();
-        }
-    }
-
-    private void loadFullCodes() {
-        if (index.keepsFullCodes()) {
-            return;
-        }
-        FullCodes target = index.startKeepingFullCodes();
-        reserveMemory(reservedChunkCount, reservedSignBytes);
-        if (index.keepsFullCodes()) {
-            Database.Snapshot snapshot = replica.getDatabase().createPrefixSnapshot(workspaceKey.toByteArray());
-            replica.runOnExecutor(context.loadExecutor(), () -> {
-                try (snapshot) {
-                    index.fillFullCodes(target, snapshot);
-                }
-            });
         }
     }
 
@@ -192,8 +120,7 @@ final class CachedWorkspace {
     private void updateReservations() {
         WorkspaceIndex.Statistics statistics = index.getStatistics();
         if (Math.abs(statistics.entryCount() - reservedChunkCount) > 8 + reservedChunkCount / 32
-                || Math.abs(statistics.signBytes() - reservedSignBytes) > 2048 + reservedSignBytes / 32
-                || index.getBytesPerFullCode() != reservedBytesPerFullCode) {
+                || Math.abs(statistics.signBytes() - reservedSignBytes) > 2048 + reservedSignBytes / 32) {
             reserveMemory(statistics.entryCount(), statistics.signBytes());
         }
     }
@@ -205,20 +132,14 @@ final class CachedWorkspace {
             }
             reservedChunkCount = chunkCount;
             reservedSignBytes = signBytes;
-            reservedBytesPerFullCode = index.getBytesPerFullCode();
+
             cache.releaseMemory(signReservation);
-            cache.releaseMemory(fullCodeReservation);
+
             IndexCache.Tier signTier =
                     isEssential() ? IndexCache.Tier.ESSENTIAL_SIGN_CODES : IndexCache.Tier.SIGN_CODES;
-            if (!isSmall() && !cache.reserveMemory(signReservation, signTier, signBytes)) {
+            if (!cache.reserveMemory(signReservation, signTier, signBytes)) {
                 refused = true;
                 dropIndex();
-                return;
-            }
-            long fullCodeBytes = chunkCount * reservedBytesPerFullCode + (isSmall() ? signBytes : 0);
-            if (!index.keepsFullCodes()
-                    || !cache.reserveMemory(fullCodeReservation, IndexCache.Tier.FULL_CODES, fullCodeBytes)) {
-                dropFullCodes();
             }
         }
     }

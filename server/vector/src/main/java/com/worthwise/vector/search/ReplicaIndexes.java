@@ -13,7 +13,6 @@ import com.worthwise.vector.rows.VectorRows;
 import com.worthwise.vector.rows.VectorTables;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,7 +29,6 @@ import org.slf4j.LoggerFactory;
 public final class ReplicaIndexes {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaIndexes.class);
     private static final int MAX_LOAD_COUNT = 8;
-    private static final int MAX_STANDBY_LOAD_COUNT = 2;
 
     /** A target takes over with at most this many unclustered entries, plus a sixteenth of all. Every search scans them. */
     private static final int MAX_CUT_OVER_UNCLUSTERED_COUNT = 1 << 16;
@@ -80,12 +78,12 @@ public final class ReplicaIndexes {
     }
 
     /** Passes on the new {@code row} of a document, or null for its deletion. */
-    public void applyDocument(byte[] key, byte @Nullable [] row, BitSet removedSlots, PendingAge age) {
+    public void applyDocument(byte[] key, byte @Nullable [] row, PendingAge age) {
         CachedWorkspace cached = workspaces.isEmpty()
                 ? null
                 : workspaces.get(Keys.getWorkspaceKey(UnsafeByteOperations.unsafeWrap(key)));
         if (cached != null) {
-            cached.getIndex().applyDocument(key, row, removedSlots, age);
+            cached.getIndex().applyDocument(key, row, age);
             cached.handleChange();
         }
     }
@@ -102,8 +100,7 @@ public final class ReplicaIndexes {
     public void checkWorkspaceSize(ByteString workspaceKey) {
         long chunkCount = isLoadable(workspaceKey) ? estimateChunkCount(workspaceKey) : 0;
         if (chunkCount >= CachedWorkspace.ESSENTIAL_CHUNK_COUNT) {
-            // A target gets the searches of its source all at once, so it loads the full codes in the same pass.
-            startLoad(workspaceKey, chunkCount, replica.isTransitionTarget() && hasMemoryForFullCodes(chunkCount));
+            startLoad(workspaceKey, chunkCount);
         }
     }
 
@@ -136,60 +133,30 @@ public final class ReplicaIndexes {
         return cached != null && cached.getIndex().isLoaded() ? cached : null;
     }
 
-    /** Reports a scan that has ended after {@code vectorCount} vectors or has reached the cache threshold. Thread-safe. */
+    /** Reports a scan of {@code vectorCount} vectors. Thread-safe. */
     void recordScan(ByteString workspaceKey, long vectorCount) {
-        boolean small = vectorCount < context.cacheThreshold();
-        if (vectorCount == 0
-                || (small && !context.cache().admitMiss(CachedWorkspace.estimateTotalBytes(context, vectorCount)))) {
+        if (vectorCount < context.cacheThreshold()) {
             return;
         }
         ByteString key = UnsafeByteOperations.unsafeWrap(workspaceKey.toByteArray());
         replica.getLoop().execute(() -> {
             if (loadCount.get() < MAX_LOAD_COUNT && isLoadable(key)) {
-                long chunkCount = small ? vectorCount : Math.max(vectorCount, estimateChunkCount(key));
-                startLoad(key, chunkCount, small || hasMemoryForFullCodes(chunkCount));
+                long chunkCount = Math.max(vectorCount, estimateChunkCount(key));
+                startLoad(key, chunkCount);
             }
         });
-    }
-
-    /**
-     * Loads a workspace that another replica searches, if memory is plentiful. Otherwise the failure of that replica
-     * would make this one scan all its workspaces from the database at once. Thread-safe.
-     */
-    public void loadStandbyWorkspace(ByteString workspaceKey) {
-        CachedWorkspace cached = workspaces.get(workspaceKey);
-        if (cached != null) {
-            cached.loadStandbyCodes();
-            return;
-        }
-        long chunkCount = context.cache().hasStandbyMemory(0) ? estimateChunkCount(workspaceKey) : 0;
-        if (chunkCount == 0) {
-            return;
-        }
-        ByteString key = UnsafeByteOperations.unsafeWrap(workspaceKey.toByteArray());
-        replica.getLoop().execute(() -> {
-            if (loadCount.get() < MAX_STANDBY_LOAD_COUNT
-                    && isLoadable(key)
-                    && context.cache().hasStandbyMemory(CachedWorkspace.estimateTotalBytes(context, chunkCount))) {
-                startLoad(key, chunkCount, true);
-            }
-        });
-    }
-
-    private boolean hasMemoryForFullCodes(long chunkCount) {
-        return context.cache().hasFreeMemory(CachedWorkspace.estimateTotalBytes(context, chunkCount));
     }
 
     private boolean isLoadable(ByteString workspaceKey) {
         return !closed && !workspaces.containsKey(workspaceKey) && !refusedWorkspaceKeys.contains(workspaceKey);
     }
 
-    private void startLoad(ByteString workspaceKey, long chunkCount, boolean withFullCodes) {
+    private void startLoad(ByteString workspaceKey, long chunkCount) {
         CachedWorkspace cached =
                 new CachedWorkspace(context, replica, workspaceKey, dropped -> handleDrop(workspaceKey, dropped));
         workspaces.put(workspaceKey, cached);
         loadCount.incrementAndGet();
-        cached.startLoad(chunkCount, withFullCodes, loadCount::decrementAndGet);
+        cached.startLoad(chunkCount, loadCount::decrementAndGet);
     }
 
     /** Called on any thread. */

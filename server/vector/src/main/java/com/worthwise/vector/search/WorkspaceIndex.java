@@ -8,18 +8,21 @@ import com.worthwise.index.MaintenancePlan;
 import com.worthwise.index.QueryVector;
 import com.worthwise.index.Shortlist;
 import com.worthwise.index.VectorCodec;
-import com.worthwise.protocol.ChunkHash;
 import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.vector.pending.PendingAge;
+import com.worthwise.vector.rows.ChunkReader;
 import com.worthwise.vector.rows.DocumentRow;
 import com.worthwise.vector.rows.VectorRows;
 import com.worthwise.vector.rows.VectorTables;
-import it.unimi.dsi.fastutil.doubles.DoubleHeapPriorityQueue;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,8 +36,7 @@ import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The sign codes of one workspace in one replica, with what a filter needs of each document and, while there is memory
- * for them, the full codes. Thread-safe.
+ * The sign codes of one workspace in one replica, with what a filter needs of each document. Thread-safe.
  *
  * <p>The replica's loop never waits for a search: if the lock is taken, or the index is still loading, a change is
  * queued. A search does not wait to apply the queue either, since every writer stalls all searches until the slowest
@@ -46,14 +48,9 @@ final class WorkspaceIndex {
     /** A document, its key and its slot array, its share of the map, and its entries' references and signatures. */
     private static final int DOCUMENT_BYTES = 224;
 
-    /** A value's share of the unused part of the last page of {@link FullCodes}. */
-    private static final int PAGE_OVERHEAD_BYTES = 16;
-
     private static final long WRITE_LOCK_TIMEOUT_STEP_MILLIS = 25;
 
     private static final int MAX_SHARED_ACCESS_COUNT = 256;
-    private static final int PREFETCH_COUNT = 16;
-    private static final int FILL_BATCH_SIZE = 1024;
 
     private static final int MAX_INLINE_CHANGE_COUNT = 1024;
 
@@ -74,6 +71,7 @@ final class WorkspaceIndex {
     private CodeIndex codes;
     private final Map<ByteString, CachedDocument> documentsByKey = new Object2ObjectOpenHashMap<>();
     private final List<@Nullable CachedDocument> documentsByEntryId = new ArrayList<>();
+    private final IntArrayList tagsByEntryId = new IntArrayList();
     private final IntArrayList signaturesByEntryId = new IntArrayList();
     private final Map<ByteString, CachedAccess> sharedAccesses = new HashMap<>();
     private long accessBytes;
@@ -81,7 +79,6 @@ final class WorkspaceIndex {
     /** The first key that is not loaded yet, or null once all are. */
     private byte @Nullable [] nextLoadKey;
 
-    private volatile @Nullable FullCodes fullCodes;
     private volatile int maxValueBytes;
     private volatile boolean sampled;
     private volatile boolean loaded;
@@ -101,15 +98,6 @@ final class WorkspaceIndex {
         return FIXED_BYTES
                 + chunkCount * CodeIndex.estimateEntryBytes(codec, clustered)
                 + documentCount * DOCUMENT_BYTES;
-    }
-
-    static long estimateFullCodeBytes(VectorCodec codec, long chunkCount) {
-        return chunkCount * (VectorRows.CODE_OFFSET + codec.getCodeBytes() + PAGE_OVERHEAD_BYTES);
-    }
-
-    /** Returns the heap bytes of one full code, which grow with the first refined one. */
-    int getBytesPerFullCode() {
-        return maxValueBytes + PAGE_OVERHEAD_BYTES;
     }
 
     /** Returns true if the index was too small to be centered when it was loaded, and should be now. */
@@ -140,24 +128,6 @@ final class WorkspaceIndex {
         dropped = true;
     }
 
-    boolean keepsFullCodes() {
-        return fullCodes != null;
-    }
-
-    /**
-     * Keeps the full code of each vector that is added from now on. Call it on the replica's loop, and pass the result
-     * to {@link #fillFullCodes} unless {@link #loadDocuments} is yet to run.
-     */
-    FullCodes startKeepingFullCodes() {
-        FullCodes started = new FullCodes(maxValueBytes);
-        fullCodes = started;
-        return started;
-    }
-
-    void dropFullCodes() {
-        fullCodes = null;
-    }
-
     /** Call it on the replica's loop, in the task that takes the snapshot for {@link #loadDocuments}. */
     void discardUnloadedChanges() {
         queuedChanges.removeIf(change -> !isKeyLoaded(change.key));
@@ -177,7 +147,7 @@ final class WorkspaceIndex {
                     break;
                 }
                 byte[] row = cursor.getValue();
-                putDocument(cursor.getKey(), row, new BitSet());
+                putDocument(cursor.getKey(), row);
                 chunkCount += Math.max(1, new DocumentRow(row).getSlotCount());
             }
         }
@@ -191,41 +161,14 @@ final class WorkspaceIndex {
         }
         runExclusively(() -> {});
         if (nextLoadKey == null) {
-            FullCodes target = fullCodes;
-            if (target != null) {
-                target.complete = true;
-            }
+
             loaded = !dropped;
         }
     }
 
-    /** Completes {@code target} from {@code snapshot}, which must be as old as it. */
-    void fillFullCodes(FullCodes target, DatabaseReader snapshot) {
-        // A queued change can be older than the snapshot.
-        applyQueue();
-        try (DatabaseReader.Cursor cursor =
-                VectorTables.openPrefixCursor(snapshot, VectorTables.VECTORS, workspaceKey)) {
-            List<Map.Entry<byte[], byte[]>> rows;
-            do {
-                if (dropped || !target.equals(fullCodes)) {
-                    return;
-                }
-                rows = readRows(cursor, FILL_BATCH_SIZE);
-                // No search reads an incomplete target, so it is enough to exclude changes.
-                lock.readLock().lock();
-                try {
-                    rows.forEach(row -> fillFullCode(target, row.getKey(), row.getValue()));
-                } finally {
-                    lock.readLock().unlock();
-                }
-            } while (rows.size() == FILL_BATCH_SIZE);
-        }
-        target.complete = true;
-    }
-
     /** Applies a new {@code row}, or the document's deletion if it is null. It retains the arrays. */
-    void applyDocument(byte[] key, byte @Nullable [] row, BitSet removedSlots, PendingAge age) {
-        applyChange(key, () -> putDocument(key, row, removedSlots), age);
+    void applyDocument(byte[] key, byte @Nullable [] row, PendingAge age) {
+        applyChange(key, () -> putDocument(key, row), age);
     }
 
     void applyVector(byte[] key, byte[] value, PendingAge age) {
@@ -253,10 +196,10 @@ final class WorkspaceIndex {
     }
 
     /**
-     * Offers the best vectors to {@code candidates} if their full codes are here, and otherwise returns them. It first waits to
+     * Returns the handles of the vectors that may be among the best. It first waits to
      * apply the queue if that holds a change at or below {@code minVersion}.
      */
-    Matches findMatches(QueryVector query, AccessFilter filter, TopCandidates candidates, long minVersion) {
+    Matches findMatches(QueryVector query, AccessFilter filter, int candidateCount, long minVersion) {
         if (queuedCount.get() > 0
                 && !tryApplyQueue()
                 && minVersion > 0
@@ -267,18 +210,14 @@ final class WorkspaceIndex {
         lock.readLock().lock();
         try {
             PendingAge queuedAge = computeQueuedAge();
-            Shortlist shortlist = codes.findCandidates(query, candidates.getCapacity(), createEntryFilter(filter));
-            FullCodes cached = fullCodes;
-            if (cached != null && cached.complete) {
-                return new Matches(
-                        shortlist, scoreShortlist(shortlist, cached, query, candidates), List.of(), queuedAge);
-            }
-            List<Match> unscored = new ArrayList<>(shortlist.entryIds().length);
+            Shortlist shortlist = codes.findCandidates(query, candidateCount, createEntryFilter(filter));
+            LongList documentHashes = new LongArrayList();
+            IntList chunkTags = new IntArrayList();
             for (int entryId : shortlist.entryIds()) {
-                CachedDocument document = getDocument(entryId);
-                unscored.add(new Match(document.key, document.findSlot(entryId), document.version));
+                documentHashes.add(ChunkReader.getDocumentHash(getDocument(entryId).key));
+                chunkTags.add(tagsByEntryId.getInt(entryId));
             }
-            return new Matches(shortlist, 0, unscored, queuedAge);
+            return new Matches(shortlist, documentHashes, chunkTags, queuedAge);
         } finally {
             lock.readLock().unlock();
         }
@@ -319,48 +258,6 @@ final class WorkspaceIndex {
                 return signaturesByEntryId.getInt(entryId);
             }
         };
-    }
-
-    private int scoreShortlist(Shortlist shortlist, FullCodes cached, QueryVector query, TopCandidates candidates) {
-        int[] entryIds = shortlist.entryIds();
-        float[] scores = new float[entryIds.length];
-        DoubleHeapPriorityQueue bestScores =
-                new DoubleHeapPriorityQueue(Math.min(entryIds.length, candidates.getCapacity()));
-        float minScore = Float.NEGATIVE_INFINITY;
-        int scoredCount = 0;
-        for (; scoredCount < entryIds.length && shortlist.isWorthScoring(scoredCount, minScore); scoredCount++) {
-            if (scoredCount % PREFETCH_COUNT == 0) {
-                cached.prefetchValues(entryIds, scoredCount, Math.min(entryIds.length, scoredCount + PREFETCH_COUNT));
-            }
-            int offset = cached.getOffset(entryIds[scoredCount]);
-            scores[scoredCount] = query.scoreCode(
-                    cached.getPage(entryIds[scoredCount]),
-                    offset + VectorRows.CODE_OFFSET,
-                    offset + cached.getValueBytes());
-            if (scores[scoredCount] > minScore) {
-                bestScores.enqueue((double) scores[scoredCount]);
-                if (bestScores.size() == candidates.getCapacity()) {
-                    minScore = (float) bestScores.dequeueDouble();
-                }
-            }
-        }
-        IntArrayList bestRanks = new IntArrayList(bestScores.size() + 1);
-        for (int rank = 0; rank < scoredCount; rank++) {
-            if (scores[rank] >= minScore) {
-                bestRanks.add(rank);
-            }
-        }
-        // Documents are read only for the results, and in a loop of their own, so that the cache misses overlap.
-        long[] versions = new long[bestRanks.size()];
-        for (int index = 0; index < versions.length; index++) {
-            versions[index] = getDocument(entryIds[bestRanks.getInt(index)]).version;
-        }
-        for (int index = 0; index < versions.length; index++) {
-            int rank = bestRanks.getInt(index);
-            ChunkHash hash = VectorRows.getHash(cached.getPage(entryIds[rank]), cached.getOffset(entryIds[rank]));
-            candidates.offerCandidate(scores[rank], getDocument(entryIds[rank]).key, hash, versions[index]);
-        }
-        return scoredCount;
     }
 
     private void applyChange(byte[] key, Runnable action, PendingAge age) {
@@ -443,25 +340,30 @@ final class WorkspaceIndex {
         return Objects.requireNonNull(documentsByEntryId.get(entryId));
     }
 
-    private void putDocument(byte[] key, byte @Nullable [] rowBytes, BitSet removedSlots) {
+    private void putDocument(byte[] key, byte @Nullable [] rowBytes) {
         CachedDocument document =
                 documentsByKey.computeIfAbsent(UnsafeByteOperations.unsafeWrap(key), CachedDocument::new);
-        for (int slot = removedSlots.nextSetBit(0); slot >= 0; slot = removedSlots.nextSetBit(slot + 1)) {
-            int entryId = document.entryIdsBySlot[slot];
-            if (entryId >= 0) {
+        IntSet tags = new IntOpenHashSet();
+        if (rowBytes != null && document.entryIds.length > 0) {
+            new DocumentRow(rowBytes).listHashes().forEach(hash -> tags.add(ChunkReader.getChunkTag(hash)));
+        }
+        IntList keptEntryIds = new IntArrayList();
+        for (int entryId : document.entryIds) {
+            if (tags.contains(tagsByEntryId.getInt(entryId))) {
+                keptEntryIds.add(entryId);
+            } else {
                 codes.removeEntry(entryId);
-                setEntry(entryId, null, null);
-                document.entryIdsBySlot[slot] = -1;
+                setEntry(entryId, null, 0);
             }
         }
+        document.entryIds = keptEntryIds.toIntArray();
         if (rowBytes == null) {
             accessBytes -= document.ownAccessBytes;
             documentsByKey.remove(document.key);
             return;
         }
         DocumentRow row = new DocumentRow(rowBytes);
-        document.resizeSlots(row.getSlotCount());
-        document.version = row.getVersion();
+
         if (!document.access.encoded().equals(row.getAccess())) {
             setAccess(document, row.getAccess());
         }
@@ -481,10 +383,8 @@ final class WorkspaceIndex {
             accessBytes += document.ownAccessBytes;
         }
         document.access = access;
-        for (int entryId : document.entryIdsBySlot) {
-            if (entryId >= 0) {
-                signaturesByEntryId.set(entryId, access.signature());
-            }
+        for (int entryId : document.entryIds) {
+            signaturesByEntryId.set(entryId, access.signature());
         }
     }
 
@@ -493,41 +393,33 @@ final class WorkspaceIndex {
         if (value.length > maxValueBytes) {
             maxValueBytes = value.length;
         }
+        int tag = ChunkReader.getChunkTag(VectorRows.getHash(value));
+        for (int entryId : document.entryIds) {
+            if (tagsByEntryId.getInt(entryId) == tag) {
+                return;
+            }
+        }
         int entryId = codes.addEntry(value, VectorRows.CODE_OFFSET);
-        document.entryIdsBySlot[VectorRows.getSlot(key)] = entryId;
-        setEntry(entryId, document, value);
+        document.entryIds = Arrays.copyOf(document.entryIds, document.entryIds.length + 1);
+        document.entryIds[document.entryIds.length - 1] = entryId;
+        setEntry(entryId, document, tag);
     }
 
-    private void setEntry(int entryId, @Nullable CachedDocument document, byte @Nullable [] value) {
+    private void setEntry(int entryId, @Nullable CachedDocument document, int tag) {
         if (entryId == documentsByEntryId.size()) {
             documentsByEntryId.add(null);
             signaturesByEntryId.add(0);
+            tagsByEntryId.add(0);
         }
         documentsByEntryId.set(entryId, document);
         signaturesByEntryId.set(entryId, document == null ? 0 : document.access.signature());
-        FullCodes cached = fullCodes;
-        if (cached != null && value != null) {
-            cached.setValue(entryId, value);
-        }
+        tagsByEntryId.set(entryId, tag);
     }
 
-    /** An entry without a full code is older than the snapshot, so the snapshot's row in its slot is its own. */
-    private void fillFullCode(FullCodes target, byte[] key, byte[] value) {
-        CachedDocument document = documentsByKey.get(VectorRows.getDocumentKey(key));
-        int slot = VectorRows.getSlot(key);
-        int entryId = document == null || slot >= document.entryIdsBySlot.length ? -1 : document.entryIdsBySlot[slot];
-        if (entryId >= 0 && !target.hasValue(entryId)) {
-            target.setValue(entryId, value);
-        }
-    }
-
-    /** {@code signBytes} is the size without the full codes. */
     record Statistics(int entryCount, int unclusteredCount, long signBytes, boolean clusteringDue) {}
 
-    record Match(ByteString documentKey, int slot, long version) {}
-
-    /** {@code unscored} is empty, or has one element for each entry of {@code shortlist}. The search missed changes of {@code queuedAge}. */
-    record Matches(Shortlist shortlist, int scoredCount, List<Match> unscored, PendingAge queuedAge) {}
+    /** The handle of each entry of {@code shortlist}. The search missed changes of {@code queuedAge}. */
+    record Matches(Shortlist shortlist, LongList documentHashes, IntList chunkTags, PendingAge queuedAge) {}
 
     private record QueuedChange(byte[] key, Runnable action, PendingAge age) {}
 }

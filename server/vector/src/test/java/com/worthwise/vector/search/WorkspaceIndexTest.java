@@ -10,7 +10,6 @@ import com.worthwise.protocol.ChunkHash;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.DocumentFilter;
-import com.worthwise.protocol.message.SearchVectorsResponse;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.WriteBatch;
 import com.worthwise.runtime.settings.Settings;
@@ -19,7 +18,6 @@ import com.worthwise.vector.pending.PendingAge;
 import com.worthwise.vector.rows.DocumentRow;
 import com.worthwise.vector.rows.VectorRows;
 import com.worthwise.vector.rows.VectorTables;
-import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
@@ -45,7 +43,7 @@ class WorkspaceIndexTest {
 
     @Test
     void searchSeesOrReportsEveryEarlierChangeBesideOtherSearchesAndMaintenance() throws Exception {
-        index.startKeepingFullCodes();
+
         index.loadDocuments(database, Integer.MAX_VALUE);
         putDocument("page0", 1);
         AtomicInteger latestSeed = new AtomicInteger(1);
@@ -53,10 +51,9 @@ class WorkspaceIndexTest {
         Runnable searcher = () -> {
             do {
                 int seed = latestSeed.get();
-                TopCandidates candidates = new TopCandidates(1);
-                PendingAge missed = searchIndex(index, seed, candidates, false).queuedAge();
-                if (missed.version() > seed) {
-                    assertThat(getBestSeed(candidates)).isEqualTo(seed);
+                WorkspaceIndex.Matches matches = searchIndex(index, seed, false);
+                if (matches.queuedAge().version() > seed) {
+                    assertThat(getBestSeed(matches)).isEqualTo(seed);
                 }
             } while (writing.get());
         };
@@ -89,22 +86,6 @@ class WorkspaceIndexTest {
     }
 
     @Test
-    void fullCodesThatAreFilledLateDoNotReplaceNewerOnes() {
-        putDocument("kept", 1);
-        putDocument("edited", 2);
-        WorkspaceIndex late = new WorkspaceIndex(WORKSPACE_KEY, codec, 1000);
-        late.loadDocuments(database, Integer.MAX_VALUE);
-        FullCodes target = late.startKeepingFullCodes();
-        try (Database.Snapshot snapshot = database.createSnapshot()) {
-            putDocument(late, "edited", 3);
-            late.fillFullCodes(target, snapshot);
-        }
-        assertThat(findBestSeed(late, 1)).isEqualTo(1);
-        assertThat(findBestSeed(late, 3)).isEqualTo(3);
-        assertThat(findBestSeed(late, 2)).isNotEqualTo(2);
-    }
-
-    @Test
     void loadInStepsKeepsEveryConcurrentChangeOnce() {
         int[] seeds = new int[200];
         SplittableRandom random = new SplittableRandom(1);
@@ -113,7 +94,7 @@ class WorkspaceIndexTest {
             putDocument("page" + document, seeds[document]);
         };
         IntStream.range(0, seeds.length).forEach(editDocument);
-        index.startKeepingFullCodes();
+
         int stepCount = 0;
         for (; !index.isLoaded(); stepCount++) {
             random.ints(30, 0, seeds.length).forEach(editDocument);
@@ -144,17 +125,17 @@ class WorkspaceIndexTest {
     /** Writes a document with one chunk, whose vector and hash are derived from {@code seed}. */
     private void putDocument(WorkspaceIndex target, String documentId, int seed) {
         ByteString key = Keys.createDocumentKey(WORKSPACE_KEY, documentId);
-        ChunkHash hash = new ChunkHash(1, seed);
+        ChunkHash hash = new ChunkHash((long) seed << Integer.SIZE, 1);
         byte[] row = DocumentRow.encodeRow(Change.newBuilder().addReaders("*").build(), 0, List.of(hash));
         byte[] value = VectorRows.createValue(hash, ByteString.copyFrom(codec.encodeVector(createVector(seed))));
-        BitSet removedSlots = new BitSet();
-        removedSlots.set(0, database.getValue(VectorTables.DOCUMENTS, key.toByteArray()) != null);
+
         WriteBatch batch = new WriteBatch();
         batch.put(VectorTables.DOCUMENTS, key.toByteArray(), row);
-        batch.put(VectorTables.VECTORS, VectorRows.createKey(key, 0), value);
+        batch.deleteRange(VectorTables.VECTORS, key.toByteArray(), VectorTables.getPrefixEnd(key));
+        batch.put(VectorTables.VECTORS, VectorRows.createKey(key, hash), value);
         database.write(batch);
-        target.applyDocument(key.toByteArray(), row, removedSlots, new PendingAge(Math.abs(seed), 0));
-        target.applyVector(VectorRows.createKey(key, 0), value, new PendingAge(Math.abs(seed), 0));
+        target.applyDocument(key.toByteArray(), row, new PendingAge(Math.abs(seed), 0));
+        target.applyVector(VectorRows.createKey(key, hash), value, new PendingAge(Math.abs(seed), 0));
     }
 
     private long findBestSeed(int seed) {
@@ -162,23 +143,17 @@ class WorkspaceIndexTest {
     }
 
     private long findBestSeed(WorkspaceIndex target, int seed) {
-        TopCandidates candidates = new TopCandidates(1);
-        searchIndex(target, seed, candidates, true);
-        return getBestSeed(candidates);
+        return getBestSeed(searchIndex(target, seed, true));
     }
 
-    private WorkspaceIndex.Matches searchIndex(
-            WorkspaceIndex target, int seed, TopCandidates candidates, boolean current) {
+    private WorkspaceIndex.Matches searchIndex(WorkspaceIndex target, int seed, boolean current) {
         AccessFilter filter =
                 new AccessFilter(DocumentFilter.newBuilder().addPrincipals("*").build());
-        return target.findMatches(
-                codec.prepareQuery(createVector(seed)), filter, candidates, current ? Long.MAX_VALUE : 0);
+        return target.findMatches(codec.prepareQuery(createVector(seed)), filter, 1, current ? Long.MAX_VALUE : 0);
     }
 
-    private static long getBestSeed(TopCandidates candidates) {
-        SearchVectorsResponse.Builder response = SearchVectorsResponse.newBuilder();
-        candidates.addToResponse(response);
-        return ChunkHash.fromBytes(response.getCandidates(0).getChunkHash()).low();
+    private static long getBestSeed(WorkspaceIndex.Matches matches) {
+        return matches.chunkTags().getInt(0);
     }
 
     private float[] createVector(int seed) {

@@ -80,6 +80,8 @@ public final class SimulatedCluster implements TestCluster {
                 "http://embedder:1" + FakeEmbedderHandler.QUERY_PATH,
                 "embedder.dimensions",
                 String.valueOf(DIMENSIONS),
+                "vector.write_buffer_size",
+                "32KiB",
                 "log.initial_partition_count",
                 "2",
                 "cluster.expected_node_count",

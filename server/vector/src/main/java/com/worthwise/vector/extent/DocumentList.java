@@ -1,0 +1,64 @@
+package com.worthwise.vector.extent;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.protocol.ChunkHash;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** Some documents of one workspace in one layer, in key order. Their vectors are numbered consecutively. */
+interface DocumentList {
+    int getDocumentCount();
+
+    long getDocumentHash(int documentIndex);
+
+    ByteString getDocumentKey(int documentIndex);
+
+    /** Returns {@link DocumentEntry#NO_HEADER} if the layer only adds vectors to the document. */
+    long getVersion(int documentIndex);
+
+    ByteString getAccess(int documentIndex);
+
+    /** Returns a number that is equal for two documents of this list only if their accesses are. */
+    long getAccessId(int documentIndex);
+
+    /** {@code documentIndex} can be the document count, which gives the vector count. */
+    int getFirstVectorIndex(int documentIndex);
+
+    int getChunkTag(int vectorIndex);
+
+    int getInheritedCount(int documentIndex);
+
+    ChunkHash getInheritedHash(int documentIndex, int hashIndex);
+
+    /** Returns the first index below {@code count} for which the monotonic {@code predicate} holds, or the count. */
+    static int findFirstIndex(int count, IntPredicate predicate) {
+        int low = 0;
+        for (int high = count; low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (predicate.test(middle)) {
+                high = middle;
+            } else {
+                low = middle + 1;
+            }
+        }
+        return low;
+    }
+
+    /** Returns the index of the first document whose hash is not below the unsigned {@code documentHash}. */
+    default int findDocument(long documentHash) {
+        // A search calls this for each layer and candidate, where the predicate of findFirstIndex would not be inlined.
+        int low = 0;
+        for (int count = getDocumentCount(); count > 0; count /= 2) {
+            low += Long.compareUnsigned(getDocumentHash(low + (count - 1) / 2), documentHash) < 0 ? (count + 1) / 2 : 0;
+        }
+        return low;
+    }
+
+    /** Returns the document's first inherited hash that is not below {@code hash}, or null. */
+    default @Nullable ChunkHash findInheritedHash(int documentIndex, ChunkHash hash) {
+        int count = getInheritedCount(documentIndex);
+        int found = findFirstIndex(
+                count, index -> DocumentEntry.HASH_ORDER.compare(getInheritedHash(documentIndex, index), hash) >= 0);
+        return found == count ? null : getInheritedHash(documentIndex, found);
+    }
+}

@@ -1,0 +1,106 @@
+package com.worthwise.vector.extent;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
+
+/**
+ * The location of consecutive documents of one workspace in a segment file.
+ *
+ * <pre>
+ * extent = document section | sign plane | second plane | record...
+ * record = value of VectorRows, padded with zeros to the longest of the extent | CRC-32C
+ * </pre>
+ *
+ * The first three end with a CRC-32C each. An extent that is cheaper to read whole has no planes.
+ *
+ * @param deletesWorkspace true if older segments hold nothing valid of the workspace
+ * @param signPlaneBytes 0 without planes, like {@code secondPlaneBytes}
+ */
+record Extent(
+        SegmentFile file,
+        long offset,
+        long firstDocumentHash,
+        boolean deletesWorkspace,
+        int vectorCount,
+        int documentBytes,
+        int signPlaneBytes,
+        int secondPlaneBytes,
+        int recordBytes) {
+    static final int ENCODED_BYTES = 2 * Long.BYTES + 1 + 4 * Integer.BYTES + Character.BYTES;
+
+    /** The parts that are read and cached as a unit. */
+    enum Section {
+        /** The {@link StoredDocuments}, followed by the records if the extent has no planes. */
+        HEAD,
+        SIGN_PLANE,
+        SECOND_PLANE,
+        RECORDS
+    }
+
+    static Extent decodeExtent(SegmentFile file, ByteBuffer source) {
+        return new Extent(
+                file,
+                source.getLong(),
+                source.getLong(),
+                source.get() != 0,
+                source.getInt(),
+                source.getInt(),
+                source.getInt(),
+                source.getInt(),
+                source.getChar());
+    }
+
+    void encodeExtent(ByteBuffer target) {
+        target.putLong(offset).putLong(firstDocumentHash).put((byte) (deletesWorkspace ? 1 : 0));
+        target.putInt(vectorCount).putInt(documentBytes).putInt(signPlaneBytes);
+        target.putInt(secondPlaneBytes).putChar((char) recordBytes);
+    }
+
+    boolean hasPlanes() {
+        return signPlaneBytes > 0;
+    }
+
+    long getOffset(Section section) {
+        return switch (section) {
+            case HEAD -> offset;
+            case SIGN_PLANE -> offset + documentBytes;
+            case SECOND_PLANE -> offset + documentBytes + signPlaneBytes;
+            case RECORDS -> getRecordOffset(0);
+        };
+    }
+
+    int getSizeBytes(Section section) {
+        return switch (section) {
+            case HEAD -> documentBytes + (hasPlanes() ? 0 : vectorCount * recordBytes);
+            case SIGN_PLANE -> signPlaneBytes;
+            case SECOND_PLANE -> secondPlaneBytes;
+            case RECORDS -> vectorCount * recordBytes;
+        };
+    }
+
+    long getRecordOffset(int vectorIndex) {
+        return offset + documentBytes + signPlaneBytes + secondPlaneBytes + (long) vectorIndex * recordBytes;
+    }
+
+    /** Throws CORRUPT unless {@code bytes}, which are whole blocks from {@code fileOffset} on, are intact. */
+    void verifyBlocks(long fileOffset, byte[] bytes) {
+        for (int start = 0; start < bytes.length; ) {
+            long position = fileOffset + start - offset;
+            int blockBytes = fileOffset + start >= getRecordOffset(0)
+                    ? recordBytes
+                    : position == 0 ? documentBytes : position == documentBytes ? signPlaneBytes : secondPlaneBytes;
+            if (!Checksums.isIntact(bytes, start, blockBytes)) {
+                throw file.createCorruption("a checksum does not match", fileOffset + start);
+            }
+            start += blockBytes;
+        }
+    }
+
+    /** Returns the value of {@link VectorRows} in the record at {@code index} of {@code records}. */
+    byte[] copyVector(MemorySegment records, int index) {
+        byte[] vector = new byte[recordBytes - Checksums.BYTES];
+        MemorySegment.copy(records, ValueLayout.JAVA_BYTE, (long) index * recordBytes, vector, 0, vector.length);
+        return vector;
+    }
+}

@@ -1,0 +1,126 @@
+package com.worthwise.vector.extent;
+
+import com.worthwise.index.VectorCodec;
+import com.worthwise.runtime.disk.Disk;
+import com.worthwise.runtime.disk.DiskException;
+import com.worthwise.runtime.disk.FileRead;
+import com.worthwise.vector.metrics.VectorMetrics;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import org.slf4j.LoggerFactory;
+
+/** What the extents of all replicas of one node share. Thread-safe. */
+public final class ExtentContext {
+    private static final int MAX_QUEUED_LOAD_COUNT = 64;
+    private static final long MIN_LONG_MERGE_BYTES = 256 << 20;
+
+    /** A load costs a read that no search needs, so it requires twice the rate that caching a section just read does. */
+    private static final double LOAD_MARGIN = 1;
+
+    final Disk disk;
+    final VectorCodec codec;
+    final SectionCache cache;
+    final VectorMetrics metrics;
+    final Executor backgroundExecutor;
+    final long maxBufferBytes;
+
+    /** The heap bytes of all {@link EntryBuffer}s. */
+    final AtomicLong bufferBytes = new AtomicLong();
+
+    final AtomicInteger replicaCount = new AtomicInteger();
+
+    /** One replica at a time rewrites all its segments, which bounds the temporary disk space and the write rate. */
+    final Semaphore collectionPermit = new Semaphore(1);
+
+    // A merge holds several MiB of heap. Short ones never wait for long ones, during which segments accumulate.
+    private final Semaphore shortMergePermits = new Semaphore(2, true);
+    private final Semaphore longMergePermits = new Semaphore(2, true);
+
+    private final Executor loadExecutor;
+    private final Set<SectionCache.Key> loadingKeys = ConcurrentHashMap.newKeySet();
+
+    /** {@code cacheBytes} is off the heap and may change. {@code maxBufferBytes} is on the heap. */
+    public ExtentContext(
+            Disk disk,
+            Executor backgroundExecutor,
+            Executor loadExecutor,
+            VectorCodec codec,
+            LongSupplier cacheBytes,
+            long maxBufferBytes,
+            VectorMetrics metrics) {
+        this.disk = disk;
+        this.codec = codec;
+        cache = new SectionCache(cacheBytes, metrics);
+        this.metrics = metrics;
+        this.backgroundExecutor = backgroundExecutor;
+        this.loadExecutor = loadExecutor;
+        this.maxBufferBytes = maxBufferBytes;
+    }
+
+    Semaphore getMergePermits(long inputBytes) {
+        return inputBytes < MIN_LONG_MERGE_BYTES ? shortMergePermits : longMergePermits;
+    }
+
+    /** Loads a section in the background if saving each search {@code savedCost} justifies its memory. */
+    void proposeLoad(Extent extent, Extent.Section section, double savedCost, double logRate) {
+        SectionCache.Key key = new SectionCache.Key(extent, section);
+        if (loadingKeys.size() >= MAX_QUEUED_LOAD_COUNT
+                || !cache.isAdmissible(extent.getSizeBytes(section), savedCost, logRate - LOAD_MARGIN)
+                || !loadingKeys.add(key)) {
+            return;
+        }
+        extent.file().addReference();
+        loadExecutor.execute(() -> {
+            try {
+                if (cache.isAdmissible(extent.getSizeBytes(section), savedCost, logRate - LOAD_MARGIN)) {
+                    BlockRead read = new BlockRead(extent, key.offset(), extent.getSizeBytes(section));
+                    readBlocks(List.of(read));
+                    cache.offerSection(key, read.bytes, savedCost, logRate);
+                }
+            } catch (DiskException e) {
+                // The search, merge or scrub that needs these bytes reports the failure to the replica.
+                LoggerFactory.getLogger(ExtentContext.class).debug("cannot load a section: {}", e.getMessage());
+            } finally {
+                loadingKeys.remove(key);
+                extent.file().releaseReference();
+            }
+        });
+    }
+
+    /** Performs {@code reads} as one batch, and verifies their checksums. */
+    void readBlocks(List<BlockRead> reads) {
+        if (reads.isEmpty()) {
+            return;
+        }
+        List<FileRead> fileReads = new ArrayList<>(reads.size());
+        long byteCount = 0;
+        for (BlockRead read : reads) {
+            fileReads.add(read.extent.file().prepareRead(read.offset, read.bytes));
+            byteCount += read.bytes.length;
+        }
+        disk.readBatch(fileReads);
+        metrics.extentReads.increment(reads.size());
+        metrics.extentReadBytes.increment((double) byteCount);
+        reads.forEach(read -> read.extent.verifyBlocks(read.offset, read.bytes));
+    }
+
+    /** A read of whole blocks of one extent. */
+    static final class BlockRead {
+        final Extent extent;
+        final long offset;
+        final byte[] bytes;
+
+        BlockRead(Extent extent, long offset, int sizeBytes) {
+            this.extent = extent;
+            this.offset = offset;
+            bytes = new byte[sizeBytes];
+        }
+    }
+}

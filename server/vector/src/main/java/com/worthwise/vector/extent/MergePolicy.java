@@ -1,0 +1,50 @@
+package com.worthwise.vector.extent;
+
+import java.util.Collection;
+import java.util.List;
+
+/** Chooses the segments to merge. Lists have the newest segment first. */
+final class MergePolicy {
+    /** With fewer, vectors are rewritten more often. With more, a search of an edited workspace reads more extents. */
+    private static final int MIN_MERGED_COUNT = 6;
+
+    /** A merge must multiply the size of its largest input by this, which bounds how often a vector is rewritten. */
+    private static final int MIN_GROWTH_FACTOR = 3;
+
+    private static final long MIN_EFFECTIVE_BYTES = 64 << 10;
+    private static final double MAX_GARBAGE_SHARE = 0.28;
+    private static final int MIN_GARBAGE_COUNT = 256;
+
+    private MergePolicy() {}
+
+    /** Returns consecutive segments of similar size, none of them among {@code busySegments}, or an empty list. */
+    static List<Segment> selectSimilarSegments(List<Segment> segments, Collection<Segment> busySegments) {
+        for (int start = 0; start + MIN_MERGED_COUNT <= segments.size(); start++) {
+            long totalBytes = 0;
+            long maxBytes = 0;
+            int selectedEnd = start;
+            for (int index = start; index < segments.size() && !busySegments.contains(segments.get(index)); index++) {
+                long sizeBytes =
+                        Math.max(MIN_EFFECTIVE_BYTES, segments.get(index).getSizeBytes());
+                totalBytes += sizeBytes;
+                maxBytes = Math.max(maxBytes, sizeBytes);
+                selectedEnd = totalBytes >= MIN_GROWTH_FACTOR * maxBytes ? index + 1 : selectedEnd;
+            }
+            if (selectedEnd - start >= MIN_MERGED_COUNT) {
+                return segments.subList(start, selectedEnd);
+            }
+        }
+        return List.of();
+    }
+
+    /** Returns true if merging all {@code segments} is due, given {@code bufferedRemovalCount} more ended vectors. */
+    static boolean isCollectionDue(List<Segment> segments, long bufferedRemovalCount) {
+        long vectorCount = 0;
+        long garbageCount = bufferedRemovalCount;
+        for (Segment segment : segments) {
+            vectorCount += segment.getVectorCount();
+            garbageCount += segment.descriptor.getRemovedCount();
+        }
+        return garbageCount >= Math.max(MIN_GARBAGE_COUNT, MAX_GARBAGE_SHARE * (double) vectorCount);
+    }
+}

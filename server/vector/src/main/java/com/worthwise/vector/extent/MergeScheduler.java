@@ -1,0 +1,123 @@
+package com.worthwise.vector.extent;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** Runs the merges of one replica, several at a time if their inputs differ. Thread-safe. */
+final class MergeScheduler {
+    private final ExtentContext context;
+    private final LayerSet layers;
+    private final SegmentStore store;
+    private final TaskScope scope;
+    private final AtomicBoolean checkScheduled = new AtomicBoolean();
+
+    /** The inputs of running tasks. A task that is only queued holds none, so waiting for them cannot deadlock. */
+    private final List<Segment> busySegments = new ArrayList<>();
+
+    MergeScheduler(ExtentContext context, LayerSet layers, SegmentStore store, TaskScope scope) {
+        this.context = context;
+        this.layers = layers;
+        this.store = store;
+        this.scope = scope;
+    }
+
+    void scheduleMerge() {
+        if (layers.getSegments().size() > 1 && checkScheduled.compareAndSet(false, true)) {
+            scope.submitTask(() -> {
+                checkScheduled.set(false);
+                runDueMerge();
+            });
+        }
+    }
+
+    /** Blocks during one merge, if one is due. Call it in a task of the scope. */
+    void runDueMerge() {
+        List<Segment> segments = layers.getSegments();
+        if (MergePolicy.isCollectionDue(segments, 0)
+                && hasSpaceToMerge(segments)
+                && context.collectionPermit.tryAcquire()) {
+            try {
+                if (tryReserveSegments(segments)) {
+                    mergeReservedSegments(segments);
+                    return;
+                }
+            } finally {
+                context.collectionPermit.release();
+            }
+        }
+        List<Segment> similarSegments = selectSimilarSegments();
+        if (!similarSegments.isEmpty() && hasSpaceToMerge(similarSegments) && tryReserveSegments(similarSegments)) {
+            mergeReservedSegments(similarSegments);
+        }
+    }
+
+    /** Blocks until the present segments are merged into one, which has no ended vector. Call it in a task of the scope. */
+    void mergeAllSegments() {
+        mergeReservedSegments(reserveAllSegments());
+    }
+
+    /** Returns false if one of {@code segments} is reserved or was replaced. */
+    synchronized boolean tryReserveSegments(List<Segment> segments) {
+        return layers.getSegments().containsAll(segments)
+                && Collections.disjoint(busySegments, segments)
+                && busySegments.addAll(segments);
+    }
+
+    synchronized void releaseSegments(List<Segment> segments) {
+        busySegments.removeAll(segments);
+        notifyAll();
+    }
+
+    private synchronized List<Segment> selectSimilarSegments() {
+        return MergePolicy.selectSimilarSegments(layers.getSegments(), busySegments);
+    }
+
+    /** A merge that fills the disk would close the replica. */
+    private boolean hasSpaceToMerge(List<Segment> segments) {
+        double vectorCount =
+                segments.stream().mapToLong(Segment::getVectorCount).sum() + 1.0;
+        double liveShare = 1
+                - segments.stream()
+                                .mapToLong(segment -> segment.descriptor.getRemovedCount())
+                                .sum()
+                        / vectorCount;
+        return context.disk.getFreeBytes()
+                > liveShare * segments.stream().mapToLong(Segment::getSizeBytes).sum();
+    }
+
+    private synchronized List<Segment> reserveAllSegments() {
+        try {
+            while (!busySegments.isEmpty()) {
+                wait();
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw LayerSet.createClosedFailure();
+        }
+        List<Segment> segments = layers.getSegments();
+        busySegments.addAll(segments);
+        return segments;
+    }
+
+    private void mergeReservedSegments(List<Segment> segments) {
+        try {
+            if (segments.size() < 2) {
+                return;
+            }
+            Semaphore permits = context.getMergePermits(
+                    segments.stream().mapToLong(Segment::getSizeBytes).sum());
+            permits.acquireUninterruptibly();
+            try {
+                store.mergeSegments(segments);
+            } finally {
+                permits.release();
+            }
+        } finally {
+            releaseSegments(segments);
+        }
+        scheduleMerge();
+    }
+}

@@ -1,0 +1,19 @@
+package com.worthwise.vector.extent;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.protocol.ChunkHash;
+
+/** The search that a scan of extents works for. */
+public interface ScanTarget {
+    int getCandidateCount();
+
+    /** Returns the score below which a candidate is of no use. */
+    float getMinScore();
+
+    boolean matchesAccess(ByteString encodedAccess);
+
+    void offerCandidate(float score, ByteString documentKey, ChunkHash hash, long version);
+
+    /** Throws if the search has run out of time. */
+    void checkDeadline();
+}

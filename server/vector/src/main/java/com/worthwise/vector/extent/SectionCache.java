@@ -1,0 +1,181 @@
+package com.worthwise.vector.extent;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.vector.metrics.VectorMetrics;
+import java.lang.foreign.MemorySegment;
+import java.lang.ref.Cleaner;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sections of extents that a node keeps in memory, off the heap. Thread-safe.
+ *
+ * <p>The priority of a section is the logarithm of the read cost that one of its bytes saves in a unit of time. So a
+ * workspace gets no section, its sign planes, both planes or its records, as its searches justify.
+ */
+final class SectionCache {
+    /** One read costs as much as transferring this many bytes. Read costs are in bytes. */
+    static final int READ_COST_BYTES = 16 << 10;
+
+    /** The heap objects of an entry and the allocator's header. */
+    private static final int ENTRY_OVERHEAD_BYTES = 256;
+
+    /** A section replaces only those whose priority is lower by this much, so that equal ones do not alternate. */
+    private static final double REPLACEMENT_MARGIN = 0.5;
+
+    private static final double PRIORITY_RESOLUTION = 0.2;
+    private static final int CACHE_BYTES_PER_RATE_COUNTER = 4096;
+    private static final Cleaner CLEANER = Cleaner.create();
+
+    /** The section at {@code offset} of the file with {@code fileToken}. */
+    record Key(Object fileToken, long offset) {
+        Key(Extent extent, Extent.Section section) {
+            this(extent.file().cacheToken, extent.getOffset(section));
+        }
+    }
+
+    /** A cached section, whose bytes are valid until {@link #unpin}. */
+    static final class CachedSection {
+        final MemorySegment bytes;
+        private final Key key;
+        private final long sequenceNumber;
+        private final double logSaving;
+        private final AtomicInteger pinCount = new AtomicInteger(1);
+        private volatile double priority;
+
+        private CachedSection(Key key, MemorySegment bytes, long sequenceNumber, double logSaving) {
+            this.key = key;
+            this.bytes = bytes;
+            this.sequenceNumber = sequenceNumber;
+            this.logSaving = logSaving;
+        }
+
+        void unpin() {
+            if (pinCount.decrementAndGet() == 0) {
+                NativeMemory.freeBytes(bytes);
+            }
+        }
+    }
+
+    private final LongSupplier capacityBytes;
+    private final VectorMetrics metrics;
+    private final SearchRates rates;
+    private final Map<Key, CachedSection> sections = new ConcurrentHashMap<>();
+    private final NavigableSet<CachedSection> evictionOrder =
+            new TreeSet<>(Comparator.<CachedSection>comparingDouble(section -> section.priority)
+                    .thenComparingLong(section -> section.sequenceNumber));
+    private long usedBytes;
+    private long insertionCount;
+
+    SectionCache(LongSupplier capacityBytes, VectorMetrics metrics) {
+        this.capacityBytes = capacityBytes;
+        this.metrics = metrics;
+        rates = new SearchRates(Math.clamp(capacityBytes.getAsLong() / CACHE_BYTES_PER_RATE_COUNTER, 1 << 10, 1 << 21));
+        // A simulated node that is killed closes nothing.
+        Collection<CachedSection> remainingSections = sections.values();
+        CLEANER.register(this, () -> remainingSections.forEach(CachedSection::unpin));
+    }
+
+    /** Counts a search, and returns the {@code logRate} for the other methods. */
+    double recordSearch(ByteString workspaceKey) {
+        if (metrics.cacheBytes.get() > capacityBytes.getAsLong()) {
+            evictExcess();
+        }
+        return rates.recordSearch(workspaceKey);
+    }
+
+    /** Returns true if half of the capacity would stay free after adding {@code sizeBytes}. */
+    synchronized boolean hasSpareMemory(long sizeBytes) {
+        return usedBytes + sizeBytes <= capacityBytes.getAsLong() / 2;
+    }
+
+    boolean containsSection(Key key) {
+        return sections.containsKey(key);
+    }
+
+    @Nullable
+    CachedSection pinSection(Key key, double logRate) {
+        CachedSection section = sections.get(key);
+        if (section == null || section.pinCount.getAndUpdate(count -> count == 0 ? 0 : count + 1) == 0) {
+            return null;
+        }
+        if (logRate + section.logSaving > section.priority + PRIORITY_RESOLUTION) {
+            synchronized (this) {
+                if (evictionOrder.remove(section)) {
+                    section.priority = logRate + section.logSaving;
+                    evictionOrder.add(section);
+                }
+            }
+        }
+        return section;
+    }
+
+    /** Returns true if a section of {@code sizeBytes} that saves each search {@code savedCost} would be admitted. */
+    synchronized boolean isAdmissible(int sizeBytes, double savedCost, double logRate) {
+        double maxVictimPriority = logRate + computeLogSaving(sizeBytes, savedCost) - REPLACEMENT_MARGIN;
+        long missingBytes = usedBytes + sizeBytes + ENTRY_OVERHEAD_BYTES - capacityBytes.getAsLong();
+        for (CachedSection victim : evictionOrder) {
+            if (missingBytes <= 0 || victim.priority >= maxVictimPriority) {
+                break;
+            }
+            missingBytes -= victim.bytes.byteSize() + ENTRY_OVERHEAD_BYTES;
+        }
+        return missingBytes <= 0;
+    }
+
+    /** Copies {@code bytes} if they are admissible. The caller must hold a reference to their file. */
+    void offerSection(Key key, byte[] bytes, double savedCost, double logRate) {
+        MemorySegment copy = isAdmissible(bytes.length, savedCost, logRate) ? NativeMemory.copyBytes(bytes) : null;
+        if (copy == null) {
+            return;
+        }
+        synchronized (this) {
+            CachedSection section =
+                    new CachedSection(key, copy, insertionCount++, computeLogSaving(bytes.length, savedCost));
+            section.priority = logRate + section.logSaving;
+            if (sections.putIfAbsent(key, section) != null) {
+                section.unpin();
+                return;
+            }
+            evictionOrder.add(section);
+            usedBytes += bytes.length + ENTRY_OVERHEAD_BYTES;
+            evictExcess();
+        }
+    }
+
+    void removeFile(SegmentFile file) {
+        for (CachedSection section : sections.values()) {
+            if (section.key.fileToken.equals(file.cacheToken)) {
+                removeSection(section);
+            }
+        }
+    }
+
+    private synchronized void evictExcess() {
+        while (usedBytes > capacityBytes.getAsLong() && !evictionOrder.isEmpty()) {
+            removeSection(evictionOrder.getFirst());
+            metrics.cacheEvictions.increment();
+        }
+        metrics.cacheBytes.set(usedBytes);
+    }
+
+    private synchronized void removeSection(CachedSection section) {
+        if (evictionOrder.remove(section)) {
+            sections.remove(section.key);
+            usedBytes -= section.bytes.byteSize() + ENTRY_OVERHEAD_BYTES;
+            metrics.cacheBytes.set(usedBytes);
+            section.unpin();
+        }
+    }
+
+    private static double computeLogSaving(int sizeBytes, double savedCost) {
+        return SearchRates.computeLog2(savedCost / (sizeBytes + ENTRY_OVERHEAD_BYTES));
+    }
+}

@@ -1,0 +1,129 @@
+package com.worthwise.vector.extent;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import com.worthwise.protocol.Keys;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a segment sequentially, past the cache, and checks every checksum that it passes. */
+final class SegmentCursor implements EntryCursor {
+    private static final int MIN_READ_AHEAD_BYTES = 16 << 10;
+    private static final int MAX_READ_AHEAD_BYTES = 448 << 10;
+
+    private final Segment segment;
+    private byte[] window = {};
+    private long windowOffset;
+    private int extentIndex = -1;
+    private @Nullable StoredDocuments documents;
+    private int documentIndex;
+    private byte @Nullable [] key;
+
+    SegmentCursor(Segment segment) {
+        this.segment = segment;
+    }
+
+    @Override
+    public void seek(byte[] targetKey) {
+        ByteString workspaceKey = Keys.findWorkspaceKey(UnsafeByteOperations.unsafeWrap(targetKey));
+        Segment.ExtentRange range =
+                segment.findWorkspace(workspaceKey == null ? targetKey : workspaceKey.toByteArray());
+        if (workspaceKey == null || range.isEmpty() || workspaceKey.size() == targetKey.length) {
+            enterExtent(range.startIndex());
+            return;
+        }
+        byte[] hash = Arrays.copyOfRange(targetKey, workspaceKey.size(), workspaceKey.size() + Long.BYTES);
+        StoredDocuments loaded =
+                loadDocuments(range.findExtent(ByteBuffer.wrap(hash).getLong()));
+        moveToDocument(DocumentList.findFirstIndex(
+                loaded.getDocumentCount(), index -> Arrays.compareUnsigned(loaded.copyKey(index), targetKey) >= 0));
+    }
+
+    @Override
+    public byte @Nullable [] getKey() {
+        return key;
+    }
+
+    @Override
+    public DocumentEntry takeEntry() {
+        DocumentEntry entry =
+                documentIndex < 0 ? DocumentEntry.createDeletion(Objects.requireNonNull(key)) : readDocument();
+        moveToDocument(documentIndex + 1);
+        return entry;
+    }
+
+    private DocumentEntry readDocument() {
+        Extent extent = segment.getExtent(extentIndex);
+        StoredDocuments loaded = loadDocuments(extentIndex);
+        if (documentIndex == 0) {
+            readBlocks(extent, extent.getOffset(Extent.Section.SIGN_PLANE), extent.signPlaneBytes());
+            readBlocks(extent, extent.getOffset(Extent.Section.SECOND_PLANE), extent.secondPlaneBytes());
+        }
+        int firstIndex = loaded.getFirstVectorIndex(documentIndex);
+        int count = loaded.getFirstVectorIndex(documentIndex + 1) - firstIndex;
+        MemorySegment records = MemorySegment.ofArray(
+                readBlocks(extent, extent.getRecordOffset(firstIndex), count * extent.recordBytes()));
+        List<byte[]> vectors = new ArrayList<>(count);
+        for (int index = 0; index < count; index++) {
+            vectors.add(extent.copyVector(records, index));
+        }
+        return loaded.decodeEntry(documentIndex, vectors);
+    }
+
+    private void enterExtent(int index) {
+        if (index == segment.getExtentCount()) {
+            key = null;
+        } else {
+            loadDocuments(index);
+            moveToDocument(segment.getExtent(index).deletesWorkspace() ? -1 : 0);
+        }
+    }
+
+    /** {@code index} is -1 for the deletion of the workspace. */
+    private void moveToDocument(int index) {
+        StoredDocuments loaded = loadDocuments(extentIndex);
+        documentIndex = index;
+        if (index == loaded.getDocumentCount()) {
+            enterExtent(extentIndex + 1);
+        } else {
+            key = index < 0 ? segment.getWorkspaceKey(extentIndex).toByteArray() : loaded.copyKey(index);
+        }
+    }
+
+    private StoredDocuments loadDocuments(int index) {
+        if (documents == null || index != extentIndex) {
+            Extent extent = segment.getExtent(index);
+            documents = new StoredDocuments(
+                    segment.getWorkspaceKey(index),
+                    ByteBuffer.wrap(readBlocks(extent, extent.offset(), extent.documentBytes())));
+            extentIndex = index;
+        }
+        return documents;
+    }
+
+    private byte[] readBlocks(Extent extent, long offset, int sizeBytes) {
+        byte[] bytes = new byte[sizeBytes];
+        for (int copiedBytes = 0; copiedBytes < sizeBytes; ) {
+            long position = offset + copiedBytes;
+            if (position < windowOffset || position >= windowOffset + window.length) {
+                int windowBytes = Math.clamp(
+                        Math.max(2 * window.length, sizeBytes - copiedBytes),
+                        MIN_READ_AHEAD_BYTES,
+                        MAX_READ_AHEAD_BYTES);
+                window = segment.readBytes(position, (int) Math.min(windowBytes, segment.getSizeBytes() - position));
+                windowOffset = position;
+            }
+            int start = (int) (position - windowOffset);
+            int count = Math.min(sizeBytes - copiedBytes, window.length - start);
+            System.arraycopy(window, start, bytes, copiedBytes, count);
+            copiedBytes += count;
+        }
+        extent.verifyBlocks(offset, bytes);
+        return bytes;
+    }
+}

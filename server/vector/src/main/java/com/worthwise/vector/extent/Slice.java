@@ -1,0 +1,229 @@
+package com.worthwise.vector.extent;
+
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The extents of all layers for some documents of a {@link WorkspaceView}. Cached sections stay pinned until it is closed. */
+final class Slice implements AutoCloseable {
+    /** Records that are closer than this share a read. */
+    private static final int MAX_GAP_BYTES = SectionCache.READ_COST_BYTES / 2;
+
+    private static final int MAX_READ_BYTES = 256 << 10;
+    private static final int MAX_BATCH_BYTES = 2 << 20;
+
+    /** A vector that may be live, with the {@code header} of its document. */
+    record Location(VectorSource source, int vectorIndex, CurrentHeader header) {
+        long getOffset() {
+            return source.getExtent().getRecordOffset(vectorIndex);
+        }
+    }
+
+    /** The newest layer first, and in key order within a layer. */
+    final List<VectorSource> sources = new ArrayList<>();
+
+    private final WorkspaceView view;
+    private final ExtentContext context;
+    private final List<List<VectorSource>> sourcesByLayer = new ArrayList<>();
+    private final List<SectionCache.CachedSection> pinnedSections = new ArrayList<>();
+    private final List<ExtentContext.BlockRead> sectionReads = new ArrayList<>();
+    private long recordReadCost;
+    private int cachedVectorCount;
+    private int scannedCount;
+
+    Slice(WorkspaceView view) {
+        this.view = view;
+        context = view.context;
+    }
+
+    /** Makes the heads, and optionally the sign planes, available. It reads those that are not cached in one batch. */
+    void loadExtents(List<List<Extent>> extentsBySegment, boolean withSignPlanes) {
+        Deque<MemorySegment> sections = new ArrayDeque<>();
+        for (List<Extent> extents : extentsBySegment) {
+            for (Extent extent : extents) {
+                sections.add(requestSection(extent, Extent.Section.HEAD));
+                if (withSignPlanes && extent.hasPlanes()) {
+                    sections.add(requestSection(extent, Extent.Section.SIGN_PLANE));
+                }
+                scannedCount += withSignPlanes ? extent.vectorCount() : 0;
+            }
+        }
+        readRequestedSections();
+        sourcesByLayer.add(List.of(new VectorSource(0, view.bufferedDocuments, null)));
+        for (List<Extent> extents : extentsBySegment) {
+            List<VectorSource> layer = new ArrayList<>(extents.size());
+            for (Extent extent : extents) {
+                MemorySegment head = sections.remove();
+                VectorSource source = new VectorSource(
+                        sourcesByLayer.size(), new StoredDocuments(view.workspaceKey, head.asByteBuffer()), extent);
+                source.signPlane = withSignPlanes && extent.hasPlanes() ? sections.remove() : null;
+                source.records = extent.hasPlanes()
+                        ? findCachedSection(extent, Extent.Section.RECORDS)
+                        : head.asSlice(extent.documentBytes());
+                layer.add(source);
+            }
+            sourcesByLayer.add(layer);
+        }
+        sourcesByLayer.forEach(sources::addAll);
+    }
+
+    /**
+     * Provides the second plane of {@code source} after {@link #readRequestedSections}, if it is cached or costs less
+     * than the {@code savedCost} of the record reads that it is expected to spare.
+     */
+    void requestSecondPlane(VectorSource source, double savedCost) {
+        Extent extent = source.getExtent();
+        if (savedCost > SectionCache.READ_COST_BYTES + extent.secondPlaneBytes()) {
+            source.secondPlane = requestSection(extent, Extent.Section.SECOND_PLANE);
+            return;
+        }
+        source.secondPlane = findCachedSection(extent, Extent.Section.SECOND_PLANE);
+        if (source.secondPlane == null) {
+            context.proposeLoad(extent, Extent.Section.SECOND_PLANE, savedCost, view.logRate);
+        }
+    }
+
+    void readRequestedSections() {
+        context.readBlocks(sectionReads);
+        for (ExtentContext.BlockRead read : sectionReads) {
+            context.cache.offerSection(
+                    new SectionCache.Key(read.extent.file().cacheToken, read.offset),
+                    read.bytes,
+                    SectionCache.READ_COST_BYTES + read.bytes.length,
+                    view.logRate);
+        }
+        sectionReads.clear();
+    }
+
+    /** Returns the newest header of the document at {@code documentIndex} of {@code holder}, or null if it has none. */
+    @Nullable
+    CurrentHeader findHeader(VectorSource holder, int documentIndex) {
+        long hash = holder.documents.getDocumentHash(documentIndex);
+        for (int layerIndex = 0; layerIndex < sourcesByLayer.size(); layerIndex++) {
+            if (layerIndex == holder.layerIndex
+                    && holder.documents.getVersion(documentIndex) != DocumentEntry.NO_HEADER) {
+                return new CurrentHeader(holder, documentIndex);
+            }
+            VectorSource source = findSource(layerIndex, hash);
+            DocumentList documents = source.documents;
+            for (int index = documents.findDocument(hash);
+                    index < documents.getDocumentCount() && documents.getDocumentHash(index) == hash;
+                    index++) {
+                if (documents.getVersion(index) != DocumentEntry.NO_HEADER
+                        && documents.getDocumentKey(index).equals(holder.documents.getDocumentKey(documentIndex))) {
+                    return new CurrentHeader(source, index);
+                }
+            }
+        }
+        return null;
+    }
+
+    int getLayerCount() {
+        return sourcesByLayer.size();
+    }
+
+    /** Returns the only source of a layer that can have {@code documentHash}, which must belong to this slice. */
+    VectorSource findSource(int layerIndex, long documentHash) {
+        List<VectorSource> layer = sourcesByLayer.get(layerIndex);
+        return layer.size() == 1
+                ? layer.getFirst()
+                : layer.get(DocumentList.findFirstIndex(
+                        layer.size() - 1,
+                        index -> Long.compareUnsigned(
+                                        layer.get(index + 1).getExtent().firstDocumentHash(), documentHash)
+                                > 0));
+    }
+
+    byte[] getCachedVector(Location location) {
+        cachedVectorCount++;
+        return location.source.getVector(location.vectorIndex);
+    }
+
+    /** Reads the vectors at {@code locations} from disk, passes them to {@code consumer}, and empties the list. */
+    void readVectors(List<Location> locations, BiConsumer<Location, byte[]> consumer) {
+        context.metrics.readVectors.increment(locations.size());
+        locations.sort(Comparator.<Location>comparingInt(location -> location.source.layerIndex)
+                .thenComparingLong(Location::getOffset));
+        for (int start = 0; start < locations.size(); ) {
+            List<List<Location>> groups = new ArrayList<>();
+            List<ExtentContext.BlockRead> reads = new ArrayList<>();
+            for (int batchBytes = 0; start < locations.size() && batchBytes < MAX_BATCH_BYTES; ) {
+                List<Location> group = selectAdjacentLocations(locations, start);
+                Extent extent = group.getFirst().source.getExtent();
+                int sizeBytes = (group.getLast().vectorIndex - group.getFirst().vectorIndex + 1) * extent.recordBytes();
+                groups.add(group);
+                reads.add(new ExtentContext.BlockRead(extent, group.getFirst().getOffset(), sizeBytes));
+                recordReadCost += SectionCache.READ_COST_BYTES + sizeBytes;
+                batchBytes += sizeBytes;
+                start += group.size();
+            }
+            context.readBlocks(reads);
+            for (int index = 0; index < reads.size(); index++) {
+                ExtentContext.BlockRead read = reads.get(index);
+                int firstIndex = groups.get(index).getFirst().vectorIndex;
+                for (Location location : groups.get(index)) {
+                    consumer.accept(
+                            location,
+                            read.extent.copyVector(
+                                    MemorySegment.ofArray(read.bytes), location.vectorIndex - firstIndex));
+                }
+            }
+        }
+        locations.clear();
+    }
+
+    /** Proposes the uncached records to the cache, given that reads like this slice's spread over {@code totalBytes}. */
+    void proposeRecords(long totalBytes) {
+        for (VectorSource source : sources) {
+            if (!source.hasVectorsInMemory() && recordReadCost > 0) {
+                double share = (double) source.getExtent().getSizeBytes(Extent.Section.RECORDS) / (double) totalBytes;
+                context.proposeLoad(
+                        source.getExtent(), Extent.Section.RECORDS, share * (double) recordReadCost, view.logRate);
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        pinnedSections.forEach(SectionCache.CachedSection::unpin);
+        context.metrics.cachedVectors.increment(cachedVectorCount);
+        context.metrics.scannedSignCodes.increment(scannedCount);
+    }
+
+    /** Returns the sorted {@code locations} from {@code start} on that one read covers. */
+    private static List<Location> selectAdjacentLocations(List<Location> locations, int start) {
+        Location first = locations.get(start);
+        int end = start + 1;
+        while (end < locations.size()
+                && locations.get(end).source.equals(first.source)
+                && locations.get(end).getOffset() - locations.get(end - 1).getOffset() <= MAX_GAP_BYTES
+                && locations.get(end).getOffset() - first.getOffset() < MAX_READ_BYTES) {
+            end++;
+        }
+        return locations.subList(start, end);
+    }
+
+    private MemorySegment requestSection(Extent extent, Extent.Section section) {
+        MemorySegment cached = findCachedSection(extent, section);
+        if (cached != null) {
+            return cached;
+        }
+        sectionReads.add(new ExtentContext.BlockRead(extent, extent.getOffset(section), extent.getSizeBytes(section)));
+        return MemorySegment.ofArray(sectionReads.getLast().bytes);
+    }
+
+    private @Nullable MemorySegment findCachedSection(Extent extent, Extent.Section section) {
+        SectionCache.CachedSection cached =
+                context.cache.pinSection(new SectionCache.Key(extent, section), view.logRate);
+        if (cached == null) {
+            return null;
+        }
+        pinnedSections.add(cached);
+        return cached.bytes;
+    }
+}

@@ -1,0 +1,120 @@
+package com.worthwise.vector.extent;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.index.QueryVector;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+
+/** The layers of one workspace at one instant, for one thread. */
+public final class WorkspaceView implements AutoCloseable {
+    /** Bounds the heap that one search holds, whatever the size of the workspace. */
+    static final int MAX_SLICE_BYTES = 4 << 20;
+
+    final ExtentContext context;
+    final ByteString workspaceKey;
+
+    /** See {@link SectionCache#recordSearch}. */
+    final double logRate;
+
+    final BufferedDocuments bufferedDocuments;
+
+    /** The extents of each segment that has any, the newest segment first. */
+    final List<Segment.ExtentRange> ranges = new ArrayList<>();
+
+    private final LayerSet.View view;
+
+    /** The view is valid for the documents whose keys start with one of {@code prefixes}, which must be distinct. */
+    WorkspaceView(
+            ExtentContext context,
+            LayerSet layers,
+            ByteString workspaceKey,
+            List<ByteString> prefixes,
+            double logRate) {
+        this.context = context;
+        this.workspaceKey = workspaceKey;
+        this.logRate = logRate;
+        byte[] key = workspaceKey.toByteArray();
+        view = layers.createWorkspaceView(key, prefixes);
+        bufferedDocuments = new BufferedDocuments(
+                workspaceKey, List.copyOf(view.buffers().getFirst().getEntries()));
+        for (Segment segment : view.segments()) {
+            Segment.ExtentRange range = segment.findWorkspace(key);
+            if (!range.isEmpty()) {
+                ranges.add(range);
+            }
+            if (range.deletesWorkspace()) {
+                break;
+            }
+        }
+    }
+
+    /**
+     * Offers {@code target} the vectors that may be among its best, or all of them if {@code exact} is set. Returns true
+     * if fewer than its candidate count pass its filter.
+     */
+    public boolean findCandidates(QueryVector query, boolean exact, ScanTarget target) {
+        ExtentScan scan = new ExtentScan(query, exact, target);
+        List<Extent> extents = listExtents();
+        extents.sort((left, right) -> Long.compareUnsigned(left.firstDocumentHash(), right.firstDocumentHash()));
+        long firstHash = 0;
+        long sliceBytes = 0;
+        for (Extent extent : extents) {
+            if (sliceBytes >= MAX_SLICE_BYTES && extent.firstDocumentHash() != firstHash) {
+                scanSlice(scan, firstHash, extent.firstDocumentHash() - 1);
+                firstHash = extent.firstDocumentHash();
+                sliceBytes = 0;
+            }
+            sliceBytes += extent.getSizeBytes(Extent.Section.HEAD) + extent.signPlaneBytes();
+        }
+        scanSlice(scan, firstHash, -1);
+        return scan.isExhausted();
+    }
+
+    long getSizeBytes() {
+        return ranges.stream().mapToLong(Segment.ExtentRange::getSizeBytes).sum();
+    }
+
+    /** Returns the number of vectors, including ended ones that no merge has dropped yet. */
+    public long countVectors() {
+        return bufferedDocuments.getFirstVectorIndex(bufferedDocuments.getDocumentCount())
+                + ranges.stream().mapToLong(Segment.ExtentRange::countVectors).sum();
+    }
+
+    @Override
+    public void close() {
+        view.close();
+    }
+
+    void loadAllSections() {
+        for (Extent extent : listExtents()) {
+            for (Extent.Section section :
+                    extent.hasPlanes() ? EnumSet.allOf(Extent.Section.class) : EnumSet.of(Extent.Section.HEAD)) {
+                if (!context.cache.containsSection(new SectionCache.Key(extent, section))
+                        && context.cache.hasSpareMemory(extent.getSizeBytes(section))) {
+                    context.proposeLoad(extent, section, extent.getSizeBytes(section), logRate);
+                }
+            }
+        }
+    }
+
+    private List<Extent> listExtents() {
+        List<Extent> extents = new ArrayList<>();
+        for (Segment.ExtentRange range : ranges) {
+            extents.addAll(range.segment().listExtents(range.startIndex(), range.endIndex()));
+        }
+        return extents;
+    }
+
+    private void scanSlice(ExtentScan scan, long firstHash, long lastHash) {
+        List<List<Extent>> extentsBySegment = new ArrayList<>(ranges.size());
+        for (Segment.ExtentRange range : ranges) {
+            extentsBySegment.add(
+                    range.segment().listExtents(range.findExtent(firstHash), range.findExtent(lastHash) + 1));
+        }
+        try (Slice slice = new Slice(this)) {
+            slice.loadExtents(extentsBySegment, !scan.isExact());
+            scan.scanSlice(slice, firstHash, lastHash);
+        }
+    }
+}

@@ -1,0 +1,24 @@
+package com.worthwise.vector.rows;
+
+import com.worthwise.protocol.ChunkHash;
+import com.worthwise.protocol.ChunkList;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** How one change alters the distinct chunk hashes of a document, which are {@code hashes} after it. */
+public record ChunkChanges(List<ChunkHash> hashes, Set<ChunkHash> removedHashes, List<ChunkHash> addedHashes) {
+    public static ChunkChanges compareChunks(Collection<ChunkHash> previousHashes, ChunkList chunks) {
+        List<ChunkHash> hashes = List.copyOf(chunks.collectHashes());
+        Set<ChunkHash> removedHashes = new LinkedHashSet<>(previousHashes);
+        List<ChunkHash> addedHashes = new ArrayList<>();
+        for (ChunkHash hash : hashes) {
+            if (!removedHashes.remove(hash)) {
+                addedHashes.add(hash);
+            }
+        }
+        return new ChunkChanges(hashes, removedHashes, addedHashes);
+    }
+}

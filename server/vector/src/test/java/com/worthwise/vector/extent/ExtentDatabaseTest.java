@@ -1,0 +1,407 @@
+package com.worthwise.vector.extent;
+
+import static com.worthwise.vector.extent.ModeledDatabase.createKey;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.protocol.Keys;
+import com.worthwise.runtime.disk.Database;
+import com.worthwise.runtime.disk.DatabaseReader;
+import com.worthwise.runtime.disk.DiskException;
+import com.worthwise.runtime.disk.DiskFile;
+import com.worthwise.runtime.disk.WriteBatch;
+import com.worthwise.runtime.format.RowFormat;
+import com.worthwise.runtime.settings.Settings;
+import com.worthwise.simulator.SimulatedDisk;
+import com.worthwise.simulator.SimulatedNode;
+import com.worthwise.simulator.Simulation;
+import com.worthwise.storage.LocalDisk;
+import com.worthwise.vector.rows.VectorTables;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ExtentDatabaseTest {
+    private static final String ADDRESS = "node:1";
+
+    private Simulation simulation = new Simulation(1);
+    private SimulatedNode node;
+    private ModeledDatabase replica;
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+    void vectorsMatchTheRowsAfterRandomChangesAndPowerLosses(long seed) {
+        simulation = new Simulation(seed);
+        SplittableRandom random = new SplittableRandom(seed);
+        long cacheBytes = seed % 3 * 100_000;
+        long bufferBytes = seed % 2 == 0 ? 8000 : 60_000;
+        startReplica(cacheBytes, bufferBytes);
+        List<Map<ByteString, ModeledDatabase.Document>> states = new ArrayList<>(List.of(Map.of()));
+        int crashCount = 0;
+        for (int step = 0; step < 4000; step++) {
+            node.getTimer().execute(() -> changeRandomly(random));
+            simulation.runFor(Duration.ofMillis(1));
+            states.add(new TreeMap<>(replica.documents));
+            if (!node.isRunning()) {
+                crashCount++;
+                startReplica(cacheBytes, bufferBytes);
+                // The first state with the surviving rows requires the vectors that were written before them.
+                replica.documents.putAll(findState(states));
+                states = new ArrayList<>(List.of(new TreeMap<>(replica.documents)));
+            } else if (random.nextInt(300) == 0) {
+                node.crashAtDiskOperation(random.nextInt(1, 60));
+            }
+            if (states.size() == 1 || step % 100 == 0) {
+                replica.assertWorkspace(pickWorkspace(random), "ann");
+            }
+        }
+        assertThat(crashCount).isGreaterThan(3);
+    }
+
+    @Test
+    void mergesReleaseTheSpaceOfDeletedDocumentsAndWorkspaces() {
+        startReplica(0, 1 << 20);
+        replica.importDocuments("deleted", 500);
+        replica.importDocuments("halved", 500);
+        long importedBytes = settleAndMeasureBytes();
+
+        replica.deleteWorkspace("deleted");
+        assertThat(settleAndMeasureBytes()).isLessThan(importedBytes * 6 / 10);
+
+        IntStream.range(0, 250).forEach(index -> replica.deleteDocument(createKey("halved", index)));
+        assertThat(settleAndMeasureBytes()).isLessThan(importedBytes * 3 / 10);
+        replica.assertWorkspace("halved", "*");
+    }
+
+    @Test
+    void rowsInKeyOrderAreWrittenOnce() {
+        startReplica(0, 20_000);
+        replica.importDocuments("w", 1000);
+
+        assertThat((double) settleAndMeasureBytes())
+                .isGreaterThanOrEqualTo(replica.metrics.segmentWrittenBytes.count());
+    }
+
+    @Test
+    void erasureWaitsForReadersAndLeavesNoEndedVectorOrDocumentId() {
+        startReplica(1 << 20, 50_000);
+        replica.importDocuments("w", 200);
+        replica.putDocument(createKey("deleted", 777), "*", IntStream.of(5000));
+        replica.storeVectors(createKey("deleted", 777));
+        settleAndMeasureBytes();
+        List<String> secrets = List.of(
+                "page777.",
+                "page3.",
+                decodeBytes(ModeledDatabase.createValue(5000)),
+                decodeBytes(ModeledDatabase.createValue(0)));
+        assertThat(readAllFiles()).contains(secrets);
+        WorkspaceView reader = replica.database.openWorkspace(Keys.createWorkspaceKey("w"));
+        replica.deleteWorkspace("deleted");
+        replica.deleteDocument(createKey("w", 3));
+        replica.putDocument(createKey("w", 0), "*", IntStream.range(1, 8));
+
+        CompletableFuture<Void> erasure = replica.database.eraseObsoleteData();
+        simulation.runFor(Duration.ofSeconds(5));
+        assertThat(erasure).isNotDone();
+        reader.close();
+        simulation.waitForResult(erasure);
+
+        assertThat(secrets).noneMatch(readAllFiles()::contains);
+        replica.assertWorkspace("w", "*");
+    }
+
+    @Test
+    void everyFlippedByteOfASegmentIsDetected() {
+        startReplica(0, 1 << 20);
+        replica.importDocuments("w", 100);
+        replica.importDocuments("small", 2);
+        long sizeBytes = settleAndMeasureBytes();
+        for (long distance = 1; distance <= sizeBytes; distance += Math.min(distance, 997)) {
+            invertByte(sizeBytes - distance);
+            assertThatThrownBy(() -> {
+                        startReplica(0, 1 << 20);
+                        replica.database.verifyChecksums();
+                    })
+                    .isInstanceOfSatisfying(
+                            DiskException.class,
+                            failure -> assertThat(failure.getKind()).isEqualTo(DiskException.Kind.CORRUPT));
+            invertByte(sizeBytes - distance);
+        }
+        invertByte(sizeBytes / 2);
+        startReplica(0, 1 << 20);
+        assertThatThrownBy(() -> replica.searchWorkspace("w", "*", 0, 10, true)).hasMessageContaining("checksum");
+    }
+
+    @Test
+    void migrationKeepsEveryVectorThroughAPowerLossAtAnyStep() {
+        node = simulation.startNode(ADDRESS, Settings.DEFAULTS);
+        Map<ByteString, ModeledDatabase.Document> documents = new HashMap<>();
+        WriteBatch batch = new WriteBatch();
+        batch.put(RowFormat.FORMAT_TABLE, "format_version".getBytes(StandardCharsets.UTF_8), new byte[] {0, 0, 0, 1});
+        for (int index = 0; index < 200; index++) {
+            ByteString key = createKey("w" + index % 2, index / 2);
+            documents.put(
+                    key,
+                    new ModeledDatabase.Document(
+                            index, "*", Set.of(index, index + 1, index + 2), Set.of(index, index + 1)));
+            batch.put(
+                    VectorTables.DOCUMENTS,
+                    key.toByteArray(),
+                    documents.get(key).encodeRow());
+            for (byte slot = 0; slot < 2; slot++) {
+                batch.put(
+                        VectorTables.VERSION_1_VECTORS,
+                        key.concat(ByteString.copyFrom(new byte[] {0, slot})).toByteArray(),
+                        ModeledDatabase.createValue(index + slot));
+            }
+        }
+        Database rows = node.getDisk()
+                .openDatabase(
+                        ModeledDatabase.PATH,
+                        List.of(RowFormat.FORMAT_TABLE, VectorTables.DOCUMENTS, VectorTables.VERSION_1_VECTORS));
+        rows.write(batch);
+        rows.flush();
+        node.kill();
+
+        int attemptCount = 0;
+        while (replica == null) {
+            node = simulation.startNode(ADDRESS, Settings.DEFAULTS);
+            node.crashAtDiskOperation(++attemptCount);
+            node.getTimer()
+                    .execute(() ->
+                            replica = new ModeledDatabase(node.getDisk(), node.getBackgroundExecutor(), 0, 1 << 20));
+            simulation.runFor(Duration.ofSeconds(1));
+        }
+
+        assertThat(attemptCount).isGreaterThan(5);
+        startReplica(0, 1 << 20);
+        replica.documents.putAll(documents);
+        replica.assertWorkspace("w0", "*");
+        replica.assertWorkspace("w1", "*");
+        assertThat(replica.database.estimateRangeBytes(VectorTables.VERSION_1_VECTORS, new byte[0], new byte[0]))
+                .isZero();
+    }
+
+    @Test
+    void uncachedSmallWorkspaceTakesOneReadWhateverItsFilter() {
+        startReplica(0, 1 << 20);
+        IntStream.range(0, 5).forEach(index -> replica.importDocuments("w" + index, 50));
+        replica.putDocument(createKey("w2", 7), "ann", IntStream.range(56, 64));
+        settleAndMeasureBytes();
+
+        assertThat(replica.searchWorkspace("w2", "*", 99, 10, false).getFirst().chunkSeed())
+                .isEqualTo(99);
+        assertThat(replica.searchWorkspace("w2", "ann", 99, 10, false)).hasSize(8);
+
+        assertThat(replica.metrics.extentReads.count()).isEqualTo(2);
+    }
+
+    @Test
+    void moreCacheLowersTheReadCostAtEqualRecall() {
+        startReplica(0, 8 << 20);
+        replica.importDocuments("w", 2500);
+        settleAndMeasureBytes();
+        List<Double> costs = new ArrayList<>();
+        for (int bytesPerVector : List.of(0, 28, 50, 250)) {
+            startReplica(bytesPerVector * 20_000L, 1 << 20);
+            measureReadCost("w");
+            costs.add(measureReadCost("w"));
+            assertThat(replica.metrics.cacheBytes.get()).isLessThanOrEqualTo(bytesPerVector * 20_000L);
+            assertThat(IntStream.range(-30, 0)
+                            .mapToLong(seed -> replica.searchWorkspace("w", "*", seed, 10, false).stream()
+                                    .filter(replica.searchWorkspace("w", "*", seed, 10, true)::contains)
+                                    .count())
+                            .sum())
+                    .isGreaterThanOrEqualTo(291);
+        }
+        assertThat(costs)
+                .isSortedAccordingTo(Comparator.reverseOrder())
+                .doesNotHaveDuplicates()
+                .endsWith(0.0);
+    }
+
+    @Test
+    void frequentlySearchedWorkspaceStaysCachedAmongRareOnes() {
+        startReplica(100_000, 8 << 20);
+        IntStream.range(0, 40).forEach(index -> replica.importDocuments("w" + index, 20));
+        settleAndMeasureBytes();
+        IntStream.range(1, 20).forEach(index -> replica.searchWorkspace("w" + index, "*", 0, 10, false));
+        measureReadCost("w0");
+
+        IntStream.range(20, 40).forEach(index -> replica.searchWorkspace("w" + index, "*", 0, 10, false));
+
+        assertThat(measureReadCost("w0")).isZero();
+        assertThat(replica.metrics.cacheBytes.get()).isBetween(50_000L, 100_000L);
+    }
+
+    @Test
+    void workspaceLargerThanASliceIsScannedExactlyOnce() {
+        startReplica(0, 4 << 20);
+        for (int index = 0; index < 900; index++) {
+            replica.putDocument(
+                    createKey("w", index % 600),
+                    index % 7 < 3 ? "ann" : index + "x".repeat(40_000),
+                    IntStream.of(index % 600, index));
+            replica.storeVectors(createKey("w", index % 600));
+        }
+
+        assertThat(replica.database.estimateRangeBytes(VectorTables.VECTORS, new byte[0], new byte[0]))
+                .isGreaterThan(3L * WorkspaceView.MAX_SLICE_BYTES);
+        replica.assertWorkspace("w", "ann");
+    }
+
+    @Test
+    void searchesBesideWritesMergesAndEvictionsOnARealDisk(@TempDir Path directory) {
+        try (ExecutorService threads = Executors.newCachedThreadPool()) {
+            replica = new ModeledDatabase(new LocalDisk(directory, 64 << 20), threads, 150_000, 100_000);
+            replica.importDocuments("w", 200);
+            AtomicBoolean writing = new AtomicBoolean(true);
+            List<CompletableFuture<Void>> tasks = new ArrayList<>();
+            for (int count = 0; count < 2; count++) {
+                tasks.add(CompletableFuture.runAsync(
+                        () -> {
+                            for (int seed = 0; writing.get(); seed = (seed + 8) % 1600) {
+                                assertThat(replica.searchWorkspace("w", "*", seed, 5, false)
+                                                .getFirst()
+                                                .chunkSeed())
+                                        .isEqualTo(seed);
+                            }
+                        },
+                        threads));
+            }
+            try {
+                for (int step = 200; step < 3000; step++) {
+                    replica.putDocument(
+                            createKey("w", step % 200),
+                            "*",
+                            IntStream.concat(IntStream.of(step % 200 * 8), IntStream.range(8 * step, 8 * step + 7)));
+                    replica.storeVectors(createKey("w", step % 200));
+                    if (step % 1000 == 0) {
+                        tasks.add(replica.database.eraseObsoleteData());
+                    }
+                }
+            } finally {
+                writing.set(false);
+            }
+            tasks.forEach(CompletableFuture::join);
+            replica.assertWorkspace("w", "*");
+            replica.database.close();
+        }
+        assertThat(replica.metrics.cacheBytes.get()).isZero();
+    }
+
+    private void startReplica(long cacheBytes, long bufferBytes) {
+        if (node != null && node.isRunning()) {
+            node.kill();
+        }
+        node = simulation.startNode(ADDRESS, Settings.DEFAULTS);
+        replica = new ModeledDatabase(node.getDisk(), node.getBackgroundExecutor(), cacheBytes, bufferBytes);
+    }
+
+    private static String pickWorkspace(SplittableRandom random) {
+        return random.nextInt(4) > 0 ? "w0" : "w" + random.nextInt(6);
+    }
+
+    private void changeRandomly(SplittableRandom random) {
+        ByteString key = createKey(pickWorkspace(random), random.nextInt(120));
+        int choice = random.nextInt(400);
+        if (choice == 0) {
+            replica.deleteWorkspace("w" + random.nextInt(6));
+        } else if (choice < 6) {
+            replica.database.flush();
+        } else if (choice < 150 || !replica.documents.containsKey(key)) {
+            replica.putDocument(
+                    key,
+                    List.of("", "ann", "ann", "bob").get(random.nextInt(4)),
+                    random.ints(random.nextInt(40), 0, 40));
+        } else if (choice < 165) {
+            replica.deleteDocument(key);
+        } else {
+            replica.storeVectors(key);
+        }
+    }
+
+    private Map<ByteString, ModeledDatabase.Document> findState(
+            List<Map<ByteString, ModeledDatabase.Document>> states) {
+        Map<ByteString, byte[]> rows = new HashMap<>();
+        try (DatabaseReader.Cursor cursor = VectorTables.openTableCursor(replica.database, VectorTables.DOCUMENTS)) {
+            while (cursor.advance()) {
+                rows.put(ByteString.copyFrom(cursor.getKey()), cursor.getValue());
+            }
+        }
+        return states.stream()
+                .filter(state -> state.size() == rows.size()
+                        && state.entrySet().stream()
+                                .allMatch(
+                                        entry -> Arrays.equals(entry.getValue().encodeRow(), rows.get(entry.getKey()))))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** Lets the replica become idle, and returns the size of its segment files. */
+    private long settleAndMeasureBytes() {
+        for (int count = 0; count < 2; count++) {
+            replica.database.flush();
+            simulation.runFor(Duration.ofSeconds(1));
+        }
+        SimulatedDisk disk = simulation.getDisk(ADDRESS);
+        return disk.listPaths().stream()
+                .filter(path -> path.contains("/segments/"))
+                .mapToLong(path -> disk.readPath(path).length)
+                .sum();
+    }
+
+    private double measureReadCost(String workspaceId) {
+        double startCost = getReadCost();
+        for (int seed = 0; seed < 20; seed++) {
+            replica.searchWorkspace(workspaceId, "*", seed, 10, false);
+            simulation.runFor(Duration.ofMillis(100));
+        }
+        return getReadCost() - startCost;
+    }
+
+    private double getReadCost() {
+        return replica.metrics.extentReads.count() * SectionCache.READ_COST_BYTES
+                + replica.metrics.extentReadBytes.count();
+    }
+
+    private void invertByte(long offset) {
+        try (DiskFile file = node.getDisk().openFile(SegmentFile.getDirectory(ModeledDatabase.PATH) + "/1")) {
+            ByteBuffer buffer = ByteBuffer.allocate(1);
+            file.read(offset, buffer);
+            file.write(offset, buffer.put(0, (byte) ~buffer.get(0)).flip());
+        }
+    }
+
+    private String readAllFiles() {
+        SimulatedDisk disk = simulation.getDisk(ADDRESS);
+        return disk.listPaths().stream()
+                .map(path -> decodeBytes(disk.readPath(path)))
+                .collect(Collectors.joining());
+    }
+
+    private static String decodeBytes(byte[] bytes) {
+        return new String(bytes, StandardCharsets.ISO_8859_1);
+    }
+}
