@@ -16,6 +16,7 @@ import com.worthwise.protocol.LogMethods;
 import com.worthwise.protocol.message.ChangeMembershipRequest;
 import com.worthwise.protocol.message.CreatePartitionReplicaRequest;
 import com.worthwise.protocol.message.CreatePartitionReplicaResponse;
+import com.worthwise.protocol.message.ReadConfirmation;
 import com.worthwise.protocol.message.Replica;
 import com.worthwise.protocol.message.ReportBacklogRequest;
 import com.worthwise.protocol.message.ReportBacklogsRequest;
@@ -96,6 +97,12 @@ public final class LogService implements RoleService {
             }
         });
         registerHandlers();
+        nodeContext.router().setConfirmationSource(partitionId -> {
+            PartitionReplica replica = getReplicas().findStateMachine(partitionId);
+            return replica == null
+                    ? ReadConfirmation.getDefaultInstance()
+                    : replica.getGroup().createReadConfirmation();
+        });
         reconciler = new ReplicaReconciler(nodeContext, getReplicas());
         nodeContext.controllerLink().addParticipant(reconciler);
     }

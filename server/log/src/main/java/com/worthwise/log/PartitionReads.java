@@ -31,6 +31,7 @@ import com.worthwise.protocol.message.ListDocumentsResponse;
 import com.worthwise.protocol.message.ListRecordsResponse;
 import com.worthwise.protocol.message.ListWorkspacesRequest;
 import com.worthwise.protocol.message.ListWorkspacesResponse;
+import com.worthwise.protocol.message.ReadConfirmation;
 import com.worthwise.protocol.message.ScanDocumentsRequest;
 import com.worthwise.protocol.message.ScanDocumentsResponse;
 import com.worthwise.runtime.disk.DiskException;
@@ -86,6 +87,7 @@ final class PartitionReads {
 
     CompletableFuture<CheckVersionsResponse> checkVersions(CheckVersionsRequest request) {
         return readAfterBarrier(
+                request.getConfirmation(),
                 () -> {
                     CheckVersionsResponse.Builder response = state.checkVersionsInMemory(request);
                     return response == null || (lacksCreationTime(response) && oldestLogTimeMillis == 0)
@@ -241,13 +243,14 @@ final class PartitionReads {
     }
 
     private <R> CompletableFuture<R> readAfterBarrier(Supplier<R> read) {
-        return readAfterBarrier(() -> null, read);
+        return readAfterBarrier(ReadConfirmation.getDefaultInstance(), () -> null, read);
     }
 
     /** {@code memoryRead} runs on the thread that completes the barrier. If it returns null, a worker runs {@code read}. */
-    private <R> CompletableFuture<R> readAfterBarrier(Supplier<@Nullable R> memoryRead, Supplier<R> read) {
+    private <R> CompletableFuture<R> readAfterBarrier(
+            ReadConfirmation confirmation, Supplier<@Nullable R> memoryRead, Supplier<R> read) {
         CompletableFuture<R> result = admitRead();
-        group.awaitReadBarrier().whenComplete((_, failure) -> {
+        group.awaitReadBarrier(confirmation).whenComplete((_, failure) -> {
             if (failure != null) {
                 result.completeExceptionally(RpcException.fromFailure(failure));
                 return;

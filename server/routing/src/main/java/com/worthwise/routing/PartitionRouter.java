@@ -13,6 +13,7 @@ import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.LocatePartitionRequest;
 import com.worthwise.protocol.message.PartitionDescriptor;
 import com.worthwise.protocol.message.PartitionLocation;
+import com.worthwise.protocol.message.ReadConfirmation;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.rpc.RpcException;
@@ -24,6 +25,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +43,7 @@ public final class PartitionRouter implements ControllerLink.Participant {
 
     private final NodeEnvironment environment;
     private final ReplicaGroupClient controller;
+    private volatile LongFunction<ReadConfirmation> confirmationSource = _ -> ReadConfirmation.getDefaultInstance();
     private final Map<Long, PartitionRoute> routesById = new ConcurrentHashMap<>();
     private final ConcurrentNavigableMap<ByteString, PartitionRoute> routesByStartKey =
             new ConcurrentSkipListMap<>(Keys::compareKeys);
@@ -48,6 +51,17 @@ public final class PartitionRouter implements ControllerLink.Participant {
     public PartitionRouter(NodeEnvironment environment, ReplicaGroupClient controller) {
         this.environment = environment;
         this.controller = controller;
+    }
+
+    /** Registers the log replicas of this node. {@code source} takes a partition ID. */
+    public void setConfirmationSource(LongFunction<ReadConfirmation> source) {
+        confirmationSource = source;
+    }
+
+    /** Returns the confirmation of this node's replica of the partition of {@code key}, or the empty one. */
+    public ReadConfirmation createReadConfirmation(ByteString key) {
+        PartitionRoute route = findRoute(key);
+        return route == null ? ReadConfirmation.getDefaultInstance() : confirmationSource.apply(route.getPartitionId());
     }
 
     /** Returns the cached route of {@code key}, or null. */

@@ -5,7 +5,7 @@ import com.google.protobuf.MessageLite;
 import com.worthwise.protocol.LogMethods;
 import com.worthwise.protocol.message.CheckVersionsRequest;
 import com.worthwise.protocol.message.CheckVersionsResponse;
-import com.worthwise.protocol.message.PartitionDescriptor;
+import com.worthwise.protocol.message.ReadConfirmation;
 import com.worthwise.routing.NodeContext;
 import com.worthwise.routing.PartitionRoute;
 import com.worthwise.routing.PartitionRouter;
@@ -39,14 +39,29 @@ public final class PartitionReader {
     /** Reads the workspace's state and the versions of {@code documentKeys}, and learns of a newer descriptor. */
     public CompletableFuture<CheckVersionsResponse> checkVersions(
             ByteString workspaceKey, List<ByteString> documentKeys, List<Long> candidateVersions, long timeoutMillis) {
+        return checkVersions(
+                workspaceKey,
+                documentKeys,
+                candidateVersions,
+                router.createReadConfirmation(workspaceKey),
+                timeoutMillis);
+    }
+
+    /** The same, for a read that began before {@code confirmation} was created. */
+    public CompletableFuture<CheckVersionsResponse> checkVersions(
+            ByteString workspaceKey,
+            List<ByteString> documentKeys,
+            List<Long> candidateVersions,
+            ReadConfirmation confirmation,
+            long timeoutMillis) {
         return readFromLeader(workspaceKey, LogMethods.CHECK_VERSIONS, timeoutMillis, route -> {
-                    PartitionDescriptor known = route.getDescriptor();
                     return CheckVersionsRequest.newBuilder()
                             .setPartitionId(route.getPartitionId())
                             .setWorkspaceKey(workspaceKey)
                             .addAllDocumentKeys(documentKeys)
                             .addAllCandidateVersions(candidateVersions)
-                            .setKnownEpoch(known == null ? 0 : known.getEpoch())
+                            .setConfirmation(confirmation)
+                            .setKnownEpoch(route.getDescriptorEpoch())
                             .build();
                 })
                 .thenApply(response -> {

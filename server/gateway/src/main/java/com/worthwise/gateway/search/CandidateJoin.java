@@ -188,6 +188,7 @@ final class CandidateJoin {
                         documents.stream()
                                 .map(document -> document.candidateVersion)
                                 .toList(),
+                        context.confirmation(),
                         Math.max(MIN_READ_MILLIS, deadlineMillis - sentMillis))
                 .thenAccept(check -> {
                     latestCheck = check;

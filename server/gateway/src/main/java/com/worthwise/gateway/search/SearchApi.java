@@ -11,6 +11,7 @@ import com.worthwise.gateway.metrics.GatewayMetrics;
 import com.worthwise.gateway.partition.PartitionReader;
 import com.worthwise.protocol.HeapSizes;
 import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.message.ReadConfirmation;
 import com.worthwise.protocol.message.SearchVectorsRequest;
 import com.worthwise.routing.NodeContext;
 import com.worthwise.routing.PartitionRoute;
@@ -53,7 +54,8 @@ public final class SearchApi {
                 hedgeDelay,
                 checkTimer,
                 new ConcurrentHashMap<>(),
-                false);
+                false,
+                ReadConfirmation.getDefaultInstance());
         forwarder = new SearchForwarder(context, queryLinger);
         queryEmbedder = new QueryEmbedder(environment, embedder, queryLinger, checkTimer);
         dimensions = embedder.getDimensions();
@@ -91,12 +93,16 @@ public final class SearchApi {
     }
 
     private CompletableFuture<HttpResponse> runSearch(
-            SearchContext searchContext, ApiRequest request, SearchQuery query, long deadlineMillis) {
+            SearchContext routedContext, ApiRequest request, SearchQuery query, long deadlineMillis) {
         SearchVectorsRequest.Builder template = SearchVectorsRequest.newBuilder()
                 .setWorkspaceKey(request.createWorkspaceKey())
                 .setFilter(query.buildFilter())
                 .setModel(model)
                 .setExact(query.isExact());
+        // Taken before the embedding, so that any append meanwhile serves as the read barrier.
+        SearchContext searchContext = query.getMinVersion() > 0
+                ? routedContext
+                : routedContext.withConfirmation(context.router().createReadConfirmation(template.getWorkspaceKey()));
         Admission admission = request.getAdmission();
         // Parsing has charged the filter, but not its serialized copies.
         admission.reserveBytes(HeapSizes.estimateBytes(template.getFilter()) / 2 + 2L * Float.BYTES * dimensions);

@@ -2,13 +2,14 @@ package com.worthwise.gateway.search;
 
 import com.worthwise.gateway.metrics.GatewayMetrics;
 import com.worthwise.gateway.partition.PartitionReader;
+import com.worthwise.protocol.message.ReadConfirmation;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.routing.PartitionRouter;
 import com.worthwise.runtime.NodeEnvironment;
 import java.time.Duration;
 import java.util.Map;
 
-/** What all searches of one gateway share. */
+/** What all searches of one gateway share, and in the last two components what is particular to one. */
 record SearchContext(
         NodeEnvironment environment,
         PartitionRouter router,
@@ -18,7 +19,8 @@ record SearchContext(
         Duration hedgeDelay,
         CheckTimer checkTimer,
         Map<Role, ReadLatencies> latenciesByStore,
-        boolean prefersLocalReplicas) {
+        boolean prefersLocalReplicas,
+        ReadConfirmation confirmation) {
     /** Returns the context of a search that was routed to this node for its replicas. */
     SearchContext withLocalPreference() {
         return new SearchContext(
@@ -30,7 +32,23 @@ record SearchContext(
                 hedgeDelay,
                 checkTimer,
                 latenciesByStore,
-                true);
+                true,
+                confirmation);
+    }
+
+    /** Returns the context of a search that began before {@code newConfirmation} was created. */
+    SearchContext withConfirmation(ReadConfirmation newConfirmation) {
+        return new SearchContext(
+                environment,
+                router,
+                partitionReader,
+                selector,
+                metrics,
+                hedgeDelay,
+                checkTimer,
+                latenciesByStore,
+                prefersLocalReplicas,
+                newConfirmation);
     }
 
     ReadLatencies getLatencies(Role store) {

@@ -28,6 +28,13 @@ class SearchThrottleTest {
         assertThat(countAdmitted(3000)).isEqualTo(2000);
     }
 
+    @Test
+    void toleratesMoreDelayWhereSearchesAreUsuallySlow() {
+        recordResults(0, 3000, 200);
+        recordResults(3000, 6000, 500);
+        assertThat(countAdmitted(6000)).isEqualTo(2000);
+    }
+
     private void recordResults(long startMillis, long endMillis, long executionMillis) {
         for (long nowMillis = startMillis; nowMillis < endMillis; nowMillis++) {
             throttle.recordResult(executionMillis, nowMillis);
