@@ -9,7 +9,7 @@ public final class GatewaySettings {
     public static final Setting<Duration> WRITE_LINGER = Setting.ofDuration(
             "gateway.write_linger",
             "20ms",
-            "Least interval between write requests to one log partition. Writes that arrive within it share a log entry.");
+            "Least interval between write requests to one log node. Writes that arrive within it share a message.");
     public static final Setting<Duration> WRITE_TIMEOUT = Setting.ofDuration(
             "gateway.write_timeout",
             "10s",

@@ -2,6 +2,7 @@ package com.worthwise.control.planner;
 
 import com.worthwise.control.planner.ClusterView.GroupView;
 import com.worthwise.control.planner.ClusterView.Health;
+import com.worthwise.protocol.StoreTrait;
 import com.worthwise.protocol.message.ChangeMembershipRequest;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.ShardDescriptor;
@@ -49,7 +50,7 @@ final class BalanceRules {
             }
         }
         new ExchangeRules(round, pool).balanceData();
-        if (pool.role == Role.LOG || pool.role == Role.VECTOR) {
+        if (pool.role == Role.LOG || StoreTrait.OWNER.appliesTo(pool.role)) {
             Set<String> changedAddresses = new HashSet<>();
             pool.movableSets.forEach(set -> balanceLeadership(set, changedAddresses));
         }

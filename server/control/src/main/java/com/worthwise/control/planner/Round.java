@@ -242,8 +242,8 @@ final class Round {
                         load.sizeBytes() / partCount);
             }
             case Step.SetOwner change -> {
-                getPool(Role.VECTOR).countLeader(Transitions.getOwnerAddress(change.shard()), -1, load);
-                getPool(Role.VECTOR).countLeader(change.owner().getAddress(), 1, load);
+                getPool(change.shard().getStore()).countLeader(Transitions.getOwnerAddress(change.shard()), -1, load);
+                getPool(change.shard().getStore()).countLeader(change.owner().getAddress(), 1, load);
             }
             default -> {}
         }

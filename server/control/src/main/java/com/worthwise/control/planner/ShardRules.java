@@ -3,6 +3,7 @@ package com.worthwise.control.planner;
 import com.worthwise.control.planner.ClusterView.Health;
 import com.worthwise.control.planner.ClusterView.PartitionView;
 import com.worthwise.control.planner.ClusterView.ReplicaView;
+import com.worthwise.protocol.StoreTrait;
 import com.worthwise.protocol.message.Replica;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.ShardDescriptor;
@@ -31,7 +32,7 @@ final class ShardRules {
             shards.sort(Comparator.comparing(shard -> shard.getStore() != Role.VECTOR));
             for (ShardDescriptor shard : shards) {
                 Subject subject = Subject.ofShard(partition.getPartitionId(), shard);
-                if (!round.hasStep(subject) && shard.getStore() == Role.VECTOR) {
+                if (!round.hasStep(subject) && StoreTrait.OWNER.appliesTo(shard.getStore())) {
                     planOwnerFailover(round, partition, shard, subject);
                 }
                 if (round.hasStep(subject)) {
@@ -49,7 +50,7 @@ final class ShardRules {
 
     private static void planOwnerFailover(
             Round round, PartitionView partition, ShardDescriptor shard, Subject subject) {
-        NodePool pool = round.getPool(Role.VECTOR);
+        NodePool pool = round.getPool(shard.getStore());
         ReplicaView owner = partition.replicas().get(shard.getOwnerReplicaId());
         boolean catchingUp = owner != null
                 && owner.state() != State.SERVING

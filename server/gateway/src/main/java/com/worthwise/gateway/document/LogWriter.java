@@ -23,14 +23,14 @@ public final class LogWriter {
 
     private final NodeContext context;
     private final GatewayMetrics metrics;
-    private final Duration linger;
+    private final WriteFlusher flusher;
     private final Duration timeout;
     private final Map<Long, PartitionWriteQueue> queuesByPartitionId = new ConcurrentHashMap<>();
 
     public LogWriter(NodeContext context, GatewayMetrics metrics, Duration linger, Duration timeout) {
         this.context = context;
         this.metrics = metrics;
-        this.linger = linger;
+        flusher = new WriteFlusher(context.environment(), linger);
         this.timeout = timeout;
     }
 
@@ -120,7 +120,7 @@ public final class LogWriter {
     private PartitionWriteQueue getQueue(PartitionRoute route) {
         return queuesByPartitionId.computeIfAbsent(
                 route.getPartitionId(),
-                _ -> new PartitionWriteQueue(context, route, metrics, linger, timeout, this::handleFailure));
+                _ -> new PartitionWriteQueue(context, route, metrics, flusher, timeout, this::handleFailure));
     }
 
     private long getNowMillis() {

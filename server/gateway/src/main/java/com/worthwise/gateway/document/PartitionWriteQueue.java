@@ -16,7 +16,6 @@ import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import com.worthwise.runtime.timing.HedgePolicy;
-import com.worthwise.runtime.timing.LingerPolicy;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -61,7 +60,7 @@ final class PartitionWriteQueue {
     private final GatewayMetrics metrics;
     private final Duration timeout;
     private final BiConsumer<PendingWrite, RpcException> onFailure;
-    private final LingerPolicy trigger;
+    private final WriteFlusher flusher;
     private final EventLoop timer;
     private final PutThrottle throttle;
     private final HedgePolicy stallPolicy = new HedgePolicy(MIN_STALL_TIMEOUT, MAX_STALL_TIMEOUT);
@@ -84,7 +83,7 @@ final class PartitionWriteQueue {
             NodeContext context,
             PartitionRoute route,
             GatewayMetrics metrics,
-            Duration linger,
+            WriteFlusher flusher,
             Duration timeout,
             BiConsumer<PendingWrite, RpcException> onFailure) {
         this.context = context;
@@ -95,8 +94,7 @@ final class PartitionWriteQueue {
         reader = new PartitionReader(context);
         timer = context.environment().getTimer();
         throttle = new PutThrottle(context.environment().getClock());
-        trigger = new LingerPolicy(
-                context.environment().getTimer(), context.environment().getClock(), linger, this::flushQueue);
+        this.flusher = flusher;
     }
 
     /** See {@link PutThrottle#requireCapacity}. */
@@ -132,11 +130,11 @@ final class PartitionWriteQueue {
         if (requestFull) {
             flushQueue();
         } else {
-            trigger.requestFlush();
+            flusher.requestFlush(route.getClient().getLeaderAddress(), this);
         }
     }
 
-    private void flushQueue() {
+    void flushQueue() {
         for (PendingWrite write = pollExpiredWrite(); write != null; write = pollExpiredWrite()) {
             write.completeWithFailure(createExpiryFailure(write));
         }

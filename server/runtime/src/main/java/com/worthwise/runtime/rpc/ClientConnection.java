@@ -11,6 +11,7 @@ import io.netty.util.collection.LongObjectHashMap;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ClientConnection {
     private static final long MAX_QUEUED_BYTES = 32 << 20;
+    private static final int MAX_BATCHED_FRAME_COUNT = 64;
     private static final int SMALL_MESSAGE_BYTES = 64 << 10;
     private static final long RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
@@ -37,6 +39,9 @@ final class ClientConnection {
     private final Queue<Call<?>> unsentCalls = new ArrayDeque<>();
     private final LongObjectHashMap<Call<?>> sentCalls = new LongObjectHashMap<>();
     private @Nullable Channel authenticatedChannel;
+    private final List<ByteBuf> batchedFrames = new ArrayList<>();
+    private @Nullable Channel batchChannel;
+    private boolean batching;
     private boolean connecting;
     private long lastCallId;
     private long reconnectAtNanos = System.nanoTime();
@@ -64,8 +69,21 @@ final class ClientConnection {
             return CompletableFuture.failedFuture(e);
         }
         queuedBytes.addAndGet(call.sizeBytes);
-        loop.execute(() -> startCall(call, timeout));
+        Runnable task = () -> startCall(call, timeout);
+        if (!transport.addToBatch(this, task)) {
+            loop.execute(task);
+        }
         return call.result;
+    }
+
+    /** Runs {@code tasks}, each of which starts a call, and combines the frames that they write. */
+    void startBatch(List<Runnable> tasks) {
+        loop.execute(() -> {
+            batching = true;
+            tasks.forEach(Runnable::run);
+            batching = false;
+            flushBatch();
+        });
     }
 
     private void startCall(Call<?> call, @Nullable Duration timeout) {
@@ -90,7 +108,32 @@ final class ClientConnection {
             sentCalls.put(call.callId, call);
         }
         Frame.setCallId(call.frame, call.callId);
-        channel.writeAndFlush(call.frame).addListener(_ -> queuedBytes.addAndGet(-call.sizeBytes));
+        boolean batched = batching && call.sizeBytes <= Frame.MAX_BATCHED_BYTES;
+        if (!batched || batchedFrames.size() == MAX_BATCHED_FRAME_COUNT) {
+            flushBatch();
+        }
+        if (batched) {
+            batchChannel = channel;
+            batchedFrames.add(call.frame);
+        } else {
+            writeFrame(channel, call.frame, call.sizeBytes);
+        }
+    }
+
+    private void flushBatch() {
+        Channel channel = batchChannel;
+        if (channel != null) {
+            int sizeBytes =
+                    batchedFrames.stream().mapToInt(ByteBuf::readableBytes).sum();
+            ByteBuf frame = Frame.combineFrames(batchedFrames);
+            batchedFrames.clear();
+            batchChannel = null;
+            writeFrame(channel, frame, sizeBytes);
+        }
+    }
+
+    private void writeFrame(Channel channel, ByteBuf frame, int chargedBytes) {
+        channel.writeAndFlush(frame).addListener(_ -> queuedBytes.addAndGet(-chargedBytes));
     }
 
     private void expireCall(Call<?> call, Duration timeout) {

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 
 /**
  * One message on a connection between nodes.
@@ -25,6 +26,9 @@ import java.nio.charset.StandardCharsets;
  */
 public record Frame(Type type, int code, long callId, byte[] payload) {
     public static final int HEADER_BYTES = 15;
+
+    /** A larger frame is never part of a batch. */
+    static final int MAX_BATCHED_BYTES = 64 << 10;
 
     private static final int TYPE_OFFSET = 4;
     private static final int CALL_ID_OFFSET = 7;
@@ -45,7 +49,9 @@ public record Frame(Type type, int code, long callId, byte[] payload) {
         /** The length of the message (4 bytes), the message, then the details. */
         FAILURE,
         /** From a server that is exiting: it has served no call above this frame's call ID, and never will. */
-        GOAWAY
+        GOAWAY,
+        /** Whole requests or responses, one after the other. The call ID is their number. */
+        BATCH
     }
 
     /** Consumes one whole frame from {@code input}. */
@@ -54,6 +60,15 @@ public record Frame(Type type, int code, long callId, byte[] payload) {
         Frame frame = new Frame(TYPES[input.readByte()], input.readUnsignedShort(), input.readLong(), payload);
         input.readBytes(payload);
         return frame;
+    }
+
+    static Type peekType(ByteBuf input) {
+        return TYPES[input.getByte(input.readerIndex() + TYPE_OFFSET)];
+    }
+
+    /** Consumes the header of a batch from {@code input}, and returns the number of its frames. */
+    static long readBatchHeader(ByteBuf input) {
+        return input.skipBytes(CALL_ID_OFFSET).readLong();
     }
 
     /** Serializes {@code message} directly into the buffer that is written to the socket. */
@@ -76,10 +91,27 @@ public record Frame(Type type, int code, long callId, byte[] payload) {
         return buffer.writerIndex(HEADER_BYTES + payloadBytes);
     }
 
+    /** Returns one frame with the contents of {@code encodedFrames}, which it consumes. */
+    static ByteBuf combineFrames(List<ByteBuf> encodedFrames) {
+        if (encodedFrames.size() == 1) {
+            return encodedFrames.getFirst();
+        }
+        ByteBuf batch = encodeHeader(
+                Type.BATCH,
+                getMethodId(encodedFrames.getFirst()),
+                encodedFrames.size(),
+                encodedFrames.stream().mapToInt(ByteBuf::readableBytes).sum());
+        for (ByteBuf frame : encodedFrames) {
+            batch.writeBytes(frame);
+            frame.release();
+        }
+        return batch;
+    }
+
     /** Returns the method ID of a request or response, and 0 for a frame of another type. */
     static int getMethodId(ByteBuf encodedFrame) {
         return switch (TYPES[encodedFrame.getByte(TYPE_OFFSET)]) {
-            case REQUEST, ONE_WAY, RESPONSE -> encodedFrame.getUnsignedShort(TYPE_OFFSET + 1);
+            case REQUEST, ONE_WAY, RESPONSE, BATCH -> encodedFrame.getUnsignedShort(TYPE_OFFSET + 1);
             default -> 0;
         };
     }

@@ -10,6 +10,9 @@ import java.util.List;
 public final class FrameDecoder extends ByteToMessageDecoder {
     private int maxPayloadBytes;
 
+    /** The event before the {@code frameCount} frames of a batch. */
+    record BatchStart(long frameCount) {}
+
     public FrameDecoder(int maxPayloadBytes) {
         this.maxPayloadBytes = maxPayloadBytes;
     }
@@ -30,7 +33,9 @@ public final class FrameDecoder extends ByteToMessageDecoder {
             throw new TooLongFrameException(
                     "frame of " + payloadBytes + " bytes: the peer is not a node, or only one side uses TLS");
         }
-        if (input.readableBytes() >= Frame.HEADER_BYTES + payloadBytes) {
+        if (maxPayloadBytes == Transport.MAX_MESSAGE_BYTES && Frame.peekType(input) == Frame.Type.BATCH) {
+            context.fireUserEventTriggered(new BatchStart(Frame.readBatchHeader(input)));
+        } else if (input.readableBytes() >= Frame.HEADER_BYTES + payloadBytes) {
             output.add(Frame.readFrame(input));
         }
     }

@@ -20,6 +20,8 @@ import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -39,6 +41,9 @@ import org.slf4j.LoggerFactory;
 public final class NettyTransport implements Transport {
     private static final Logger LOGGER = LoggerFactory.getLogger(NettyTransport.class);
     private static final WriteBufferWaterMark RESPONSE_QUEUE_BYTES = new WriteBufferWaterMark(8 << 20, 16 << 20);
+
+    /** The calls of the {@link #batchCalls} that is running on this thread. */
+    private static final ScopedValue<Map<ClientConnection, List<Runnable>>> BATCH = ScopedValue.newInstance();
 
     private final String ownAddress;
     private final NetworkThreads threads;
@@ -92,6 +97,24 @@ public final class NettyTransport implements Transport {
     }
 
     /** Counts the traffic of the connections that open after this call. */
+    @Override
+    public void batchCalls(Runnable calls) {
+        Map<ClientConnection, List<Runnable>> batch = new HashMap<>();
+        try {
+            ScopedValue.where(BATCH, batch).run(calls);
+        } finally {
+            batch.forEach(ClientConnection::startBatch);
+        }
+    }
+
+    /** Returns false outside {@link #batchCalls}. */
+    boolean addToBatch(ClientConnection connection, Runnable task) {
+        return BATCH.isBound()
+                && BATCH.get()
+                        .computeIfAbsent(connection, _ -> new ArrayList<>())
+                        .add(task);
+    }
+
     public void registerMeters(MeterRegistry registry) {
         meters = new TrafficMeters(registry);
     }

@@ -27,6 +27,8 @@ final class ServerConnection extends SimpleChannelInboundHandler<Frame> {
     private final IntFunction<@Nullable EventLoop> findDedicatedLoop;
     private volatile State state = State.EXPECTING_HELLO;
     private long lastCallId;
+    private @Nullable ResponseBatch currentBatch;
+    private long remainingBatchCount;
 
     /** Not empty while the channel moves to another loop. A response written meanwhile could run on either. */
     private final List<Frame> deferredRequests = new ArrayList<>();
@@ -77,6 +79,16 @@ final class ServerConnection extends SimpleChannelInboundHandler<Frame> {
             }
             case AUTHENTICATED -> acceptRequest(context, frame);
             case CLOSING -> {}
+        }
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof FrameDecoder.BatchStart(long frameCount)) {
+            currentBatch = new ResponseBatch(context, frameCount);
+            remainingBatchCount = frameCount;
+        } else {
+            context.fireUserEventTriggered(event);
         }
     }
 
@@ -133,6 +145,7 @@ final class ServerConnection extends SimpleChannelInboundHandler<Frame> {
     }
 
     private void serveRequest(ChannelHandlerContext context, Frame frame) {
+        ResponseBatch batch = remainingBatchCount-- > 0 ? currentBatch : null;
         long callId = frame.callId();
         if (callId <= lastCallId) {
             return;
@@ -148,7 +161,9 @@ final class ServerConnection extends SimpleChannelInboundHandler<Frame> {
         }
         result.whenComplete((response, failure) -> {
             NettyTransport.logUnexpectedFailure(methodId, failure);
-            if (expectsResponse) {
+            if (expectsResponse && batch != null) {
+                batch.addResponse(encodeOutcome(methodId, callId, response, failure));
+            } else if (expectsResponse) {
                 context.writeAndFlush(encodeOutcome(methodId, callId, response, failure), context.voidPromise());
             }
         });

@@ -31,4 +31,12 @@ public interface Transport {
      * failure detection: a paused or partitioned peer produces none.
      */
     void addDisconnectListener(Consumer<String> listener);
+
+    /**
+     * Runs {@code calls}. The small calls that it makes to one node may share a frame, and then their responses do too,
+     * if they are ready within a few milliseconds of each other. Each call still succeeds or fails alone.
+     */
+    default void batchCalls(Runnable calls) {
+        calls.run();
+    }
 }

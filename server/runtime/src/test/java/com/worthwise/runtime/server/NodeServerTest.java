@@ -16,6 +16,7 @@ import com.worthwise.runtime.rpc.NettyTransport;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcMethod;
 import com.worthwise.runtime.rpc.RpcStatus;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
@@ -25,9 +26,11 @@ import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -124,6 +127,38 @@ class NodeServerTest {
         server.closeConnections(TIMEOUT);
         assertThat(getFailure(client.call(address, method, MESSAGE, TIMEOUT)).getStatus())
                 .isEqualTo(RpcStatus.UNREACHABLE);
+    }
+
+    @Test
+    void batchedCallsShareAFrameAndEndIndependently() {
+        NettyTransport client = createTransport("one");
+        SimpleMeterRegistry registry = new SimpleMeterRegistry();
+        client.registerMeters(registry);
+        client.call(address, ECHO, MESSAGE, TIMEOUT).join();
+        BytesValue largeMessage = BytesValue.of(ByteString.copyFrom(new byte[1 << 20]));
+        List<CompletableFuture<BytesValue>> calls = new ArrayList<>();
+        client.batchCalls(() -> {
+            Stream.of(ECHO, IGNORE, REFUSE, ECHO)
+                    .forEach(method -> calls.add(client.call(address, method, MESSAGE, TIMEOUT)));
+        });
+
+        assertThat(calls.get(0).join())
+                .isEqualTo(MESSAGE)
+                .isEqualTo(calls.get(3).join());
+        assertThat(calls.get(1)).isNotDone();
+        assertThat(getFailure(calls.get(2)).getStatus()).isEqualTo(RpcStatus.MOVED);
+        assertThat(registry.get("worthwise.rpc.sent.frames")
+                        .tag("method", "101")
+                        .counter()
+                        .count())
+                .isEqualTo(2);
+
+        calls.clear();
+        List<BytesValue> messages = IntStream.range(0, 200)
+                .mapToObj(index -> index == 70 ? largeMessage : BytesValue.of(ByteString.copyFromUtf8("m" + index)))
+                .toList();
+        client.batchCalls(() -> messages.forEach(message -> calls.add(client.call(address, ECHO, message, TIMEOUT))));
+        assertThat(calls.stream().map(CompletableFuture::join)).isEqualTo(messages);
     }
 
     @Test

@@ -176,7 +176,9 @@ class WriteSimulationTest {
 
     @Test
     void overloadRefusesPutsBeforeWritingAndAdmitsDeletesAndPatches() {
-        workspace.putText("page", "first");
+        // The first put finds the leader. The last one lingers, so the burst falls within an interval that has had its
+        // flush.
+        IntStream.range(0, 3).forEach(_ -> workspace.putText("page", "first"));
         double batchCountBefore = api.readCounter("write.batches");
         List<CompletableFuture<Reply>> puts = IntStream.range(0, 60)
                 .mapToObj(index -> startPut("d" + index, "{'text': 'a'}"))
