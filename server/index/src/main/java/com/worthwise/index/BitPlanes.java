@@ -67,12 +67,19 @@ record BitPlanes(long[] words, int planeCount, float scale) {
         return 1 - 2f * (float) distance / (float) (leftSigns.length * Long.SIZE);
     }
 
+    /** The length must be a multiple of 4. Independent sums hide the latency of an addition. */
     static float computeInnerProduct(float[] left, float[] right) {
-        float sum = 0;
-        for (int index = 0; index < left.length; index++) {
-            sum += left[index] * right[index];
+        float sum0 = 0;
+        float sum1 = 0;
+        float sum2 = 0;
+        float sum3 = 0;
+        for (int index = 0; index < left.length; index += 4) {
+            sum0 += left[index] * right[index];
+            sum1 += left[index + 1] * right[index + 1];
+            sum2 += left[index + 2] * right[index + 2];
+            sum3 += left[index + 3] * right[index + 3];
         }
-        return sum;
+        return (sum0 + sum1) + (sum2 + sum3);
     }
 
     /** Returns the integer coordinates, normalized to unit length. */

@@ -1,166 +1,248 @@
 package com.worthwise.index;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.lang.ref.Reference;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.IntPredicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The sign codes of a set of vectors, searched by a flat scan while the set is small and as an inverted file when it
- * is large. Searches may run concurrently with each other, with {@link #planMaintenance} and with a plan's tasks only.
+ * An inverted file of residual sign codes. An entry is named by a positive, dense document ID and a chunk tag. Searches
+ * may run concurrently with each other only.
  *
- * <p>A new entry goes to an unclustered list, which every search scans, and maintenance moves it to clusters. So the
- * index is searchable at every stage of its construction, and follows the data without retraining.
+ * <p>To change its codebook, the caller calls {@link #startRebuild} and passes every entry to {@link #moveEntry}. Each
+ * entry is in the lists of exactly one codebook, so the index stays searchable and needs no second copy.
  */
-public final class CodeIndex {
-    /** Only this fraction of the clusters, the nearest, have their secondary lists scanned. The others add no recall. */
-    private static final int SECONDARY_PROBE_DIVISOR = 25;
+public final class CodeIndex implements AutoCloseable {
+    private static final long[] NO_ENTRIES = {};
+    private static final int GENERATION_SHIFT = 30;
+    private static final int DOCUMENT_HEAP_BYTES = 22;
+    private static final double MAX_OUTLIER_SHARE = 3 * CodebookTrainer.OUTLIER_SHARE;
 
-    private static final int PREFETCH_COUNT = 16;
-    private static final int LOCATION_BYTES = 10;
+    /** Below this share of the documents, most groups of sign codes have no match. */
+    private static final double MAX_SELECTIVE_SHARE = 0.04;
 
-    private final VectorCodec codec;
-    private final int clusteringThreshold;
-    private final PostingLists lists;
-    private final @Nullable Centering centering;
-    private final IntArrayList freeEntryIds = new IntArrayList();
-    private int entryCount;
+    /** A filter that passes at most this many entries gets a scan of all of them. */
+    private static final int MAX_EXHAUSTIVE_COUNT = 1024;
 
-    /** Null until the index first reaches the clustering threshold, which most never do. */
-    private @Nullable Clustering clustering;
+    private final int probingThreshold;
 
-    /**
-     * Creates an empty index that clusters its entries once it has {@code clusteringThreshold} of them.
-     *
-     * @param sampleCodes full codes of typical entries, or none. If they share a large component, the index removes it.
-     */
-    public CodeIndex(VectorCodec codec, int clusteringThreshold, List<byte[]> sampleCodes) {
-        centering = Centering.detectCommonDirection(codec, sampleCodes);
-        this.codec = codec;
-        this.clusteringThreshold = clusteringThreshold;
-        lists = new PostingLists(codec.getWordsPerPlane());
+    /** By generation. Only a rebuild has both. */
+    private final @Nullable InvertedFile[] files = new InvertedFile[2];
+
+    /** Each entry is its chunk tag (32 bits), its generation (2 bits) and its location in that file (30 bits). */
+    private final List<long[]> entriesByDocumentId = new ArrayList<>();
+
+    private int generation;
+    private int documentCount;
+
+    /** Creates an empty index. Searches scan all of it while it has fewer than {@code probingThreshold} entries. */
+    public CodeIndex(Codebook codebook, int probingThreshold) {
+        this.probingThreshold = probingThreshold;
+        files[0] = new InvertedFile(codebook);
     }
 
-    /** Returns the approximate heap bytes of one entry, unused capacity and its share of a centroid included. */
-    public static int estimateEntryBytes(VectorCodec codec, boolean clustered) {
-        int postingBytes = (codec.getWordsPerPlane() * Long.BYTES + Integer.BYTES) * 9 / 8;
-        return LOCATION_BYTES + postingBytes + (clustered ? postingBytes * Clustering.SECONDARY_PERCENT / 100 : 0);
+    /** Returns the approximate bytes outside the heap of one entry, unused capacity included. */
+    public static int estimateNativeEntryBytes(VectorCodec codec) {
+        return (int)
+                (CodeList.getPostingBytes(codec.getWordsPerPlane()) * (1 + CodebookTrainer.SECONDARY_SHARE) * 1.06);
     }
 
     public int getEntryCount() {
+        return (int) sumOverFiles(InvertedFile::getEntryCount);
+    }
+
+    public long getNativeBytes() {
+        return sumOverFiles(InvertedFile::getNativeBytes);
+    }
+
+    public long estimateHeapBytes() {
+        return sumOverFiles(InvertedFile::estimateHeapBytes)
+                + (long) Long.BYTES * getEntryCount()
+                + (long) DOCUMENT_HEAP_BYTES * entriesByDocumentId.size();
+    }
+
+    /** Returns true if many entries are far from every centroid. */
+    public boolean hasDrifted() {
+        InvertedFile file = getFile(generation);
+        return file.getEntryCount() > MAX_EXHAUSTIVE_COUNT
+                && file.getOutlierCount() > MAX_OUTLIER_SHARE * file.getEntryCount();
+    }
+
+    /** Adds {@code entry}, which the newest codebook must have encoded, unless the document has {@code chunkTag}. */
+    public void addEntry(int documentId, int chunkTag, EncodedEntry entry) {
+        long[] entries = getEntries(documentId);
+        if (findEntry(entries, chunkTag) < 0) {
+            long[] extended = Arrays.copyOf(entries, entries.length + 1);
+            extended[entries.length] = insertEntry(documentId, chunkTag, entry);
+            setEntries(documentId, extended);
+        }
+    }
+
+    /** Removes the entries of a document whose chunk tags fail {@code isRetained}, and gives the others to {@code newDocumentId}. */
+    public void updateDocument(int documentId, int newDocumentId, IntPredicate isRetained) {
+        long[] entries = getEntries(documentId);
+        int retainedCount = 0;
+        for (long entry : entries) {
+            int targetId = isRetained.test(getChunkTag(entry)) ? newDocumentId : CodeList.NO_DOCUMENT;
+            if (targetId != documentId) {
+                getFile(getGeneration(entry)).reassignEntry(documentId, getChunkTag(entry), (int) entry, targetId);
+            }
+            if (targetId != CodeList.NO_DOCUMENT) {
+                entries[retainedCount++] = entry;
+            }
+        }
+        setEntries(documentId, NO_ENTRIES);
+        if (retainedCount > 0) {
+            setEntries(newDocumentId, LongArrays.trim(entries, retainedCount));
+        }
+    }
+
+    public void startRebuild(Codebook codebook) {
+        if (files[1 - generation] != null) {
+            throw new IllegalStateException("the previous rebuild has not finished");
+        }
+        generation = 1 - generation;
+        files[generation] = new InvertedFile(codebook);
+    }
+
+    /** Replaces an entry of the previous codebook by {@code entry}. It has no effect if there is none. */
+    public void moveEntry(int documentId, int chunkTag, EncodedEntry entry) {
+        long[] entries = getEntries(documentId);
+        int index = findEntry(entries, chunkTag);
+        if (index >= 0 && getGeneration(entries[index]) != generation) {
+            getFile(1 - generation).reassignEntry(documentId, chunkTag, (int) entries[index], CodeList.NO_DOCUMENT);
+            entries[index] = insertEntry(documentId, chunkTag, entry);
+        }
+    }
+
+    /** Every entry of the previous codebook must have been moved or removed. */
+    public void finishRebuild() {
+        InvertedFile previous = getFile(1 - generation);
+        if (previous.getEntryCount() > 0) {
+            throw new IllegalStateException("the rebuild left entryCount=" + previous.getEntryCount());
+        }
+        previous.freeMemory();
+        files[1 - generation] = null;
+    }
+
+    /** Returns the entries of {@code documents} that may be among the {@code resultCount} nearest to {@code query}. */
+    public Shortlist findCandidates(QueryVector query, int resultCount, DocumentSet documents) {
+        try {
+            return searchFiles(query, resultCount, documents);
+        } finally {
+            // An unreachable file frees its lists.
+            Reference.reachabilityFence(this);
+        }
+    }
+
+    private Shortlist searchFiles(QueryVector query, int resultCount, DocumentSet documents) {
+        CandidateCollector collector = new CandidateCollector(resultCount);
+        int matchCount = documents.countDocuments();
+        boolean selective = matchCount < MAX_SELECTIVE_SHARE * documentCount;
+        for (int fileGeneration = 0; fileGeneration < files.length; fileGeneration++) {
+            InvertedFile file = files[fileGeneration];
+            if (file == null) {
+                continue;
+            }
+            BitSet centroidIds = new BitSet();
+            int centroidCount = file.codebook.centroids.getCount();
+            int entryCount = file.getEntryCount();
+            if (selective && matchCount < centroidCount) {
+                entryCount = collectPrimaryIds(documents, fileGeneration, centroidIds);
+            } else {
+                centroidIds.set(0, centroidCount);
+            }
+            if (entryCount > 0) {
+                InvertedFileSearch search =
+                        new InvertedFileSearch(file, centroidIds, query, documents, selective, collector);
+                if (entryCount <= MAX_EXHAUSTIVE_COUNT || getEntryCount() < probingThreshold) {
+                    search.scanAllLists();
+                } else {
+                    search.scanNearestLists();
+                }
+            }
+        }
+        return collector.createShortlist();
+    }
+
+    /** Frees the memory outside the heap. The index must not be used afterwards. */
+    @Override
+    public void close() {
+        for (InvertedFile file : files) {
+            if (file != null) {
+                file.freeMemory();
+            }
+        }
+        Arrays.fill(files, null);
+    }
+
+    /** Sets the primary centroid of each entry of {@code documents} in one file, and returns the number of those entries. */
+    private int collectPrimaryIds(DocumentSet documents, int fileGeneration, BitSet centroidIds) {
+        int entryCount = 0;
+        for (int documentId : documents.streamDocumentIds().toArray()) {
+            for (long entry : getEntries(documentId)) {
+                if (getGeneration(entry) == fileGeneration) {
+                    centroidIds.set(InvertedFile.getPrimaryId((int) entry));
+                    entryCount++;
+                }
+            }
+        }
         return entryCount;
     }
 
-    /** Returns true if the index has reached the clustering threshold at some time. */
-    public boolean isClustered() {
-        return clustering != null;
-    }
-
-    /** Returns the number of entries that every search scans. */
-    public int getUnclusteredCount() {
-        return lists.getUnclusteredCount();
-    }
-
-    /** Adds the full code at {@code offset} and returns its entry ID. IDs are dense, and reused after removal. */
-    public int addEntry(byte[] code, int offset) {
-        int entryId = freeEntryIds.isEmpty() ? entryCount : freeEntryIds.popInt();
-        lists.addEntry(
-                entryId,
-                centering == null
-                        ? codec.readSignCode(code, offset)
-                        : centering.centerEntry(entryId, codec.readPlanes(code, offset)));
-        if (++entryCount >= clusteringThreshold && clustering == null) {
-            clustering = new Clustering(codec, lists);
+    private long insertEntry(int documentId, int chunkTag, EncodedEntry entry) {
+        if (!entry.isEncodedBy(getFile(generation).codebook)) {
+            throw new IllegalArgumentException("another codebook encoded the entry of documentId=" + documentId);
         }
-        return entryId;
+        return (long) chunkTag << Integer.SIZE
+                | (long) generation << GENERATION_SHIFT
+                | getFile(generation).addEntry(documentId, chunkTag, entry);
     }
 
-    public void removeEntry(int entryId) {
-        if (clustering != null) {
-            clustering.recordRemoval(entryId);
+    private long sumOverFiles(ToLongFunction<InvertedFile> measure) {
+        long sum = 0;
+        for (InvertedFile file : files) {
+            sum += file == null ? 0 : measure.applyAsLong(file);
         }
-        lists.removeEntry(entryId);
-        freeEntryIds.add(entryId);
-        entryCount--;
+        return sum;
     }
 
-    /** Returns true if {@link #planMaintenance} has work to do. */
-    public boolean needsMaintenance() {
-        return clustering != null && clustering.hasWork(entryCount >= clusteringThreshold);
+    private InvertedFile getFile(int fileGeneration) {
+        return Objects.requireNonNull(files[fileGeneration]);
     }
 
-    /**
-     * Copies some entries into a plan. The caller runs its tasks and passes it to {@link #applyMaintenance} before it
-     * creates the next one, or else discards this index.
-     */
-    public MaintenancePlan planMaintenance() {
-        return clustering == null
-                ? new MaintenancePlan(new CentroidRouter(codec))
-                : clustering.createPlan(entryCount >= clusteringThreshold);
+    private long[] getEntries(int documentId) {
+        return documentId < entriesByDocumentId.size() ? entriesByDocumentId.get(documentId) : NO_ENTRIES;
     }
 
-    /** Applies the parts of {@code plan} that changes since its creation have left valid. */
-    public void applyMaintenance(MaintenancePlan plan) {
-        if (clustering != null) {
-            clustering.applyPlan(plan);
+    private void setEntries(int documentId, long[] entries) {
+        while (entriesByDocumentId.size() <= documentId) {
+            entriesByDocumentId.add(NO_ENTRIES);
         }
+        documentCount +=
+                Integer.signum(entries.length) - Integer.signum(entriesByDocumentId.set(documentId, entries).length);
     }
 
-    /** Returns the entries that pass {@code filter} and may be among the {@code resultCount} nearest to {@code query}. */
-    public Shortlist findCandidates(QueryVector query, int resultCount, EntryFilter filter) {
-        int sampleCount = clustering == null ? resultCount : StopRule.computeSampleCount(resultCount);
-        Centering.CenteredQuery centered = centering == null ? null : centering.centerQuery(query);
-        CoarseQuery coarseQuery = centered == null ? query.getCoarseQuery() : centered.getResidual();
-        CandidateCollector collector =
-                new CandidateCollector(centered == null ? coarseQuery : centered, resultCount, sampleCount, filter);
-        // The clusters come first: unclustered entries in the sample would hide that it has not converged.
-        boolean allListsScanned = clustering == null
-                || lists.getClusteredCount() == 0
-                || probeClusters(
-                        new ProbeOrder(coarseQuery, clustering.getCentroids(), lists.getClusterIdCount()),
-                        collector,
-                        sampleCount);
-        lists.getUnclusteredLists().forEach(collector::scanList);
-        return collector.createShortlist(allListsScanned);
-    }
-
-    private boolean readsSecondaryList(int rank) {
-        return rank <= lists.getClusterIdCount() / SECONDARY_PROBE_DIVISOR;
-    }
-
-    /** A scan of a list begins with dependent cache misses. Here those of several lists overlap. */
-    private void prefetchLists(ProbeOrder order, int startRank, CandidateCollector collector) {
-        for (int rank = startRank; rank < Math.min(startRank + PREFETCH_COUNT, lists.getClusterIdCount()); rank++) {
-            collector.prefetchList(lists.getPrimaryList(order.getClusterId(rank)));
-            if (readsSecondaryList(rank)) {
-                collector.prefetchList(lists.getSecondaryList(order.getClusterId(rank)));
+    private static int findEntry(long[] entries, int chunkTag) {
+        for (int index = 0; index < entries.length; index++) {
+            if (getChunkTag(entries[index]) == chunkTag) {
+                return index;
             }
         }
+        return -1;
     }
 
-    /** Returns true if it probed all clusters. */
-    private boolean probeClusters(ProbeOrder order, CandidateCollector collector, int sampleCount) {
-        StopRule stopRule = new StopRule();
-        int checkedProbeCount = order.getMinProbeCount() / 2;
-        double probedEntryCount = 0;
-        for (int rank = 0; rank < lists.getClusterIdCount(); rank++) {
-            if (rank == checkedProbeCount) {
-                long[] sample = collector.collectSample();
-                if (stopRule.checkConvergence(sample, probedEntryCount / lists.getClusteredCount())
-                        && sample.length == sampleCount) {
-                    return false;
-                }
-                checkedProbeCount = StopRule.computeNextProbeCount(rank);
-            }
-            if (rank % PREFETCH_COUNT == 0) {
-                prefetchLists(order, rank, collector);
-            }
-            CodeList list = lists.getPrimaryList(order.getClusterId(rank));
-            collector.scanList(list);
-            if (readsSecondaryList(rank)) {
-                collector.scanList(lists.getSecondaryList(order.getClusterId(rank)));
-            }
-            probedEntryCount += list.getSize();
-        }
-        return true;
+    private static int getChunkTag(long entry) {
+        return (int) (entry >> Integer.SIZE);
+    }
+
+    private static int getGeneration(long entry) {
+        return (int) entry >>> GENERATION_SHIFT;
     }
 }

@@ -1,144 +1,188 @@
 package com.worthwise.index;
 
-import it.unimi.dsi.fastutil.HashCommon;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
-import java.util.function.IntUnaryOperator;
 
-/** Sign codes with their entry IDs, in no particular order, interleaved as {@link Kernels} reads them. */
+/**
+ * The postings of one centroid, outside the heap. They are sorted into bands by their cosine to the centroid, the
+ * outliers first. Later additions follow unsorted, and a removal leaves a tombstone, until the next reallocation.
+ *
+ * <pre>
+ * memory = groups | document IDs (4 bytes each) | chunk tags (4 bytes each)
+ * group  = word 0 of the signs of 8 postings | ... | their last words | their weights
+ * </pre>
+ */
 final class CodeList {
-    private static final int MAX_BYTE_COUNT = 255;
+    static final int BAND_COUNT = 8;
+
+    /** The document ID of a tombstone. */
+    static final int NO_DOCUMENT = 0;
+
+    /** The distance in bytes between the words of one posting, which is one cache line. */
+    static final long WORD_STRIDE = Kernels.GROUP_SIZE * Long.BYTES;
+
+    private static final int GROWTH_DIVISOR = 12;
+    private static final int MAX_TOMBSTONE_DIVISOR = 8;
+    private static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED;
+    private static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED;
 
     private final int wordCount;
-    private long[] codes = {};
-    private int[] entryIds = {};
+
+    /** One signed byte for each band. */
+    private long bandCosines;
+
+    /** The first multiple of {@link #WORD_STRIDE} in {@link #memory}. */
+    private long address;
+
+    private MemorySegment memory = MemorySegment.NULL;
+    private int capacity;
     private int size;
+    private int sortedCount;
+    private int tombstoneCount;
 
     CodeList(int wordCount) {
         this.wordCount = wordCount;
     }
 
-    CodeList(int wordCount, int capacity) {
-        this(wordCount);
-        resizeArrays(capacity);
+    static int getPostingBytes(int wordCount) {
+        return (wordCount + 2) * Long.BYTES;
     }
 
     int getSize() {
         return size;
     }
 
-    long[] getCodes() {
-        return codes;
+    long getNativeBytes() {
+        return memory.byteSize();
     }
 
-    int getEntryId(int position) {
-        return entryIds[position];
+    /** Returns a multiple of the kernels' group size. The unsorted postings start at band {@link #BAND_COUNT}. */
+    int getBandStart(int band) {
+        return Math.ceilDiv(sortedCount / Kernels.GROUP_SIZE * band, BAND_COUNT) * Kernels.GROUP_SIZE;
     }
 
-    /** Reads where a scan begins, and returns an arbitrary value. */
-    long prefetchStart() {
-        return size == 0 ? 0 : codes[0] + codes[Kernels.getWordOffset(size / 2, wordCount)] + entryIds[0];
+    float getBandCosine(int band) {
+        return (float) (byte) (bandCosines >> (Byte.SIZE * band)) / Byte.MAX_VALUE;
     }
 
-    void addEntry(int entryId, long[] signCode) {
-        if (size == entryIds.length) {
-            resizeArrays(size + size / 12 + 1);
+    int getDocumentId(int position) {
+        return NativeMemory.ALL.get(INT, getDocumentAddress(position));
+    }
+
+    int getChunkTag(int position) {
+        return NativeMemory.ALL.get(INT, getDocumentAddress(capacity + position));
+    }
+
+    /** {@code start} must be a multiple of the kernels' group size. */
+    void copyGroups(int start, int count, long[] groups) {
+        MemorySegment.copy(
+                NativeMemory.ALL,
+                LONG,
+                getWordAddress(start, 0),
+                groups,
+                0,
+                Kernels.roundUpToGroup(count) * (wordCount + 1));
+    }
+
+    void copyDocumentIds(int start, int count, int[] documentIds) {
+        MemorySegment.copy(NativeMemory.ALL, INT, getDocumentAddress(start), documentIds, 0, count);
+    }
+
+    void addPosting(int documentId, int chunkTag, long[] signs, long weights) {
+        if (size == capacity) {
+            reallocateMemory();
         }
-        entryIds[size] = entryId;
-        writeCode(size++, signCode);
-    }
-
-    private void writeCode(int position, long[] signCode) {
-        int offset = Kernels.getWordOffset(position, wordCount);
         for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
-            codes[offset + wordIndex * Kernels.GROUP_SIZE] = signCode[wordIndex];
+            NativeMemory.ALL.set(LONG, getWordAddress(size, wordIndex), signs[wordIndex]);
         }
+        NativeMemory.ALL.set(LONG, getWordAddress(size, wordCount), weights);
+        NativeMemory.ALL.set(INT, getDocumentAddress(size), documentId);
+        NativeMemory.ALL.set(INT, getDocumentAddress(capacity + size), chunkTag);
+        size++;
     }
 
-    long[] readCode(int position) {
-        long[] signCode = new long[wordCount];
-        int offset = Kernels.getWordOffset(position, wordCount);
-        for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
-            signCode[wordIndex] = codes[offset + wordIndex * Kernels.GROUP_SIZE];
+    /** Gives a posting to {@code newDocumentId}, or removes it if that is {@link #NO_DOCUMENT}. Returns its weights. */
+    long reassignPosting(int documentId, int chunkTag, int newDocumentId) {
+        int position = findPosting(documentId, chunkTag);
+        long weights = getWeights(position);
+        NativeMemory.ALL.set(INT, getDocumentAddress(position), newDocumentId);
+        if (newDocumentId == NO_DOCUMENT && ++tombstoneCount == size) {
+            freeMemory();
+        } else if (tombstoneCount > Kernels.GROUP_SIZE + size / MAX_TOMBSTONE_DIVISOR) {
+            reallocateMemory();
         }
-        return signCode;
+        return weights;
     }
 
-    /** Hashes the first and the last word of the code at {@code position}. Only near-duplicates agree in both. */
-    long hashSignCode(int position) {
-        int offset = Kernels.getWordOffset(position, wordCount);
-        return HashCommon.mix(2 * codes[offset] + codes[offset + (wordCount - 1) * Kernels.GROUP_SIZE]);
+    /** Empties the list. */
+    void freeMemory() {
+        NativeMemory.freeBytes(memory);
+        memory = MemorySegment.NULL;
+        capacity = 0;
+        size = 0;
+        sortedCount = 0;
+        tombstoneCount = 0;
     }
 
-    CodeList copyRange(int startPosition, int endPosition) {
-        return copyEntries(endPosition - startPosition, index -> startPosition + index);
-    }
-
-    /** Returns a list of {@code count} entries. {@code getPosition} maps each of its positions to one of this list. */
-    CodeList copyEntries(int count, IntUnaryOperator getPosition) {
-        CodeList copy = new CodeList(wordCount, count);
-        copy.size = count;
-        for (int index = 0; index < count; index++) {
-            copy.copyEntry(this, getPosition.applyAsInt(index), index);
+    private int findPosting(int documentId, int chunkTag) {
+        for (int position = size - 1; position >= 0; position--) {
+            if (getDocumentId(position) == documentId && getChunkTag(position) == chunkTag) {
+                return position;
+            }
         }
-        return copy;
+        throw new IllegalStateException("no posting has documentId=" + documentId + " chunkTag=" + chunkTag);
     }
 
-    /** Returns, for each coordinate, the sum of the entries' signs as +1 or -1. */
-    float[] sumSigns() {
-        float[] sums = new float[wordCount * Long.SIZE];
-        long[] words = new long[Math.min(size, MAX_BYTE_COUNT)];
-        for (int start = 0; start < size; start += words.length) {
-            int count = Math.min(size - start, words.length);
+    /** Sorts the live postings into new memory with free capacity. */
+    private void reallocateMemory() {
+        long[] order = new long[size - tombstoneCount];
+        for (int position = 0, count = 0; position < size; position++) {
+            if (getDocumentId(position) != NO_DOCUMENT) {
+                order[count++] = Ranking.packRanked(Posting.getCosine(getWeights(position)), position);
+            }
+        }
+        Arrays.sort(order);
+        CodeList sorted = new CodeList(wordCount);
+        sorted.capacity = Kernels.roundUpToGroup(order.length + order.length / GROWTH_DIVISOR + 1);
+        MemorySegment allocated =
+                NativeMemory.allocateBytes((long) sorted.capacity * getPostingBytes(wordCount) + WORD_STRIDE);
+        if (allocated == null) {
+            throw new OutOfMemoryError("cannot allocate a list with capacity=" + sorted.capacity);
+        }
+        sorted.address = (allocated.address() + WORD_STRIDE - 1) & -WORD_STRIDE;
+        long[] signs = new long[wordCount];
+        for (long ranked : order) {
+            int position = (int) ranked;
             for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
-                for (int index = 0; index < count; index++) {
-                    words[index] =
-                            codes[Kernels.getWordOffset(start + index, wordCount) + wordIndex * Kernels.GROUP_SIZE];
-                }
-                addSigns(words, count, sums, wordIndex * Long.SIZE);
+                signs[wordIndex] = NativeMemory.ALL.get(LONG, getWordAddress(position, wordIndex));
             }
+            sorted.addPosting(getDocumentId(position), getChunkTag(position), signs, getWeights(position));
         }
-        return sums;
-    }
-
-    /** Moves the last entry to the position of {@code entryId}, which must be in this list. It searches from the end. */
-    void removeEntry(int entryId) {
-        int position = size - 1;
-        while (entryIds[position] != entryId) {
-            position--;
-        }
-        size--;
-        copyEntry(this, size, position);
-        if (entryIds.length > size + size / 8 + 2 * Kernels.GROUP_SIZE) {
-            resizeArrays(size + size / 12 + 1);
+        freeMemory();
+        memory = allocated;
+        address = sorted.address;
+        bandCosines = 0;
+        capacity = sorted.capacity;
+        size = order.length;
+        sortedCount = size;
+        for (int band = 0; size > 0 && band < BAND_COUNT; band++) {
+            float cosine = Posting.getCosine(getWeights((int) ((band + 0.5) * size / BAND_COUNT)));
+            bandCosines |= (Math.round(Math.clamp(cosine, -1, 1) * Byte.MAX_VALUE) & 0xFFL) << (Byte.SIZE * band);
         }
     }
 
-    private static void addSigns(long[] words, int count, float[] sums, int offset) {
-        for (int shift = 0; shift < Byte.SIZE; shift++) {
-            // Eight one-byte counters of set bits, in coordinate order.
-            long counters = 0;
-            for (int index = 0; index < count; index++) {
-                counters += (words[index] >>> shift) & BitPlanes.LOWEST_BIT_OF_EACH_BYTE;
-            }
-            for (int byteIndex = 0; byteIndex < Long.BYTES; byteIndex++) {
-                int setCount = (int) (counters >>> (byteIndex * Byte.SIZE)) & 0xFF;
-                sums[offset + shift * Long.BYTES + byteIndex] += (float) (2 * setCount - count);
-            }
-        }
+    long getWeights(int position) {
+        return NativeMemory.readLong(getWordAddress(position, wordCount));
     }
 
-    private void copyEntry(CodeList source, int sourcePosition, int position) {
-        entryIds[position] = source.entryIds[sourcePosition];
-        int sourceOffset = Kernels.getWordOffset(sourcePosition, wordCount);
-        int offset = Kernels.getWordOffset(position, wordCount);
-        for (int index = 0; index < wordCount * Kernels.GROUP_SIZE; index += Kernels.GROUP_SIZE) {
-            codes[offset + index] = source.codes[sourceOffset + index];
-        }
+    long getWordAddress(int position, int wordIndex) {
+        return address
+                + ((long) (position / Kernels.GROUP_SIZE) * (wordCount + 1) + wordIndex) * WORD_STRIDE
+                + (long) (position % Kernels.GROUP_SIZE) * Long.BYTES;
     }
 
-    private void resizeArrays(int minCapacity) {
-        int capacity = Kernels.roundUpToGroup(minCapacity);
-        entryIds = Arrays.copyOf(entryIds, capacity);
-        codes = Arrays.copyOf(codes, capacity * wordCount);
+    private long getDocumentAddress(int position) {
+        return getWordAddress(capacity, 0) + (long) position * Integer.BYTES;
     }
 }

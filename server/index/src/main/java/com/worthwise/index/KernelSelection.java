@@ -3,8 +3,8 @@ package com.worthwise.index;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.ObjIntConsumer;
 
 /**
  * Chooses the implementation of each kernel for this process.
@@ -18,15 +18,15 @@ public final class KernelSelection {
     private static final Kernels SIMD = new SimdKernels();
     private static final long MAX_SELECTION_NANOS = 120_000_000_000L;
 
-    /** SIMD code that is at most this many times slower than scalar code has been optimized. */
-    private static final int OPTIMIZED_RATIO = 3;
+    /** Enough to request the compilation. Later rounds only poll for it, with pauses. */
+    private static final int WARM_UP_ROUND_COUNT = 500;
 
-    private static final int CONFIRMATION_ROUND_COUNT = 200;
     private static final int CALLS_PER_ROUND = 32;
     private static final int MAX_CODE_COUNT = 64;
 
     private static volatile Kernels codeKernels = SCALAR;
     private static volatile Kernels queryKernels = SCALAR;
+    private static volatile Kernels postingKernels = SCALAR;
     private static volatile Kernels hammingKernels = SCALAR;
     private static volatile Kernels transformKernels = SCALAR;
 
@@ -35,8 +35,12 @@ public final class KernelSelection {
     /**
      * Exercises the kernels in the shapes of {@code codec} until they are optimized, which takes about a second on an
      * idle machine, and selects the faster implementation of each. Returns the names of those that now use SIMD.
+     * {@code pause} should sleep for a fraction of a second.
      */
-    public static List<String> selectKernels(VectorCodec codec, LongSupplier nanoClock) {
+    public static List<String> selectKernels(VectorCodec codec, LongSupplier nanoClock, Runnable pause) {
+        if (!SimdKernels.isSupported()) {
+            return List.of();
+        }
         long deadlineNanos = nanoClock.getAsLong() + MAX_SELECTION_NANOS;
         SplittableRandom random = new SplittableRandom(0);
         int wordCount = codec.getWordsPerPlane();
@@ -51,22 +55,43 @@ public final class KernelSelection {
         long[] distances = new long[MAX_CODE_COUNT];
         float[] values = new float[wordCount * Long.SIZE];
         int segmentLength = Rotation.computeSegmentLength(values.length);
+        PostingQuery postingQuery = new PostingQuery(coarseQuery);
+        long[] groups = random.longs(MAX_CODE_COUNT * (wordCount + 1L)).toArray();
         // The calls vary as real ones do, since a path that the profile has not seen would discard the compiled code.
-        Comparison comparison = new Comparison(nanoClock, deadlineNanos, new ArrayList<>());
-        codeKernels = comparison.findFaster(
-                "code",
-                kernels -> distances[0] += kernels.computeCodeDistance(
-                        code, 0, shifts, random.nextInt(4) == 0 ? onePlaneQuery : fullQuery));
-        queryKernels = comparison.findFaster(
-                "query",
-                kernels ->
-                        kernels.computeQueryDistances(codes, random.nextInt(MAX_CODE_COUNT), coarseQuery, distances));
-        hammingKernels = comparison.findFaster(
-                "hamming",
-                kernels -> kernels.computeHammingDistances(codes, random.nextInt(MAX_CODE_COUNT), signCode, distances));
-        transformKernels =
-                comparison.findFaster("transform", kernels -> kernels.transformSegments(values, segmentLength));
-        return comparison.simdNames;
+        List<Comparison> comparisons = List.of(
+                new Comparison(
+                        "code",
+                        () -> codeKernels = SIMD,
+                        (kernels, call) -> distances[0] += kernels.computeCodeDistance(
+                                code, 0, shifts, call % 4 == 0 ? onePlaneQuery : fullQuery)),
+                new Comparison(
+                        "query",
+                        () -> queryKernels = SIMD,
+                        (kernels, call) -> kernels.computeQueryDistances(codes, 2 * call, coarseQuery, distances)),
+                new Comparison(
+                        "hamming",
+                        () -> hammingKernels = SIMD,
+                        (kernels, call) -> kernels.computeHammingDistances(codes, 2 * call, signCode, distances)),
+                new Comparison(
+                        "transform",
+                        () -> transformKernels = SIMD,
+                        (kernels, _) -> kernels.transformSegments(values, segmentLength)),
+                new Comparison(
+                        "posting",
+                        () -> postingKernels = SIMD,
+                        (kernels, call) -> distances[0] += kernels.estimatePostings(
+                                groups, 1 + call % (MAX_CODE_COUNT / Kernels.GROUP_SIZE), postingQuery, distances)));
+        List<Comparison> undecided = new ArrayList<>(comparisons);
+        for (int round = 0; !undecided.isEmpty() && nanoClock.getAsLong() - deadlineNanos < 0; round++) {
+            undecided.removeIf(comparison -> comparison.trySelectSimd(nanoClock));
+            if (round >= WARM_UP_ROUND_COUNT) {
+                pause.run();
+            }
+        }
+        return comparisons.stream()
+                .filter(comparison -> !undecided.contains(comparison))
+                .map(comparison -> comparison.name)
+                .toList();
     }
 
     static Kernels getCodeKernels() {
@@ -77,6 +102,10 @@ public final class KernelSelection {
         return queryKernels;
     }
 
+    static Kernels getPostingKernels() {
+        return postingKernels;
+    }
+
     static Kernels getHammingKernels() {
         return hammingKernels;
     }
@@ -85,28 +114,35 @@ public final class KernelSelection {
         return transformKernels;
     }
 
-    private record Comparison(LongSupplier nanoClock, long deadlineNanos, List<String> simdNames) {
-        /** Compares the best round of each, which is the one least disturbed by other threads. */
-        Kernels findFaster(String name, Consumer<Kernels> call) {
-            long scalarNanos = Long.MAX_VALUE;
-            long simdNanos = Long.MAX_VALUE;
-            int optimizedRoundCount = 0;
-            while (optimizedRoundCount < CONFIRMATION_ROUND_COUNT && nanoClock.getAsLong() - deadlineNanos < 0) {
-                scalarNanos = Math.min(scalarNanos, measureRound(call, SCALAR));
-                simdNanos = Math.min(simdNanos, measureRound(call, SIMD));
-                optimizedRoundCount += simdNanos <= OPTIMIZED_RATIO * scalarNanos ? 1 : 0;
-            }
-            if (simdNanos >= scalarNanos) {
-                return SCALAR;
-            }
-            simdNames.add(name);
-            return SIMD;
+    /** Compares the best round of each implementation, which is the one least disturbed by other threads. */
+    private static final class Comparison {
+        final String name;
+        private final Runnable selectSimd;
+        private final ObjIntConsumer<Kernels> call;
+        private long scalarNanos = Long.MAX_VALUE;
+        private long simdNanos = Long.MAX_VALUE;
+        private int roundCount;
+
+        Comparison(String name, Runnable selectSimd, ObjIntConsumer<Kernels> call) {
+            this.name = name;
+            this.selectSimd = selectSimd;
+            this.call = call;
         }
 
-        private long measureRound(Consumer<Kernels> call, Kernels kernels) {
+        boolean trySelectSimd(LongSupplier nanoClock) {
+            scalarNanos = Math.min(scalarNanos, measureRound(SCALAR, nanoClock));
+            simdNanos = Math.min(simdNanos, measureRound(SIMD, nanoClock));
+            if (++roundCount < WARM_UP_ROUND_COUNT || simdNanos >= scalarNanos) {
+                return false;
+            }
+            selectSimd.run();
+            return true;
+        }
+
+        private long measureRound(Kernels kernels, LongSupplier nanoClock) {
             long startNanos = nanoClock.getAsLong();
-            for (int count = 0; count < CALLS_PER_ROUND; count++) {
-                call.accept(kernels);
+            for (int index = 0; index < CALLS_PER_ROUND; index++) {
+                call.accept(kernels, index);
             }
             return nanoClock.getAsLong() - startNanos;
         }

@@ -19,6 +19,12 @@ interface Kernels {
     /** Writes the weighted distance from the four planes of {@code query} to each of {@code count} interleaved codes. */
     void computeQueryDistances(long[] codes, int count, long[] query, long[] distances);
 
+    /**
+     * Writes the estimates of up to 8 {@code groups} of postings, in the layout of {@link CodeList}. Returns
+     * one bit for each posting, set if it reaches a threshold of {@code query}.
+     */
+    long estimatePostings(long[] groups, int groupCount, PostingQuery query, long[] estimates);
+
     /** Writes the Hamming distance from {@code signCode} to each of {@code count} interleaved codes. */
     void computeHammingDistances(long[] codes, int count, long[] signCode, long[] distances);
 

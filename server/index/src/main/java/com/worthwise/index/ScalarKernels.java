@@ -28,14 +28,41 @@ final class ScalarKernels implements Kernels {
             int start = Kernels.getWordOffset(position, wordCount);
             int distance = 0;
             for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
-                long word = codes[start + wordIndex * GROUP_SIZE];
-                distance += 8 * Long.bitCount(word ^ query[wordIndex])
-                        + 4 * Long.bitCount(word ^ query[wordCount + wordIndex])
-                        + 2 * Long.bitCount(word ^ query[2 * wordCount + wordIndex])
-                        + Long.bitCount(word ^ query[3 * wordCount + wordIndex]);
+                distance += computeWordDistance(codes[start + wordIndex * GROUP_SIZE], query, wordIndex, wordCount);
             }
             distances[position] = distance;
         }
+    }
+
+    @Override
+    public long estimatePostings(long[] groups, int groupCount, PostingQuery query, long[] estimates) {
+        long[] planes = query.words;
+        int wordCount = planes.length / COARSE_PLANE_COUNT;
+        long matches = 0;
+        for (int position = 0; position < groupCount * GROUP_SIZE; position++) {
+            int start = Kernels.getWordOffset(position, wordCount + 1);
+            int distance = 0;
+            for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
+                distance += computeWordDistance(groups[start + wordIndex * GROUP_SIZE], planes, wordIndex, wordCount);
+            }
+            long weights = groups[start + wordCount * GROUP_SIZE];
+            long signWeight = Posting.getSignWeight(weights);
+            long estimate = Posting.getMeanWeight(weights) * query.meanFactor
+                    + Posting.getCentroidWeight(weights) * query.centroidFactor
+                    + signWeight * (query.signOffset + distance * query.distanceFactor);
+            estimates[position] = estimate;
+            if (estimate >= query.minEstimate || estimate + signWeight * query.marginFactor >= query.minBound) {
+                matches |= 1L << position;
+            }
+        }
+        return matches;
+    }
+
+    private static int computeWordDistance(long word, long[] query, int wordIndex, int wordCount) {
+        return 8 * Long.bitCount(word ^ query[wordIndex])
+                + 4 * Long.bitCount(word ^ query[wordCount + wordIndex])
+                + 2 * Long.bitCount(word ^ query[2 * wordCount + wordIndex])
+                + Long.bitCount(word ^ query[3 * wordCount + wordIndex]);
     }
 
     @Override

@@ -1,7 +1,9 @@
 package com.worthwise.index;
 
 import static jdk.incubator.vector.VectorOperators.ADD;
+import static jdk.incubator.vector.VectorOperators.ASHR;
 import static jdk.incubator.vector.VectorOperators.BIT_COUNT;
+import static jdk.incubator.vector.VectorOperators.GE;
 import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.XOR;
 
@@ -18,6 +20,11 @@ final class SimdKernels implements Kernels {
 
     private static final VectorSpecies<Float> FLOATS =
             FloatVector.SPECIES_PREFERRED.length() >= 8 ? FloatVector.SPECIES_256 : FloatVector.SPECIES_128;
+
+    /** Returns false if the JVM has no SIMD population count, which needs AVX2 on x86, and so would emulate it. */
+    static boolean isSupported() {
+        return LONGS.vectorBitSize() >= (System.getProperty("os.arch", "").equals("aarch64") ? 128 : 256);
+    }
 
     @Override
     public long computeCodeDistance(byte[] code, int offset, long[] shifts, long[] queryWords) {
@@ -81,6 +88,61 @@ final class SimdKernels implements Kernels {
                     .add(highSum3)
                     .intoArray(distances, position + halfCount);
         }
+    }
+
+    @Override
+    public long estimatePostings(long[] groups, int groupCount, PostingQuery query, long[] estimates) {
+        // Two methods, because one would exceed the compiler's inlining limit and allocate its vectors.
+        computePostingDistances(groups, groupCount, query.words, estimates);
+        return weighDistances(groups, groupCount, query, estimates);
+    }
+
+    private static void computePostingDistances(long[] groups, int groupCount, long[] query, long[] distances) {
+        int wordCount = query.length / COARSE_PLANE_COUNT;
+        for (int position = 0; position < groupCount * GROUP_SIZE; position += LONGS.length()) {
+            int start = Kernels.getWordOffset(position, wordCount + 1);
+            LongVector sum0 = LongVector.zero(LONGS);
+            LongVector sum1 = sum0;
+            LongVector sum2 = sum0;
+            LongVector sum3 = sum0;
+            for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
+                LongVector words = LongVector.fromArray(LONGS, groups, start + wordIndex * GROUP_SIZE);
+                sum0 = sum0.add(words.lanewise(XOR, query[wordIndex]).lanewise(BIT_COUNT));
+                sum1 = sum1.add(
+                        words.lanewise(XOR, query[wordCount + wordIndex]).lanewise(BIT_COUNT));
+                sum2 = sum2.add(
+                        words.lanewise(XOR, query[2 * wordCount + wordIndex]).lanewise(BIT_COUNT));
+                sum3 = sum3.add(
+                        words.lanewise(XOR, query[3 * wordCount + wordIndex]).lanewise(BIT_COUNT));
+            }
+            sum0.lanewise(LSHL, 3)
+                    .add(sum1.lanewise(LSHL, 2))
+                    .add(sum2.lanewise(LSHL, 1))
+                    .add(sum3)
+                    .intoArray(distances, position);
+        }
+    }
+
+    /** Replaces each distance in {@code values} by its estimate. */
+    private static long weighDistances(long[] groups, int groupCount, PostingQuery query, long[] values) {
+        int wordCount = query.words.length / COARSE_PLANE_COUNT;
+        long matches = 0;
+        for (int position = 0; position < groupCount * GROUP_SIZE; position += LONGS.length()) {
+            int start = Kernels.getWordOffset(position, wordCount + 1);
+            LongVector weights = LongVector.fromArray(LONGS, groups, start + wordCount * GROUP_SIZE);
+            LongVector signWeights = weights.lanewise(LSHL, 16).lanewise(ASHR, 48);
+            LongVector estimates = LongVector.fromArray(LONGS, values, position)
+                    .mul(query.distanceFactor)
+                    .add(query.signOffset)
+                    .mul(signWeights)
+                    .add(weights.lanewise(LSHL, 32).lanewise(ASHR, 48).mul(query.centroidFactor))
+                    .add(weights.lanewise(LSHL, 48).lanewise(ASHR, 48).mul(query.meanFactor));
+            estimates.intoArray(values, position);
+            LongVector thresholds =
+                    signWeights.mul(-query.marginFactor).add(query.minBound).min(query.minEstimate);
+            matches |= estimates.compare(GE, thresholds).toLong() << position;
+        }
+        return matches;
     }
 
     @Override

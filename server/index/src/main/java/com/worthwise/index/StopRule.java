@@ -1,60 +1,81 @@
 package com.worthwise.index;
 
-import java.util.ArrayDeque;
-import java.util.Queue;
-
 /**
- * Decides when one search has probed enough clusters: when the second half of the probes has added few of the best
- * entries. The smaller the probed share of the index, the fewer, because probing on then costs little and the rest can
- * still hold many. Data without cluster structure and selective filters thus get a longer scan instead of lower recall.
+ * Decides which bands one search reads. The density of results in a band falls with its list's rank, with its position
+ * in the list, and steeply with the gap between the score that its centroid predicts and the score that a result needs.
+ * All scores are cosines beside the mean direction.
  */
 final class StopRule {
-    /** The fewest best entries by which convergence is judged, since a handful would be too small a sample. */
-    private static final int MIN_SAMPLE_COUNT = 256;
+    /** The fewest best estimates by which the rule judges, since a handful would be too small a sample. */
+    static final int MIN_SAMPLE_COUNT = 50;
 
-    /** The end of the sample converges last, so the results must lie well before it. */
-    private static final int SAMPLE_COUNT_PER_RESULT = 4;
+    /** A search doubles its budget again while the last doubling found more than this share of the sample. */
+    static final double MAX_RECENT_SHARE = 0.09;
 
-    /** The share of the best entries that the second half of the probes may have added, near the end of the index. */
-    private static final double MAX_RECENT_SHARE = 0.13;
+    /** The first budget for {@link #REFERENCE_LIST_COUNT} lists. More lists divide a topic further, and get more. */
+    private static final float REFERENCE_BUDGET = 150;
 
-    /** The limit falls with this power of the probed share. */
-    private static final double PROBED_SHARE_EXPONENT = 0.7;
+    private static final double REFERENCE_LIST_COUNT = 2000;
+    private static final double LIST_COUNT_EXPONENT = 0.25;
 
-    /** The probes grow by this fraction between checks, so they double in CHECKS_PER_DOUBLING. */
-    private static final int GROWTH_DIVISOR = 8;
+    /** The matches of a selective filter are spread over more lists, each of which costs less to read. */
+    private static final float SELECTIVE_FACTOR = 1.5f;
 
-    private static final int CHECKS_PER_DOUBLING = 6;
+    private static final float SECONDARY_COST = 3;
+    private static final float REFERENCE_GAP = 0.2f;
+    private static final float MIN_GAP = 0.02f;
+    private static final double SCORE_EXPONENT = 7;
+    private static final float[] BAND_COSTS = new float[CodeList.BAND_COUNT];
 
-    private final Queue<long[]> earlierSamples = new ArrayDeque<>();
-
-    static int computeSampleCount(int resultCount) {
-        return Math.clamp((long) SAMPLE_COUNT_PER_RESULT * resultCount, MIN_SAMPLE_COUNT, Integer.MAX_VALUE);
-    }
-
-    static int computeNextProbeCount(int probeCount) {
-        return probeCount + Math.max(1, probeCount / GROWTH_DIVISOR);
-    }
-
-    /** Call it once for each probe count. It retains {@code sample}, the best candidates so far in ascending order. */
-    boolean checkConvergence(long[] sample, double probedShare) {
-        earlierSamples.add(sample);
-        if (earlierSamples.size() <= CHECKS_PER_DOUBLING) {
-            return false;
+    static {
+        for (int band = 0; band < BAND_COSTS.length; band++) {
+            BAND_COSTS[band] = (float) Math.sqrt((band + 0.5) / BAND_COSTS.length);
         }
-        long[] earlier = earlierSamples.remove();
-        int recentCount = 0;
-        int earlierIndex = 0;
-        // An earlier candidate leaves the sample only from its end.
-        for (long candidate : sample) {
-            if (earlierIndex < earlier.length && earlier[earlierIndex] == candidate) {
-                earlierIndex++;
-            } else {
-                recentCount++;
+    }
+
+    private final float bestCentroidScore;
+    private float budget;
+    private float requiredScore = Float.NEGATIVE_INFINITY;
+    private float scoreFactor = Float.POSITIVE_INFINITY;
+
+    StopRule(float bestCentroidScore, int listCount, boolean selective) {
+        budget = REFERENCE_BUDGET
+                * (float) StrictMath.pow(listCount / REFERENCE_LIST_COUNT, LIST_COUNT_EXPONENT)
+                * (selective ? SELECTIVE_FACTOR : 1);
+        this.bestCentroidScore = bestCentroidScore;
+    }
+
+    void doubleBudget() {
+        budget *= 2;
+    }
+
+    /** {@code score} is the lowest estimate in the sample, or negative infinity while the sample is not full. */
+    void setRequiredScore(float score) {
+        if (score > requiredScore) {
+            requiredScore = score;
+            scoreFactor = (float) StrictMath.exp(SCORE_EXPONENT * Math.max(-0.5, score - bestCentroidScore));
+        }
+    }
+
+    /** Returns the number of bands of {@code list} to read, at least {@code readCount}. {@code rank} starts at 1. */
+    int countBands(CodeList list, int readCount, int rank, float centroidScore, boolean secondary) {
+        float maxCost = budget * scoreFactor / ((float) rank * (secondary ? SECONDARY_COST : 1));
+        int band = readCount;
+        for (; band < CodeList.BAND_COUNT; band++) {
+            if (computeCost(band, centroidScore * list.getBandCosine(band)) > maxCost) {
+                break;
             }
         }
-        // Half an entry is added because finding none is no proof of a rate of zero.
-        return recentCount + 0.5
-                <= MAX_RECENT_SHARE * StrictMath.pow(probedShare, PROBED_SHARE_EXPONENT) * sample.length;
+        return band;
+    }
+
+    /** Returns true if no list from {@code rank} on, with at most {@code centroidScore}, has a band to read. */
+    boolean isBeyondBudget(int rank, float centroidScore) {
+        return (float) rank * computeCost(0, Math.max(0, centroidScore)) > budget * scoreFactor;
+    }
+
+    private float computeCost(int band, float predictedScore) {
+        float gap = Math.max(MIN_GAP, requiredScore - predictedScore) / REFERENCE_GAP;
+        return BAND_COSTS[band] * gap * gap * gap * gap;
     }
 }

@@ -2,6 +2,7 @@ package com.worthwise.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -12,7 +13,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,20 +29,23 @@ class CodeIndexTest {
     private final VectorCodec codec = new VectorCodec(DIMENSIONS);
     private final TestVectors generator = new TestVectors(7, DIMENSIONS);
     private final SplittableRandom random = new SplittableRandom(8);
-    private CodeIndex index = new CodeIndex(codec, 2000, List.of());
+    private Codebook codebook = trainCodebook(List.of());
+    private final CodeIndex index = new CodeIndex(codebook, 2000);
     private final Map<Integer, Entry> entries = new LinkedHashMap<>();
+    private int nextEntryId = 1;
 
     @Test
-    void recallHoldsWhileClusteringAndAfterIt() {
-        addEntries(ENTRY_COUNT, () -> generator.createTopical(0, 100));
-        assertThat(measureRecall(10, () -> generator.createTopical(0, 100), _ -> true))
-                .isGreaterThan(0.95);
-        while (index.getUnclusteredCount() > ENTRY_COUNT / 2) {
-            index.applyMaintenance(computePlan());
-        }
-        assertThat(measureRecall(10, () -> generator.createTopical(0, 100), _ -> true))
-                .isGreaterThan(0.95);
+    void recallHoldsBeforeDuringAndAfterARebuild() {
+        addEntries(ENTRY_COUNT / 2, () -> generator.createTopical(0, 100));
         finishMaintenance();
+        addEntries(ENTRY_COUNT / 2, () -> generator.createTopical(0, 100));
+        assertThat(measureRecall(10, () -> generator.createTopical(0, 100), _ -> true))
+                .isGreaterThan(0.95);
+        startRebuild();
+        moveEntries(entryId -> entryId % 2 == 0);
+        assertThat(measureRecall(10, () -> generator.createTopical(0, 100), _ -> true))
+                .isGreaterThan(0.95);
+        finishRebuild();
         for (int resultCount : new int[] {10, 100, 200}) {
             assertThat(measureRecall(resultCount, () -> generator.createTopical(0, 100), _ -> true))
                     .isGreaterThan(0.95);
@@ -47,7 +53,7 @@ class CodeIndexTest {
         int scannedCount = 0;
         for (int queryIndex = 0; queryIndex < QUERY_COUNT; queryIndex++) {
             QueryVector query = codec.prepareQuery(generator.createTopical(0, 100));
-            scannedCount += index.findCandidates(query, 10, _ -> true).scannedCount();
+            scannedCount += findCandidates(query, 10, _ -> true).scannedCount();
         }
         assertThat(scannedCount / QUERY_COUNT).isLessThan(ENTRY_COUNT * 2 / 3);
     }
@@ -74,7 +80,7 @@ class CodeIndexTest {
     void dataWithoutClustersIsScannedMoreWidely() {
         addEntries(ENTRY_COUNT, generator::createIsotropic);
         finishMaintenance();
-        Shortlist shortlist = index.findCandidates(codec.prepareQuery(generator.createIsotropic()), 10, _ -> true);
+        Shortlist shortlist = findCandidates(codec.prepareQuery(generator.createIsotropic()), 10, _ -> true);
         assertThat(shortlist.scannedCount()).isGreaterThan(ENTRY_COUNT * 2 / 3);
         assertThat(measureRecall(10, generator::createIsotropic, _ -> true)).isGreaterThan(0.95);
     }
@@ -84,18 +90,15 @@ class CodeIndexTest {
         float[] common = generator.createIsotropic();
         Supplier<float[]> typical = () -> TestVectors.addVectors(generator.createTopical(0, 50), common, 1.5f);
         Supplier<float[]> drifted = () -> generator.createTopical(50, 50);
-        index = new CodeIndex(
-                codec,
-                2000,
-                Stream.generate(typical).limit(128).map(codec::encodeVector).toList());
         addEntries(ENTRY_COUNT / 2, typical);
+        finishMaintenance();
         addEntries(ENTRY_COUNT / 2, drifted);
         finishMaintenance();
 
         assertThat(measureRecall(10, typical, _ -> true)).isGreaterThan(0.95);
         assertThat(measureRecall(10, drifted, _ -> true)).isGreaterThan(0.95);
-        assertThat(index.findCandidates(codec.prepareQuery(typical.get()), 10, _ -> true)
-                        .entryIds())
+        assertThat(findCandidates(codec.prepareQuery(typical.get()), 10, _ -> true)
+                        .documentIds())
                 .hasSizeLessThan(1000);
     }
 
@@ -103,14 +106,14 @@ class CodeIndexTest {
     void filterThatMatchesOneInThousandCostsNoRecall() {
         addEntries(ENTRY_COUNT, () -> generator.createTopical(0, 100));
         finishMaintenance();
-        EntryFilter filter = entryId -> entryId % 1000 == 7;
+        IntPredicate filter = entryId -> entryId % 1000 == 7;
         assertThat(measureRecall(10, () -> generator.createTopical(0, 100), filter))
                 .isGreaterThan(0.97);
         QueryVector query = codec.prepareQuery(generator.createIsotropic());
-        assertThat(index.findCandidates(query, 10, filter).complete()).isFalse();
-        Shortlist all = index.findCandidates(query, 50, filter);
+        assertThat(findCandidates(query, 10, filter).complete()).isFalse();
+        Shortlist all = findCandidates(query, 50, filter);
         assertThat(all.complete()).isTrue();
-        assertThat(all.entryIds()).hasSize(ENTRY_COUNT / 1000);
+        assertThat(all.documentIds()).hasSize(ENTRY_COUNT / 1000);
     }
 
     @ParameterizedTest
@@ -135,65 +138,62 @@ class CodeIndexTest {
     void returnsExactlyTheLiveEntriesAfterRandomChanges() {
         for (int round = 0; round < 12; round++) {
             addEntries(random.nextInt(4000), () -> generator.createTopical(0, 10));
-            for (int step = random.nextInt(80); step > 0 && index.needsMaintenance(); step--) {
-                index.applyMaintenance(computePlan());
-            }
-            MaintenancePlan outdatedPlan = computePlan();
+            startRebuild();
+            moveEntries(_ -> random.nextBoolean());
             double removedShare = round % 4 == 3 ? 0.98 : 0.2;
             List.copyOf(entries.keySet()).stream()
                     .filter(_ -> random.nextDouble() < removedShare)
                     .forEach(this::removeEntry);
             addEntries(50, generator::createIsotropic);
-            index.applyMaintenance(outdatedPlan);
-            Shortlist all = index.findCandidates(codec.prepareQuery(generator.createIsotropic()), 100_000, _ -> true);
-            assertThat(Arrays.stream(all.entryIds()).sorted().boxed().toList())
+            Shortlist all = findCandidates(codec.prepareQuery(generator.createIsotropic()), 100_000, _ -> true);
+            assertThat(Arrays.stream(all.documentIds()).sorted().boxed().toList())
                     .isEqualTo(entries.keySet().stream().sorted().toList());
+            finishRebuild();
         }
     }
 
     @Test
-    void parallelTasksBuildTheSameIndex() {
-        addEntries(ENTRY_COUNT, () -> generator.createTopical(0, 100));
-        CodeIndex parallelIndex = new CodeIndex(codec, 2000, List.of());
-        entries.values().forEach(entry -> parallelIndex.addEntry(entry.code, 0));
-        finishMaintenance();
+    void parallelTasksTrainTheSameCodebookWhichSurvivesSerialization() {
+        List<byte[]> codes = Stream.generate(() -> codec.encodeVector(generator.createTopical(0, 100)))
+                .limit(ENTRY_COUNT)
+                .toList();
+        CodebookTrainer trainer = new CodebookTrainer(codec, codes.size());
+        codes.forEach(code -> trainer.offerCode(code, 0));
         int maxTaskCount = 0;
-        while (parallelIndex.needsMaintenance()) {
-            MaintenancePlan plan = parallelIndex.planMaintenance();
-            for (List<Runnable> tasks = plan.createNextTasks(); !tasks.isEmpty(); tasks = plan.createNextTasks()) {
-                maxTaskCount = Math.max(maxTaskCount, tasks.size());
-                tasks.parallelStream().forEach(Runnable::run);
-            }
-            parallelIndex.applyMaintenance(plan);
+        for (List<Runnable> tasks = trainer.createNextTasks(); !tasks.isEmpty(); tasks = trainer.createNextTasks()) {
+            maxTaskCount = Math.max(maxTaskCount, tasks.size());
+            tasks.parallelStream().forEach(Runnable::run);
         }
-        assertThat(maxTaskCount).isGreaterThan(8);
-        for (int queryIndex = 0; queryIndex < QUERY_COUNT; queryIndex++) {
-            QueryVector query = codec.prepareQuery(generator.createTopical(0, 100));
-            Shortlist expected = index.findCandidates(query, 10, _ -> true);
-            Shortlist actual = parallelIndex.findCandidates(query, 10, _ -> true);
-            assertThat(actual.entryIds()).isEqualTo(expected.entryIds()).doesNotHaveDuplicates();
-            assertThat(actual.scannedCount()).isEqualTo(expected.scannedCount());
-        }
+        assertThat(maxTaskCount).isGreaterThan(1);
+        Codebook parsed = Codebook.fromBytes(
+                codec, ByteBuffer.wrap(trainer.createCodebook().toBytes()));
+        assertThat(parsed.toBytes()).isEqualTo(trainCodebook(codes).toBytes());
     }
 
     @Test
-    void indexThatIsEmptiedDuringAPlanClustersNewEntries() {
-        for (int round = 0; round < 3; round++) {
-            int firstTopic = 50 * round;
-            addEntries(10_000, () -> generator.createTopical(firstTopic, 50));
-            finishMaintenance();
-            assertThat(index.getUnclusteredCount()).isLessThan(64);
-            assertThat(measureRecall(10, () -> generator.createTopical(firstTopic, 50), _ -> true))
+    void newTopicsCountAsDriftButChurnDoesNot() {
+        addEntries(ENTRY_COUNT, () -> generator.createTopical(0, 40));
+        finishMaintenance();
+        for (int firstTopic : new int[] {0, 40}) {
+            List.copyOf(entries.keySet()).subList(0, ENTRY_COUNT / 2).forEach(this::removeEntry);
+            addEntries(ENTRY_COUNT / 2, () -> generator.createTopical(firstTopic, 40));
+            assertThat(index.hasDrifted()).isEqualTo(firstTopic > 0);
+            assertThat(measureRecall(10, () -> generator.createTopical(firstTopic, 40), _ -> true))
                     .isGreaterThan(0.95);
-            addEntries(3000, () -> generator.createTopical(firstTopic, 50));
-            MaintenancePlan outdatedPlan = computePlan();
-            List.copyOf(entries.keySet()).forEach(this::removeEntry);
-            index.applyMaintenance(outdatedPlan);
-            if (round == 0) {
-                finishMaintenance();
-            }
-            assertThat(findNearest(generator.createIsotropic(), 10, _ -> true)).isEmpty();
         }
+        finishMaintenance();
+        assertThat(index.hasDrifted()).isFalse();
+    }
+
+    @Test
+    void indexThatIsEmptiedDuringARebuildReleasesItsMemory() {
+        addEntries(10_000, () -> generator.createTopical(0, 50));
+        startRebuild();
+        moveEntries(_ -> random.nextBoolean());
+        List.copyOf(entries.keySet()).forEach(this::removeEntry);
+        finishRebuild();
+        assertThat(index.getNativeBytes()).isZero();
+        assertThat(findNearest(generator.createIsotropic(), 10, _ -> true)).isEmpty();
     }
 
     private void addEntries(int count, Supplier<float[]> vectors) {
@@ -204,35 +204,62 @@ class CodeIndexTest {
 
     private int addEntry(float[] vector) {
         byte[] code = codec.encodeVector(vector);
-        int entryId = index.addEntry(code, 0);
+        int entryId = nextEntryId++;
+        index.addEntry(entryId, -entryId, codebook.encodeEntry(code, 0));
         assertThat(entries.put(entryId, new Entry(vector, code))).isNull();
         return entryId;
     }
 
     private void removeEntry(int entryId) {
-        index.removeEntry(entryId);
+        index.updateDocument(entryId, entryId, _ -> false);
         entries.remove(entryId);
     }
 
-    private MaintenancePlan computePlan() {
-        MaintenancePlan plan = index.planMaintenance();
-        plan.computeMoves();
-        return plan;
+    private Codebook trainCodebook(List<byte[]> codes) {
+        CodebookTrainer trainer = new CodebookTrainer(codec, codes.size());
+        codes.forEach(code -> trainer.offerCode(code, 0));
+        trainer.runTasks();
+        return trainer.createCodebook();
+    }
+
+    private void startRebuild() {
+        codebook = trainCodebook(entries.values().stream().map(Entry::code).toList());
+        index.startRebuild(codebook);
+    }
+
+    private void moveEntries(IntPredicate isMoved) {
+        entries.forEach((entryId, entry) -> {
+            if (isMoved.test(entryId)) {
+                index.moveEntry(entryId, -entryId, codebook.encodeEntry(entry.code, 0));
+            }
+        });
+    }
+
+    private void finishRebuild() {
+        moveEntries(_ -> true);
+        index.finishRebuild();
     }
 
     private void finishMaintenance() {
-        while (index.needsMaintenance()) {
-            index.applyMaintenance(computePlan());
+        if (index.hasDrifted() || !codebook.suitsEntryCount(index.getEntryCount())) {
+            startRebuild();
+            finishRebuild();
         }
     }
 
-    private double measureRecall(int resultCount, Supplier<float[]> queries, EntryFilter filter) {
+    private Shortlist findCandidates(QueryVector query, int resultCount, IntPredicate filter) {
+        DocumentSet documents = new DocumentSet(nextEntryId);
+        IntStream.range(1, nextEntryId).filter(filter).forEach(documents::addDocument);
+        return index.findCandidates(query, resultCount, documents);
+    }
+
+    private double measureRecall(int resultCount, Supplier<float[]> queries, IntPredicate filter) {
         long foundCount = 0;
         for (int queryIndex = 0; queryIndex < QUERY_COUNT; queryIndex++) {
             float[] query = queries.get();
             Set<Integer> found = new HashSet<>(findNearest(query, resultCount, filter));
             foundCount += entries.entrySet().stream()
-                    .filter(entry -> filter.matchesEntry(entry.getKey()))
+                    .filter(entry -> filter.test(entry.getKey()))
                     .mapToLong(entry -> Ranking.packRanked(
                             -TestVectors.computeInnerProduct(query, entry.getValue().vector), entry.getKey()))
                     .sorted()
@@ -243,15 +270,15 @@ class CodeIndexTest {
         return (double) foundCount / (QUERY_COUNT * resultCount);
     }
 
-    private List<Integer> findNearest(float[] vector, int resultCount, EntryFilter filter) {
+    private List<Integer> findNearest(float[] vector, int resultCount, IntPredicate filter) {
         QueryVector query = codec.prepareQuery(vector);
-        Shortlist shortlist = index.findCandidates(query, resultCount, filter);
+        Shortlist shortlist = findCandidates(query, resultCount, filter);
         TreeSet<Hit> best = new TreeSet<>(Comparator.comparingDouble(Hit::score).thenComparingInt(Hit::entryId));
-        for (int rank = 0; rank < shortlist.entryIds().length; rank++) {
+        for (int rank = 0; rank < shortlist.documentIds().length; rank++) {
             if (best.size() == resultCount && !shortlist.isWorthScoring(rank, best.first().score)) {
                 break;
             }
-            int entryId = shortlist.entryIds()[rank];
+            int entryId = shortlist.documentIds()[rank];
             best.add(new Hit(query.scoreCode(entries.get(entryId).code, 0, codec.getCodeBytes()), entryId));
             if (best.size() > resultCount) {
                 best.pollFirst();

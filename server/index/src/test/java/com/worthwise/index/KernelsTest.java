@@ -63,22 +63,45 @@ class KernelsTest {
         byte[] code = codec.encodeVector(vector);
         float score = codec.prepareQuery(vector).scoreCode(code, 0, code.length);
         // The clock runs 50 times too fast, which limits the selection to a few seconds.
-        KernelSelection.selectKernels(codec, () -> 50 * System.nanoTime());
+        KernelSelection.selectKernels(codec, () -> 50 * System.nanoTime(), Thread::onSpinWait);
         assertThat(codec.encodeVector(vector)).isEqualTo(code);
         assertThat(codec.prepareQuery(vector).scoreCode(code, 0, code.length)).isCloseTo(score, within(0f));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 12, 48})
+    void postingEstimatesAreIdentical(int wordCount) {
+        PostingQuery query = new PostingQuery(random.longs(4L * wordCount).toArray());
+        query.meanFactor = random.nextInt();
+        query.centroidFactor = random.nextInt();
+        query.signOffset = random.nextInt();
+        query.distanceFactor = random.nextInt(1 << 16);
+        query.marginFactor = random.nextInt();
+        query.minEstimate = 1L << 44;
+        for (int groupCount = 1; groupCount <= 8; groupCount++) {
+            long[] groups = random.longs(64L * (wordCount + 1)).toArray();
+            long[] expected = new long[64];
+            long[] actual = new long[64];
+            assertThat(new SimdKernels().estimatePostings(groups, groupCount, query, actual))
+                    .isEqualTo(new ScalarKernels().estimatePostings(groups, groupCount, query, expected));
+            assertThat(actual).isEqualTo(expected);
+        }
+    }
+
     private void checkListDistances(Kernels kernels, int wordCount) {
-        CodeList list = new CodeList(wordCount);
+        long[] interleaved = new long[48 * wordCount];
         List<long[]> codes = new ArrayList<>();
         for (int size = 1; size <= 41; size++) {
             codes.add(random.longs(wordCount).toArray());
-            list.addEntry(size, codes.getLast());
+            for (int index = 0; index < wordCount; index++) {
+                interleaved[Kernels.getWordOffset(size - 1, wordCount) + index * Kernels.GROUP_SIZE] =
+                        codes.getLast()[index];
+            }
             long[] query = random.longs(4L * wordCount).toArray();
             long[] weighted = new long[Kernels.roundUpToGroup(size)];
             long[] hamming = new long[weighted.length];
-            kernels.computeQueryDistances(list.getCodes(), size, query, weighted);
-            kernels.computeHammingDistances(list.getCodes(), size, Arrays.copyOf(query, wordCount), hamming);
+            kernels.computeQueryDistances(interleaved, size, query, weighted);
+            kernels.computeHammingDistances(interleaved, size, Arrays.copyOf(query, wordCount), hamming);
             for (int position = 0; position < size; position++) {
                 long[] byPlane = new long[4];
                 for (int index = 0; index < query.length; index++) {

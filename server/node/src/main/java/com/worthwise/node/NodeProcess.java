@@ -26,12 +26,14 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs one node as this process. */
 public final class NodeProcess {
     private static final Logger LOGGER = LoggerFactory.getLogger(NodeProcess.class);
+    private static final Duration KERNEL_POLL_INTERVAL = Duration.ofMillis(200);
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(1);
     private static final long STOP_TIMEOUT_SECONDS = 20;
 
@@ -66,7 +68,8 @@ public final class NodeProcess {
             Thread.ofPlatform()
                     .name("kernel-selection")
                     .daemon()
-                    .start(() -> VectorStoreFactory.selectKernels(environment));
+                    .start(() -> VectorStoreFactory.selectKernels(
+                            environment, () -> LockSupport.parkNanos(KERNEL_POLL_INTERVAL.toNanos())));
         }
         Node node = new Node(environment, descriptor, options.seedAddresses(), secret.deriveAdministratorKey(settings));
         ProcessMetrics.registerMeters(environment, disk, node);

@@ -23,7 +23,7 @@ public final class VectorSettings {
     public static final Setting<Long> INDEX_CACHE_SIZE = Setting.ofSize(
             "vector.index_cache_size",
             "0",
-            "Heap for the sign codes of large workspaces, and with the rest the vectors of searched ones. 0 selects 40% of the heap, or up to 60% if the heap is below 960 MiB or those sign codes need it.");
+            "Memory for the indexes of large workspaces, most of it outside the heap. 0: derived from node.memory.");
     public static final Setting<Integer> CACHE_THRESHOLD = Setting.ofInteger(
             "vector.cache_threshold_chunks",
             50_000,
@@ -35,7 +35,7 @@ public final class VectorSettings {
             100_000,
             1,
             Integer.MAX_VALUE,
-            "Size of a workspace in one shard from which its cached sign codes form an inverted file.");
+            "Size of a workspace in one shard from which a search reads only the nearest lists of its index.");
 
     public static final Setting<Long> WRITE_BUFFER_SIZE = Setting.ofSize(
             "vector.write_buffer_size",

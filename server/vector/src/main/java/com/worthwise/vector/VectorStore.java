@@ -24,6 +24,7 @@ import com.worthwise.vector.embedding.PullServer;
 import com.worthwise.vector.embedding.VectorSink;
 import com.worthwise.vector.embedding.VectorSupplier;
 import com.worthwise.vector.extent.ExtentDatabase;
+import com.worthwise.vector.message.GetCodebookResponse;
 import com.worthwise.vector.pending.PendingAge;
 import com.worthwise.vector.pending.PendingChunk;
 import com.worthwise.vector.pending.PendingSet;
@@ -40,6 +41,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -182,7 +184,20 @@ final class VectorStore implements Store, VectorSink {
 
     @Override
     public boolean isReadyForCutOver() {
-        return isReadyToServe() && indexes.areLargeWorkspacesClustered();
+        return isReadyToServe();
+    }
+
+    @Override
+    public CompletableFuture<?> eraseRemovedContent() {
+        indexes.eraseCodebooks();
+        return CompletableFuture.completedFuture(true);
+    }
+
+    /** Thread-safe. */
+    GetCodebookResponse readCodebook(ByteString workspaceKey) {
+        return GetCodebookResponse.newBuilder()
+                .setCodebook(indexes.readCodebook(workspaceKey))
+                .build();
     }
 
     @Override

@@ -46,6 +46,8 @@ import com.worthwise.vector.message.PullVectorsResponse;
 import com.worthwise.vector.metrics.VectorMetrics;
 import com.worthwise.vector.rows.ModelIdentity;
 import com.worthwise.vector.rows.VectorTables;
+import com.worthwise.vector.search.BuildQueue;
+import com.worthwise.vector.search.CodebookStore;
 import com.worthwise.vector.search.IndexCache;
 import com.worthwise.vector.search.SearchContext;
 import java.util.List;
@@ -57,17 +59,15 @@ import org.slf4j.LoggerFactory;
 
 /** The vector store of one node. Its replicas share one embedding scheduler and one index cache. Thread-safe. */
 public final class VectorStoreFactory implements StoreFactory {
-    private static final double DEFAULT_HEAP_SHARE = 0.4;
-    private static final double MAX_ESSENTIAL_HEAP_SHARE = 0.6;
+    private static final double INDEX_REBUILD_CORE_SHARE = 0.125;
 
-    /** A small heap has little page cache beside it, so a miss reads the disk and the cache gets a larger share. */
-    private static final double PREFERRED_CACHE_BYTES = 384 << 20;
+    /** A replica does not serve until the indexes of its large workspaces are loaded. */
+    private static final double INDEX_LOAD_CORE_SHARE = 0.5;
 
-    private static final double MIN_REMAINING_HEAP_BYTES = 280 << 20;
-    private static final double CLUSTERING_CORE_SHARE = 0.125;
+    private static final int MAX_INDEX_LOAD_COUNT = 3;
 
-    /** After a start or the failure of a peer, searches miss thousands of workspaces at once. */
-    private static final double INDEX_LOAD_CORE_SHARE = 0.25;
+    /** Indexes may take all of the memory for codes, and the cache of extents then exceeds it by this share. */
+    private static final double MIN_CODE_CACHE_SHARE = 0.05;
 
     private static final int MIGRATION_BATCH_BYTES = 32 << 20;
     private static final int MAX_CANDIDATE_COUNT = 1 << 17;
@@ -96,38 +96,40 @@ public final class VectorStoreFactory implements StoreFactory {
                 settings.get(VectorSettings.OWNER_TIMEOUT),
                 metrics);
         long cacheBytes = settings.get(VectorSettings.INDEX_CACHE_SIZE);
-        double heapBytes = (double) Runtime.getRuntime().maxMemory();
-        double maxEssentialBytes = MAX_ESSENTIAL_HEAP_SHARE * heapBytes;
-        double availableBytes = Math.min(maxEssentialBytes, heapBytes - MIN_REMAINING_HEAP_BYTES);
-        double defaultBytes = Math.max(DEFAULT_HEAP_SHARE * heapBytes, Math.min(PREFERRED_CACHE_BYTES, availableBytes));
-        IndexCache cache = cacheBytes > 0
-                ? new IndexCache(cacheBytes, cacheBytes, metrics)
-                : new IndexCache((long) defaultBytes, (long) maxEssentialBytes, metrics);
+        long codeCacheBytes = environment.getMemoryPlan().getBytes(OffHeapBudget.VECTOR_CODES);
+        IndexCache cache = new IndexCache(
+                new IndexCache.Size(
+                        environment.getMemoryPlan().getBytes(HeapBudget.INDEX_CACHE),
+                        cacheBytes > 0 ? cacheBytes : codeCacheBytes),
+                cacheBytes > 0 ? cacheBytes : Long.MAX_VALUE,
+                metrics);
         search = new SearchContext(
                 codec,
                 cache,
                 settings.get(VectorSettings.CACHE_THRESHOLD),
                 settings.get(VectorSettings.CLUSTERING_THRESHOLD),
-                environment.createWorkerPool(CLUSTERING_CORE_SHARE),
-                environment.createWorkerPool(INDEX_LOAD_CORE_SHARE),
+                new BuildQueue(environment.createWorkerPool(INDEX_REBUILD_CORE_SHARE), 1),
+                new BuildQueue(environment.createWorkerPool(INDEX_LOAD_CORE_SHARE), MAX_INDEX_LOAD_COUNT),
+                environment.getTransport(),
                 environment.getClock(),
                 metrics);
-        long codeCacheBytes = environment.getMemoryPlan().getBytes(OffHeapBudget.VECTOR_CODES);
         extents = new ExtentContext(
                 environment.getDisk(),
                 environment.getBackgroundExecutor(),
                 environment.createWorkerPool(0),
                 codec,
-                () -> codeCacheBytes,
+                () -> Math.max(
+                        (long) (MIN_CODE_CACHE_SHARE * (double) codeCacheBytes),
+                        codeCacheBytes - cache.getUsedNativeBytes()),
                 environment.getMemoryPlan().getBytes(HeapBudget.VECTOR_BUFFERS),
                 metrics);
         openStores = new OpenStores(settings.get(VectorSettings.MAX_RESIDENT_CHUNKS));
     }
 
     /** Switches this process to the SIMD kernels once they are compiled. It blocks for seconds, and needs a real clock. */
-    public static void selectKernels(NodeEnvironment environment) {
+    public static void selectKernels(NodeEnvironment environment, Runnable pause) {
         VectorCodec codec = new VectorCodec(environment.getSettings().get(EmbedderSettings.DIMENSIONS));
-        List<String> names = KernelSelection.selectKernels(codec, environment.getClock()::getMonotonicNanos);
+        List<String> names = KernelSelection.selectKernels(codec, environment.getClock()::getMonotonicNanos, pause);
         LoggerFactory.getLogger(VectorStoreFactory.class).info("vector kernels selected: simdKernels={}", names);
     }
 
@@ -166,6 +168,12 @@ public final class VectorStoreFactory implements StoreFactory {
     @Override
     public void registerHandlers(Transport transport, ReadAdmission admission) {
         this.admission = admission;
+        transport.registerHandler(
+                CodebookStore.GET_CODEBOOK,
+                request -> admission.submitPeerRead(
+                        VectorStore.class,
+                        request.getReplicaId(),
+                        store -> store.readCodebook(request.getWorkspaceKey())));
         transport.registerHandler(StoreMethods.SEARCH_VECTORS, request -> {
             validateSearch(request);
             return admission.submitRead(VectorStore.class, request.getTarget(), new SearchOperation(request));

@@ -24,6 +24,7 @@ import com.worthwise.vector.metrics.VectorMetrics;
 import com.worthwise.vector.rows.DocumentRow;
 import com.worthwise.vector.rows.VectorRows;
 import com.worthwise.vector.rows.VectorTables;
+import com.worthwise.vector.search.BuildQueue;
 import com.worthwise.vector.search.IndexCache;
 import com.worthwise.vector.search.ReplicaIndexes;
 import com.worthwise.vector.search.SearchContext;
@@ -71,7 +72,8 @@ public final class SearchBenchmark {
 
     public static void main(String[] arguments) {
         SearchBenchmark benchmark = new SearchBenchmark(Path.of(arguments[0]), Integer.parseInt(arguments[1]));
-        System.out.println("simdKernels=" + KernelSelection.selectKernels(benchmark.codec, System::nanoTime));
+        System.out.println(
+                "simdKernels=" + KernelSelection.selectKernels(benchmark.codec, System::nanoTime, Thread::onSpinWait));
         Arrays.stream(arguments).skip(2).mapToInt(Integer::parseInt).forEach(benchmark::measureWorkspace);
         benchmark.loop.close();
         benchmark.database.close();
@@ -109,11 +111,12 @@ public final class SearchBenchmark {
             }
             SearchContext context = new SearchContext(
                     codec,
-                    new IndexCache(Long.MAX_VALUE, Long.MAX_VALUE, metrics),
+                    new IndexCache(new IndexCache.Size(Long.MAX_VALUE, Long.MAX_VALUE), Long.MAX_VALUE, metrics),
                     method.equals("index") ? 1 : Integer.MAX_VALUE,
                     Settings.DEFAULTS.get(VectorSettings.CLUSTERING_THRESHOLD),
-                    loop,
-                    loop,
+                    new BuildQueue(loop, 1),
+                    new BuildQueue(loop, 1),
+                    null,
                     new SystemClock(),
                     metrics);
             ReplicaIndexes indexes = new ReplicaIndexes(context, new FakeReplicaHandle(1, loop, loop, database));

@@ -18,6 +18,7 @@ import com.worthwise.runtime.RuntimeSettings;
 import com.worthwise.runtime.settings.Settings;
 import com.worthwise.store.ReadCost;
 import com.worthwise.testkit.workload.TextGenerator;
+import com.worthwise.vector.rows.VectorTables;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -253,6 +254,54 @@ class SearchTest {
         cluster.log.deleteWorkspace("v");
         cluster.runFor(2000);
         assertThat(estimateCost("w", false)).isEqualTo(ReadCost.LONG_SCAN);
+    }
+
+    @Test
+    void codebookSurvivesARestartUntilAnErasureFollowsARemoval() {
+        IntStream.range(0, 300).forEach(document -> putPage("w", document));
+        loadIndex("w");
+        eraseRemovedContent();
+        assertThat(cluster.getReplica(2).getMeter("index.trainings")).isEqualTo(1);
+
+        cluster.getReplica(2).database.flush();
+        cluster.restartReplica(2);
+        loadIndex("w");
+        assertThat(cluster.getReplica(2).getMeter("index.loads")).isEqualTo(1);
+        assertThat(cluster.getReplica(2).getMeter("index.trainings")).isZero();
+
+        cluster.log.deleteDocument("w", "page0");
+        eraseRemovedContent();
+        assertThat(cluster.getReplica(2).getMeter("index.trainings")).isEqualTo(1);
+        assertThat(cluster.listHashes(2, "w")).hasSize(4 * 299);
+        assertThat(cluster.getReplica(2).countRows(VectorTables.MODEL)).isEqualTo(2);
+
+        cluster.log.deleteWorkspace("w");
+        eraseRemovedContent();
+        assertThat(cluster.getReplica(2).countRows(VectorTables.MODEL)).isEqualTo(1);
+    }
+
+    @Test
+    void replicaTakesItsPeersCodebookAndTrainsAnotherWhenItHasDoubled() {
+        IntStream.range(0, 300).forEach(document -> putPage("w", document));
+        loadIndex("w");
+        cluster.searchReplica(1, createSearch("w", "any", 1));
+        cluster.runFor(1000);
+        assertThat(cluster.getReplica(1).getMeter("index.loads")).isEqualTo(1);
+        assertThat(cluster.getReplica(1).getMeter("index.trainings")).isZero();
+
+        IntStream.range(200, 700).forEach(document -> putPage("w", document));
+        loadIndex("w");
+        assertThat(cluster.getReplica(1).getMeter("index.trainings")).isEqualTo(1);
+        assertThat(cluster.listHashes(1, "w")).hasSize(4 * 700);
+    }
+
+    private void eraseRemovedContent() {
+        cluster.assertConverged();
+        TestReplica replica = cluster.getReplica(2);
+        replica.handle
+                .getLoop()
+                .execute(() -> assertThat(replica.store.eraseRemovedContent()).isCompleted());
+        cluster.runFor(1000);
     }
 
     private ReadCost estimateCost(String workspaceId, boolean exact) {

@@ -1,6 +1,7 @@
 package com.worthwise.vector.extent;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.index.NativeMemory;
 import com.worthwise.vector.metrics.VectorMetrics;
 import java.lang.foreign.MemorySegment;
 import java.lang.ref.Cleaner;

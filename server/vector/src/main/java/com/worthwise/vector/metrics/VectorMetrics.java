@@ -27,6 +27,7 @@ public final class VectorMetrics {
     public final Counter segmentWrittenBytes;
     public final Counter cacheEvictions;
     public final Counter indexLoads;
+    public final Counter indexTrainings;
     public final Counter indexEvictions;
     public final AtomicLong pendingChunks = new AtomicLong();
     public final AtomicLong rejectedChunks = new AtomicLong();
@@ -60,11 +61,12 @@ public final class VectorMetrics {
         cacheEvictions = registerCounter("cache.evictions", "Sections of extents evicted for more useful ones");
         registerGauge("cache.bytes", "Bytes of the cached sections of extents, off the heap", cacheBytes);
         indexLoads = registerCounter("index.loads", "Workspaces whose sign codes were loaded");
+        indexTrainings = registerCounter("index.trainings", "Codebooks that were trained for workspace indexes");
         indexEvictions = registerCounter("index.evictions", "Evictions of a workspace's index");
         registerGauge("chunks.pending", "Chunks without a vector", pendingChunks);
         registerGauge("chunks.rejected", "Chunks that the embedder refuses in every form", rejectedChunks);
         registerGauge("embedding.concurrency_limit", "Current limit on concurrent embedder calls", concurrencyLimit);
-        registerGauge("index.bytes", "Estimated heap bytes of the index cache", indexBytes);
+        registerGauge("index.bytes", "Estimated bytes of the workspace indexes, on and outside the heap", indexBytes);
     }
 
     private Counter registerCounter(String name, String description) {

@@ -1,54 +1,84 @@
 package com.worthwise.vector.search;
 
 import com.google.protobuf.ByteString;
-import com.worthwise.runtime.disk.Database;
+import com.google.protobuf.UnsafeByteOperations;
+import com.worthwise.index.CodeIndex;
+import com.worthwise.index.Codebook;
+import com.worthwise.index.CodebookTrainer;
 import com.worthwise.store.ReplicaHandle;
+import com.worthwise.vector.pending.PendingAge;
 import com.worthwise.vector.rows.VectorRows;
+import java.time.Duration;
+import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps one {@link WorkspaceIndex} within the node's memory budget, and loads it. Thread-safe.
+ * Builds one {@link WorkspaceIndex}, renews its codebook, and keeps it within the node's memory budget. Methods run on
+ * the replica's loop, except for the getters, {@link #recordSearch} and {@link #dropIndex}.
  */
 final class CachedWorkspace {
-    /** The size from which a workspace is loaded without a search. Scanning it from the database takes 20 ms or more. */
+    /** The size from which a workspace is loaded without a search. */
     static final int ESSENTIAL_CHUNK_COUNT = 48 * VectorRows.SAMPLE_INTERVAL;
 
-    private static final int TYPICAL_CHUNKS_PER_DOCUMENT = 8;
-    private static final int CHUNKS_PER_LOAD_STEP = 1 << 15;
-    private static final int MAX_QUEUED_COUNT = 1 << 18;
+    private static final int TYPICAL_HEAP_BYTES_PER_CHUNK = 18;
+    private static final int MAX_QUEUED_BYTES = 32 << 20;
+
+    /** Each write lock stalls searches, so changes collect for this long. */
+    private static final Duration QUEUE_INTERVAL = Duration.ofMillis(100);
+
+    /** Drift renews a codebook only after the entries divided by this were added, which bounds the cost for each. */
+    private static final int DRIFT_DIVISOR = 8;
 
     private final SearchContext context;
     private final IndexCache cache;
     private final ReplicaHandle replica;
+    private final CodebookStore codebooks;
     private final ByteString workspaceKey;
-    private final WorkspaceIndex index;
     private final Consumer<CachedWorkspace> dropListener;
-    private final IndexCache.Reservation signReservation = new IndexCache.Reservation(this::dropIndex);
+    private final IndexCache.Reservation reservation = new IndexCache.Reservation(this::dropIndex);
 
-    private final IndexMaintenance maintenance;
+    /** Null until there is a codebook. */
+    private volatile @Nullable WorkspaceIndex index;
 
     // Written under the cache's lock.
     private volatile long reservedChunkCount;
-    private volatile long reservedSignBytes;
-
+    private volatile IndexCache.Size reservedSize = IndexCache.Size.ZERO;
     private volatile boolean refused;
+    private volatile boolean dropped;
+
+    private boolean building;
+    private boolean queueScheduled;
+    private long addedCountSinceTraining;
+
+    /** False only if no vector was removed since the newest codebook began to be sampled. */
+    private boolean mayHaveRemovedVectors = true;
+
+    /** True if the newest codebook may derive from erased vectors, and so must not be stored. */
+    private boolean codebookErased;
 
     CachedWorkspace(
             SearchContext context,
             ReplicaHandle replica,
+            CodebookStore codebooks,
             ByteString workspaceKey,
             Consumer<CachedWorkspace> dropListener) {
         this.context = context;
         this.cache = context.cache();
         this.replica = replica;
+        this.codebooks = codebooks;
         this.workspaceKey = workspaceKey;
         this.dropListener = dropListener;
-        index = new WorkspaceIndex(workspaceKey, context.codec(), context.clusteringThreshold());
-        maintenance = new IndexMaintenance(replica, context.clusteringExecutor(), index, this::updateReservations);
     }
 
-    WorkspaceIndex getIndex() {
-        return index;
+    @Nullable
+    WorkspaceIndex getLoadedIndex() {
+        WorkspaceIndex current = index;
+        return current != null && current.isLoaded() ? current : null;
+    }
+
+    boolean isLoaded() {
+        return getLoadedIndex() != null;
     }
 
     boolean isEssential() {
@@ -60,95 +90,198 @@ final class CachedWorkspace {
         return refused;
     }
 
-    long getSignBytes() {
-        return reservedSignBytes;
+    IndexCache.Size getSize() {
+        return reservedSize;
     }
 
-    /** Loads about {@code chunkCount} vectors in the background. Call it on the replica's loop. */
-    void startLoad(long chunkCount, Runnable onCompletion) {
-
-        reserveMemory(chunkCount, estimateSignBytes(context, chunkCount));
-        loadNextDocuments(onCompletion);
+    /** Loads about {@code chunkCount} vectors in the background. */
+    void startLoad(long chunkCount) {
+        reserveMemory(
+                chunkCount,
+                new IndexCache.Size(
+                        chunkCount * TYPICAL_HEAP_BYTES_PER_CHUNK,
+                        chunkCount * CodeIndex.estimateNativeEntryBytes(context.codec())));
+        submitBuild(context.loadQueue(), this::findCodebook);
     }
 
-    /** Call it on the replica's loop after each change of the index. */
-    void handleChange() {
-        if (index.getQueuedCount() > MAX_QUEUED_COUNT || index.needsReload()) {
-            dropIndex();
-        } else if (index.isLoaded()) {
-            updateReservations();
-            maintenance.scheduleDueWork();
+    /** Applies the new {@code row} of a document, or its deletion if that is null. */
+    void applyDocument(byte[] key, byte @Nullable [] row, PendingAge age) {
+        mayHaveRemovedVectors = true;
+        WorkspaceIndex current = index;
+        if (current != null) {
+            current.applyDocument(key, row, age);
+            scheduleDueWork(current);
         }
     }
 
+    void applyVector(byte[] key, byte[] value, PendingAge age) {
+        addedCountSinceTraining++;
+        WorkspaceIndex current = index;
+        if (current != null) {
+            current.applyVector(key, value, age);
+            scheduleDueWork(current);
+        }
+    }
+
+    /** Returns true if the stored codebook must be deleted because of removed vectors. Another one is then trained. */
+    boolean eraseCodebook() {
+        codebookErased |= mayHaveRemovedVectors;
+        WorkspaceIndex current = index;
+        if (current != null) {
+            scheduleDueWork(current);
+        }
+        return codebookErased || building;
+    }
+
     void recordSearch() {
-        cache.recordUse(signReservation);
+        cache.recordUse(reservation);
     }
 
     void dropIndex() {
         synchronized (cache) {
-            if (!index.isDropped()) {
-                index.markDropped();
-                cache.releaseMemory(signReservation);
-
-                dropListener.accept(this);
+            if (dropped) {
+                return;
+            }
+            dropped = true;
+            cache.releaseMemory(reservation);
+            dropListener.accept(this);
+            releaseBuild();
+            WorkspaceIndex current = index;
+            if (current != null) {
+                context.loadQueue().getExecutor().execute(current::close);
             }
         }
     }
 
-    /** Each step has a snapshot of its own, so the index queues the changes of one step and not of the whole load. */
-    private void loadNextDocuments(Runnable onCompletion) {
-        Database.Snapshot snapshot = replica.getDatabase().createPrefixSnapshot(workspaceKey.toByteArray());
-        index.discardUnloadedChanges();
-        replica.runOnExecutor(context.loadExecutor(), () -> {
-            try (snapshot) {
-                index.loadDocuments(snapshot, CHUNKS_PER_LOAD_STEP);
+    private void submitBuild(BuildQueue queue, Consumer<IndexBuilder> build) {
+        building = true;
+        IndexBuilder builder = new IndexBuilder(replica, workspaceKey, queue.getExecutor(), () -> dropped);
+        synchronized (cache) {
+            if (!dropped) {
+                queue.submitBuild(this, () -> replica.getLoop().execute(() -> build.accept(builder)));
             }
-            if (index.isDropped()) {
-                onCompletion.run();
-            } else if (index.isLoaded()) {
-                onCompletion.run();
-                context.metrics().indexLoads.increment();
-                updateReservations();
-                maintenance.scheduleDueWork();
+        }
+    }
+
+    private void releaseBuild() {
+        context.loadQueue().finishBuild(this);
+        context.rebuildQueue().finishBuild(this);
+    }
+
+    private void findCodebook(IndexBuilder builder) {
+        replica.runOnExecutor(builder.executor(), () -> {
+            ByteString bytes = codebooks.readCodebook(workspaceKey);
+            if (bytes.isEmpty()) {
+                replica.getLoop()
+                        .execute(() ->
+                                codebooks.fetchCodebook(workspaceKey, fetched -> loadWithCodebook(builder, fetched)));
             } else {
-                replica.getLoop().execute(() -> loadNextDocuments(onCompletion));
+                loadWithCodebook(builder, bytes);
             }
         });
     }
 
-    private void updateReservations() {
-        WorkspaceIndex.Statistics statistics = index.getStatistics();
+    /** Called on any thread. It trains a codebook if {@code bytes} hold no suitable one. */
+    private void loadWithCodebook(IndexBuilder builder, ByteString bytes) {
+        replica.runOnExecutor(builder.executor(), () -> {
+            Codebook stored =
+                    bytes.isEmpty() ? null : Codebook.fromBytes(context.codec(), bytes.asReadOnlyByteBuffer());
+            replica.getLoop().execute(() -> {
+                if (stored != null && stored.suitsEntryCount(reservedChunkCount)) {
+                    loadIndex(builder, stored);
+                } else {
+                    trainCodebook(builder, trained -> loadIndex(builder, trained));
+                }
+            });
+        });
+    }
+
+    private void loadIndex(IndexBuilder builder, Codebook codebook) {
+        synchronized (cache) {
+            if (dropped) {
+                return;
+            }
+            index = new WorkspaceIndex(workspaceKey, codebook, context.clusteringThreshold());
+        }
+        WorkspaceIndex created = Objects.requireNonNull(index);
+        builder.loadIndex(created, () -> growReservation(created.getStatistics().size()), () -> {
+            context.metrics().indexLoads.increment();
+            finishBuild(created);
+        });
+    }
+
+    private void trainCodebook(IndexBuilder builder, Consumer<Codebook> onCompletion) {
+        mayHaveRemovedVectors = false;
+        codebookErased = false;
+        addedCountSinceTraining = 0;
+        builder.trainCodebook(new CodebookTrainer(context.codec(), reservedChunkCount), codebook -> {
+            context.metrics().indexTrainings.increment();
+            if (!codebookErased) {
+                codebooks.writeCodebook(workspaceKey, UnsafeByteOperations.unsafeWrap(codebook.toBytes()));
+            }
+            onCompletion.accept(codebook);
+        });
+    }
+
+    private void finishBuild(WorkspaceIndex current) {
+        building = false;
+        releaseBuild();
+        scheduleDueWork(current);
+    }
+
+    private void scheduleDueWork(WorkspaceIndex current) {
+        if (current.getQueuedBytes() > MAX_QUEUED_BYTES) {
+            dropIndex();
+        }
+        if (dropped || !current.isLoaded()) {
+            return;
+        }
+        WorkspaceIndex.Statistics statistics = current.getStatistics();
         if (Math.abs(statistics.entryCount() - reservedChunkCount) > 8 + reservedChunkCount / 32
-                || Math.abs(statistics.signBytes() - reservedSignBytes) > 2048 + reservedSignBytes / 32) {
-            reserveMemory(statistics.entryCount(), statistics.signBytes());
+                || Math.abs(statistics.size().getTotalBytes() - reservedSize.getTotalBytes())
+                        > 2048 + reservedSize.getTotalBytes() / 64) {
+            reserveMemory(statistics.entryCount(), statistics.size());
+        }
+        if (current.getQueuedCount() > 0 && !queueScheduled) {
+            queueScheduled = true;
+            replica.getLoop().schedule(QUEUE_INTERVAL, () -> replica.runInBackground(() -> applyQueue(current)));
+        }
+        boolean drifted = statistics.drifted() && addedCountSinceTraining > statistics.entryCount() / DRIFT_DIVISOR;
+        if (!building
+                && (codebookErased || drifted || !current.getCodebook().suitsEntryCount(statistics.entryCount()))) {
+            submitBuild(
+                    context.rebuildQueue(),
+                    builder -> trainCodebook(
+                            builder, codebook -> builder.rebuildIndex(current, codebook, () -> finishBuild(current))));
         }
     }
 
-    private void reserveMemory(long chunkCount, long signBytes) {
+    private void applyQueue(WorkspaceIndex current) {
+        current.applyQueue();
+        replica.getLoop().execute(() -> {
+            queueScheduled = false;
+            scheduleDueWork(current);
+        });
+    }
+
+    /** Readers and attributes can take far more heap than the estimate before a load. Called on any thread. */
+    private void growReservation(IndexCache.Size size) {
+        if (size.heapBytes() > reservedSize.heapBytes()) {
+            reserveMemory(reservedChunkCount, new IndexCache.Size(size.heapBytes(), reservedSize.nativeBytes()));
+        }
+    }
+
+    private void reserveMemory(long chunkCount, IndexCache.Size size) {
         synchronized (cache) {
-            if (index.isDropped()) {
+            if (dropped) {
                 return;
             }
             reservedChunkCount = chunkCount;
-            reservedSignBytes = signBytes;
-
-            cache.releaseMemory(signReservation);
-
-            IndexCache.Tier signTier =
-                    isEssential() ? IndexCache.Tier.ESSENTIAL_SIGN_CODES : IndexCache.Tier.SIGN_CODES;
-            if (!cache.reserveMemory(signReservation, signTier, signBytes)) {
+            reservedSize = size;
+            if (!cache.reserveMemory(reservation, isEssential(), size)) {
                 refused = true;
                 dropIndex();
             }
         }
-    }
-
-    private static long estimateSignBytes(SearchContext context, long chunkCount) {
-        return WorkspaceIndex.estimateSignBytes(
-                context.codec(),
-                chunkCount,
-                chunkCount / TYPICAL_CHUNKS_PER_DOCUMENT,
-                chunkCount >= context.clusteringThreshold());
     }
 }

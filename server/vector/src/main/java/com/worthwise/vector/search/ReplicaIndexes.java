@@ -13,25 +13,21 @@ import com.worthwise.vector.rows.VectorRows;
 import com.worthwise.vector.rows.VectorTables;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The workspace indexes of one replica, which are derived from its rows and never stored. A workspace is loaded after
+ * The workspace indexes of one replica, which are derived from its rows. A workspace is loaded after
  * a search, or ahead of any if it is too large to scan. Methods run on the replica's loop unless they say otherwise.
  */
 public final class ReplicaIndexes {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaIndexes.class);
-    private static final int MAX_LOAD_COUNT = 8;
-
-    /** A target takes over with at most this many unclustered entries, plus a sixteenth of all. Every search scans them. */
-    private static final int MAX_CUT_OVER_UNCLUSTERED_COUNT = 1 << 16;
 
     private static final Duration REFUSAL_CHECK_INTERVAL = Duration.ofSeconds(1);
 
@@ -42,13 +38,14 @@ public final class ReplicaIndexes {
     private final ReplicaHandle replica;
     private final Map<ByteString, CachedWorkspace> workspaces = new ConcurrentHashMap<>();
     private final Set<ByteString> refusedWorkspaceKeys = ConcurrentHashMap.newKeySet();
-    private final AtomicInteger loadCount = new AtomicInteger();
+    private final CodebookStore codebooks;
     private boolean largeWorkspacesFound;
     private boolean closed;
 
     public ReplicaIndexes(SearchContext context, ReplicaHandle replica) {
         this.context = context;
         this.replica = replica;
+        codebooks = new CodebookStore(replica, context.transport());
     }
 
     /** Begins to load every workspace that is too large to scan. */
@@ -65,16 +62,27 @@ public final class ReplicaIndexes {
     /** Returns true if no workspace that is too large to scan is still loading. */
     public boolean areLargeWorkspacesLoaded() {
         return largeWorkspacesFound
-                && workspaces.values().stream()
-                        .allMatch(cached ->
-                                !cached.isEssential() || cached.getIndex().isLoaded());
+                && workspaces.values().stream().allMatch(cached -> !cached.isEssential() || cached.isLoaded());
     }
 
-    public boolean areLargeWorkspacesClustered() {
-        return workspaces.values().stream()
-                .map(cached -> cached.getIndex().getStatistics())
-                .noneMatch(index -> index.clusteringDue()
-                        && index.unclusteredCount() > MAX_CUT_OVER_UNCLUSTERED_COUNT + index.entryCount() / 16);
+    /** A centroid can equal a vector, so this deletes every codebook that may derive from a removed one. */
+    public void eraseCodebooks() {
+        Set<ByteString> retainedKeys = new HashSet<>();
+        workspaces.forEach((workspaceKey, cached) -> {
+            if (!cached.eraseCodebook()) {
+                retainedKeys.add(workspaceKey);
+            }
+        });
+        codebooks.deleteCodebooks(workspaceKey -> !retainedKeys.contains(workspaceKey));
+    }
+
+    /** Returns the bytes of the codebook of a loaded workspace, or none. Thread-safe. */
+    public ByteString readCodebook(ByteString workspaceKey) {
+        CachedWorkspace cached = workspaces.get(workspaceKey);
+        WorkspaceIndex index = cached == null ? null : cached.getLoadedIndex();
+        return index == null
+                ? ByteString.EMPTY
+                : UnsafeByteOperations.unsafeWrap(index.getCodebook().toBytes());
     }
 
     /** Passes on the new {@code row} of a document, or null for its deletion. */
@@ -83,16 +91,14 @@ public final class ReplicaIndexes {
                 ? null
                 : workspaces.get(Keys.getWorkspaceKey(UnsafeByteOperations.unsafeWrap(key)));
         if (cached != null) {
-            cached.getIndex().applyDocument(key, row, age);
-            cached.handleChange();
+            cached.applyDocument(key, row, age);
         }
     }
 
     public void applyVector(ByteString workspaceKey, byte[] key, byte[] value, PendingAge age) {
         CachedWorkspace cached = workspaces.get(workspaceKey);
         if (cached != null) {
-            cached.getIndex().applyVector(key, value, age);
-            cached.handleChange();
+            cached.applyVector(key, value, age);
         }
     }
 
@@ -123,14 +129,14 @@ public final class ReplicaIndexes {
         if (cached == null || !cached.isEssential()) {
             return refusedWorkspaceKeys.contains(workspaceKey) ? ReadCost.FULL_SCAN : ReadCost.SHORT_SCAN;
         }
-        return exact || !cached.getIndex().isLoaded() ? ReadCost.FULL_SCAN : ReadCost.LONG_SCAN;
+        return exact || !cached.isLoaded() ? ReadCost.FULL_SCAN : ReadCost.LONG_SCAN;
     }
 
     /** Thread-safe. */
     @Nullable
     CachedWorkspace findLoadedWorkspace(ByteString workspaceKey) {
         CachedWorkspace cached = workspaces.get(workspaceKey);
-        return cached != null && cached.getIndex().isLoaded() ? cached : null;
+        return cached != null && cached.isLoaded() ? cached : null;
     }
 
     /** Reports a scan of {@code vectorCount} vectors. Thread-safe. */
@@ -140,7 +146,7 @@ public final class ReplicaIndexes {
         }
         ByteString key = UnsafeByteOperations.unsafeWrap(workspaceKey.toByteArray());
         replica.getLoop().execute(() -> {
-            if (loadCount.get() < MAX_LOAD_COUNT && isLoadable(key)) {
+            if (isLoadable(key)) {
                 long chunkCount = Math.max(vectorCount, estimateChunkCount(key));
                 startLoad(key, chunkCount);
             }
@@ -152,11 +158,10 @@ public final class ReplicaIndexes {
     }
 
     private void startLoad(ByteString workspaceKey, long chunkCount) {
-        CachedWorkspace cached =
-                new CachedWorkspace(context, replica, workspaceKey, dropped -> handleDrop(workspaceKey, dropped));
+        CachedWorkspace cached = new CachedWorkspace(
+                context, replica, codebooks, workspaceKey, dropped -> handleDrop(workspaceKey, dropped));
         workspaces.put(workspaceKey, cached);
-        loadCount.incrementAndGet();
-        cached.startLoad(chunkCount, loadCount::decrementAndGet);
+        cached.startLoad(chunkCount);
     }
 
     /** Called on any thread. */
@@ -164,20 +169,19 @@ public final class ReplicaIndexes {
         workspaces.remove(workspaceKey, cached);
         if (cached.wasRefused() && cached.isEssential() && refusedWorkspaceKeys.add(workspaceKey)) {
             LOGGER.warn(
-                    "vector.index_cache_size is too small, so searches scan a large workspace from disk:"
+                    "node.memory or vector.index_cache_size is too small, so searches scan a large workspace from disk:"
                             + " replicaId={} workspaceKey={}",
                     replica.getReplicaId(),
                     KeyRanges.formatKey(workspaceKey));
-            scheduleReload(workspaceKey, cached.getSignBytes(), 1);
+            scheduleReload(workspaceKey, cached.getSize(), 1);
         }
     }
 
     /** A split needs memory twice until its source retires, so a refusal is often brief. */
-    private void scheduleReload(ByteString workspaceKey, long signBytes, int checkCount) {
+    private void scheduleReload(ByteString workspaceKey, IndexCache.Size size, int checkCount) {
         replica.getLoop().schedule(REFUSAL_CHECK_INTERVAL, () -> {
-            if (checkCount < MAX_REFUSAL_CHECK_COUNT
-                    && !context.cache().canReserve(IndexCache.Tier.ESSENTIAL_SIGN_CODES, signBytes)) {
-                scheduleReload(workspaceKey, signBytes, checkCount + 1);
+            if (checkCount < MAX_REFUSAL_CHECK_COUNT && !context.cache().canReserve(size)) {
+                scheduleReload(workspaceKey, size, checkCount + 1);
             } else {
                 refusedWorkspaceKeys.remove(workspaceKey);
                 checkWorkspaceSize(workspaceKey);

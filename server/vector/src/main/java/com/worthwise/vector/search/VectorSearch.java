@@ -13,6 +13,7 @@ import com.worthwise.vector.extent.WorkspaceView;
 import com.worthwise.vector.rows.StoredChunk;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Objects;
 
 /** One search of one workspace in one replica, on a worker thread. */
 public final class VectorSearch implements ScanTarget {
@@ -67,12 +68,15 @@ public final class VectorSearch implements ScanTarget {
 
     private boolean searchIndex(CachedWorkspace cached, SearchVectorsResponse.Builder response) {
         context.metrics().indexSearches.increment();
-        WorkspaceIndex.Matches matches = cached.getIndex()
+        WorkspaceIndex.Matches matches = Objects.requireNonNull(cached.getLoadedIndex())
                 .findMatches(
                         query,
-                        filter,
+                        request.getFilter(),
                         candidates.getCapacity(),
                         request.getTarget().getMinVersion());
+        if (matches == null) {
+            return scanExtents();
+        }
         response.setFreshness(matches.queuedAge().limitFreshness(response.getFreshness()));
         rerankMatches(matches);
         cached.recordSearch();
@@ -81,8 +85,8 @@ public final class VectorSearch implements ScanTarget {
     }
 
     private void rerankMatches(WorkspaceIndex.Matches matches) {
-        long[] documentHashes = matches.documentHashes().toLongArray();
-        int[] chunkTags = matches.chunkTags().toIntArray();
+        long[] documentHashes = matches.documentHashes();
+        int[] chunkTags = matches.shortlist().chunkTags();
         for (int start = 0, end = 0; ; start = end) {
             int maxEnd =
                     Math.min(chunkTags.length, Math.max(3 * start, MIN_RERANK_BATCH_SIZE + candidates.getCapacity()));

@@ -3,29 +3,32 @@ package com.worthwise.vector.search;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.worthwise.vector.metrics.VectorMetrics;
-import com.worthwise.vector.search.IndexCache.Tier;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class IndexCacheTest {
-    private final IndexCache cache = new IndexCache(100, 150, new VectorMetrics(new SimpleMeterRegistry()));
+    private final IndexCache cache =
+            new IndexCache(new IndexCache.Size(20, 100), 110, new VectorMetrics(new SimpleMeterRegistry()));
     private final List<String> evictedNames = new ArrayList<>();
 
     @Test
-    void onlyEssentialSignCodesExceedTheCapacityAndTheyNeverEvictEachOther() {
-        assertThat(reserveMemory("source", Tier.ESSENTIAL_SIGN_CODES, 70)).isTrue();
-        assertThat(reserveMemory("too large", Tier.SIGN_CODES, 31)).isFalse();
-        assertThat(reserveMemory("full codes", Tier.FULL_CODES, 30)).isTrue();
-        assertThat(reserveMemory("target", Tier.ESSENTIAL_SIGN_CODES, 70)).isTrue();
-        assertThat(reserveMemory("second target", Tier.ESSENTIAL_SIGN_CODES, 11))
-                .isFalse();
-        assertThat(reserveMemory("small", Tier.FULL_CODES, 1)).isFalse();
-        assertThat(evictedNames).containsExactly("full codes");
+    void essentialIndexesEvictOnlyOthersAndRespectEachLimit() {
+        assertThat(reserveMemory("source", true, 5, 50)).isTrue();
+        assertThat(reserveMemory("native limit", true, 1, 51)).isFalse();
+        assertThat(reserveMemory("heap limit", true, 16, 1)).isFalse();
+        assertThat(reserveMemory("total limit", true, 10, 50)).isFalse();
+        assertThat(reserveMemory("small", false, 1, 30)).isTrue();
+        assertThat(reserveMemory("target", true, 5, 50)).isTrue();
+        assertThat(evictedNames).containsExactly("small");
+        assertThat(cache.getUsedNativeBytes()).isEqualTo(100);
     }
 
-    private boolean reserveMemory(String name, Tier tier, long sizeBytes) {
-        return cache.reserveMemory(new IndexCache.Reservation(() -> evictedNames.add(name)), tier, sizeBytes);
+    private boolean reserveMemory(String name, boolean essential, long heapBytes, long nativeBytes) {
+        return cache.reserveMemory(
+                new IndexCache.Reservation(() -> evictedNames.add(name)),
+                essential,
+                new IndexCache.Size(heapBytes, nativeBytes));
     }
 }

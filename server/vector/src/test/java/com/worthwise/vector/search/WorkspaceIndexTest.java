@@ -4,13 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.embedder.fake.FakeEmbedding;
-import com.worthwise.index.MaintenancePlan;
+import com.worthwise.index.Codebook;
+import com.worthwise.index.CodebookTrainer;
 import com.worthwise.index.VectorCodec;
 import com.worthwise.protocol.ChunkHash;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.DocumentFilter;
 import com.worthwise.runtime.disk.Database;
+import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.runtime.disk.WriteBatch;
 import com.worthwise.runtime.settings.Settings;
 import com.worthwise.simulator.Simulation;
@@ -35,7 +37,7 @@ class WorkspaceIndexTest {
     private static final int DOCUMENT_COUNT = 6000;
 
     private final VectorCodec codec = new VectorCodec(128);
-    private final WorkspaceIndex index = new WorkspaceIndex(WORKSPACE_KEY, codec, 1000);
+    private final WorkspaceIndex index = new WorkspaceIndex(WORKSPACE_KEY, trainCodebook(), 1000);
     private final Database database = new Simulation(1)
             .startNode("node:1", Settings.DEFAULTS)
             .getDisk()
@@ -44,7 +46,7 @@ class WorkspaceIndexTest {
     @Test
     void searchSeesOrReportsEveryEarlierChangeBesideOtherSearchesAndMaintenance() throws Exception {
 
-        index.loadDocuments(database, Integer.MAX_VALUE);
+        index.loadBatch(readBatch(database, WORKSPACE_KEY.toByteArray(), 1));
         putDocument("page0", 1);
         AtomicInteger latestSeed = new AtomicInteger(1);
         AtomicBoolean writing = new AtomicBoolean(true);
@@ -95,13 +97,16 @@ class WorkspaceIndexTest {
         };
         IntStream.range(0, seeds.length).forEach(editDocument);
 
+        byte[] nextKey = WORKSPACE_KEY.toByteArray();
         int stepCount = 0;
         for (; !index.isLoaded(); stepCount++) {
             random.ints(30, 0, seeds.length).forEach(editDocument);
             try (Database.Snapshot snapshot = database.createSnapshot()) {
                 index.discardUnloadedChanges();
                 random.ints(30, 0, seeds.length).forEach(editDocument);
-                index.loadDocuments(snapshot, 20);
+                IndexBatch batch = readBatch(snapshot, nextKey, 20);
+                index.loadBatch(batch);
+                nextKey = batch.nextKey;
             }
             assertThat(index.getQueuedCount()).isZero();
         }
@@ -112,10 +117,37 @@ class WorkspaceIndexTest {
         }
     }
 
+    @Test
+    void closedIndexIgnoresChangesAndAnswersNoSearch() {
+        index.loadBatch(readBatch(database, WORKSPACE_KEY.toByteArray(), 1));
+        putDocument("page", 1);
+        index.close();
+        putDocument("page", 2);
+        runMaintenance();
+        assertThat(searchIndex(index, 1, true)).isNull();
+    }
+
     private void runMaintenance() {
-        MaintenancePlan plan = index.planMaintenance();
-        plan.computeMoves();
-        index.applyMaintenance(plan);
+        index.startRebuild(trainCodebook());
+        for (byte[] key = WORKSPACE_KEY.toByteArray(); key != null; ) {
+            IndexBatch batch = readBatch(database, key, 200);
+            index.rebuildBatch(batch);
+            key = batch.nextKey;
+        }
+    }
+
+    private Codebook trainCodebook() {
+        CodebookTrainer trainer = new CodebookTrainer(codec, 2000);
+        IntStream.range(0, 2000).forEach(seed -> trainer.offerCode(codec.encodeVector(createVector(seed)), 0));
+        trainer.runTasks();
+        return trainer.createCodebook();
+    }
+
+    /** The lock stands for the replica's loop, which takes no snapshot in the middle of a change. */
+    private synchronized IndexBatch readBatch(DatabaseReader reader, byte[] startKey, int maxChunkCount) {
+        IndexBatch batch = new IndexBatch(reader, WORKSPACE_KEY, startKey, maxChunkCount, index.getCodebook());
+        batch.runTasks();
+        return batch;
     }
 
     private void putDocument(String documentId, int seed) {
@@ -123,7 +155,7 @@ class WorkspaceIndexTest {
     }
 
     /** Writes a document with one chunk, whose vector and hash are derived from {@code seed}. */
-    private void putDocument(WorkspaceIndex target, String documentId, int seed) {
+    private synchronized void putDocument(WorkspaceIndex target, String documentId, int seed) {
         ByteString key = Keys.createDocumentKey(WORKSPACE_KEY, documentId);
         ChunkHash hash = new ChunkHash((long) seed << Integer.SIZE, 1);
         byte[] row = DocumentRow.encodeRow(Change.newBuilder().addReaders("*").build(), 0, List.of(hash));
@@ -147,13 +179,12 @@ class WorkspaceIndexTest {
     }
 
     private WorkspaceIndex.Matches searchIndex(WorkspaceIndex target, int seed, boolean current) {
-        AccessFilter filter =
-                new AccessFilter(DocumentFilter.newBuilder().addPrincipals("*").build());
+        DocumentFilter filter = DocumentFilter.newBuilder().addPrincipals("*").build();
         return target.findMatches(codec.prepareQuery(createVector(seed)), filter, 1, current ? Long.MAX_VALUE : 0);
     }
 
     private static long getBestSeed(WorkspaceIndex.Matches matches) {
-        return matches.chunkTags().getInt(0);
+        return matches.shortlist().chunkTags()[0];
     }
 
     private float[] createVector(int seed) {

@@ -28,7 +28,7 @@ class RestrictedHostTest {
                 directory,
                 List.copyOf(EnumSet.complementOf(EnumSet.copyOf(SystemCalls.REQUIRED_CALLS))),
                 "-XX:UseAVX=1");
-        assertThat(log).contains("calls=[sched_setattr]");
+        assertThat(log).contains("simdKernels=[]", "calls=[sched_setattr]");
     }
 
     @Test

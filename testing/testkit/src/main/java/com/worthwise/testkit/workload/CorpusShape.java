@@ -61,10 +61,10 @@ public record CorpusShape(
                 FilterShape.REFERENCE);
     }
 
-    /** Returns the reference shape with all chunks in one workspace. */
+    /** Returns the reference shape with all chunks in one workspace, and no readers but those of {@code filterShape}. */
     public static CorpusShape createSingleWorkspace(long chunkCount, FilterShape filterShape) {
         return new CorpusShape(
-                1, "large", chunkCount, 83, 2, 1, 4000, 1, REFERENCE_PARAGRAPH_BYTES, 0.3, 3, 50, filterShape);
+                1, "large", chunkCount, 83, 2, 1, 4000, 1, REFERENCE_PARAGRAPH_BYTES, 0, 3, 50, filterShape);
     }
 
     /** Throws {@link IllegalArgumentException} unless {@code value} is from {@code min} to {@code max}. */

@@ -18,10 +18,12 @@ public record PageFilter(Set<String> principals, @Nullable Range attributeRange)
         return new PageFilter(new LinkedHashSet<>(principals), null);
     }
 
-    public boolean admitsPage(Page page) {
-        Long value = page.getAttributeValue();
+    boolean admitsPage(Page page) {
+        return admitsAccess(Objects.requireNonNullElse(page.listReaders(), EVERYONE), page.getAttributeValue());
+    }
+
+    public boolean admitsAccess(List<String> readers, @Nullable Long value) {
         return (attributeRange == null || (value != null && value >= attributeRange.min && value <= attributeRange.max))
-                && Objects.requireNonNullElse(page.listReaders(), EVERYONE).stream()
-                        .anyMatch(principals::contains);
+                && readers.stream().anyMatch(principals::contains);
     }
 }

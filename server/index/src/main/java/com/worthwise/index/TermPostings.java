@@ -1,0 +1,121 @@
+package com.worthwise.index;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Maps terms, in unsigned byte order, to documents. Reads may run concurrently with each other only.
+ *
+ * <p>It does not keep the terms of a document. So a removed ID stays in the postings until a sweep, which each change
+ * advances, has purged it from every block, and is reused only then.
+ */
+public final class TermPostings {
+    private static final int MAX_BLOCK_TERM_COUNT = 256;
+    private static final int MAX_BLOCK_BYTES = 8192;
+
+    /** A sweep starts when the removed IDs exceed all IDs divided by this. */
+    private static final int SWEEP_DIVISOR = 8;
+
+    private static final byte[] MIN_TERM = {};
+
+    /** By a lower bound of their terms. */
+    private final NavigableMap<byte[], TermBlock> blocks = new TreeMap<>(Arrays::compareUnsigned);
+
+    private final BitSet liveIds = new BitSet();
+    private final IntArrayList freeIds = new IntArrayList();
+    private RoaringBitmap removedIds = new RoaringBitmap();
+    private RoaringBitmap sweptIds = new RoaringBitmap();
+    private byte @Nullable [] nextSweptKey;
+    private int idLimit = 1;
+    private long blockBytes;
+
+    public TermPostings() {
+        putBlock(MIN_TERM, new TermBlock());
+    }
+
+    public long estimateHeapBytes() {
+        return blockBytes + (long) Integer.BYTES * freeIds.size();
+    }
+
+    /** Returns the ID of a new document with {@code terms}. IDs are positive and dense. */
+    public int addDocument(List<byte[]> terms) {
+        int documentId = freeIds.isEmpty() ? idLimit++ : freeIds.popInt();
+        liveIds.set(documentId);
+        for (byte[] term : terms) {
+            Map.Entry<byte[], TermBlock> entry = Objects.requireNonNull(blocks.floorEntry(term));
+            TermBlock block = entry.getValue();
+            blockBytes -= block.estimateHeapBytes();
+            block.addPosting(term, documentId);
+            blockBytes += block.estimateHeapBytes();
+            int count = block.getTermCount();
+            if (count > MAX_BLOCK_TERM_COUNT || (count > 1 && block.getTermBytes() > MAX_BLOCK_BYTES)) {
+                putBlock(entry.getKey(), block.moveTerms(0, count / 2, new RoaringBitmap()));
+                putBlock(block.getTerm(count / 2), block.moveTerms(count / 2, count, new RoaringBitmap()));
+            }
+            sweepNextBlock();
+        }
+        return documentId;
+    }
+
+    public void removeDocument(int documentId) {
+        liveIds.clear(documentId);
+        removedIds.add(documentId);
+        if (nextSweptKey == null && removedIds.getCardinality() > idLimit / SWEEP_DIVISOR) {
+            sweptIds = removedIds;
+            removedIds = new RoaringBitmap();
+            nextSweptKey = MIN_TERM;
+        }
+        sweepNextBlock();
+    }
+
+    /** Returns the documents that have, for each of {@code clauses}, a term in one of its ranges. */
+    public DocumentSet findDocuments(List<List<TermRange>> clauses) {
+        DocumentSet result = new DocumentSet(idLimit);
+        result.addWords(liveIds.toLongArray());
+        for (List<TermRange> clause : clauses) {
+            DocumentSet matches = new DocumentSet(idLimit);
+            for (TermRange range : clause) {
+                if (Arrays.compareUnsigned(range.start(), range.end()) < 0) {
+                    blocks.subMap(blocks.floorKey(range.start()), range.end())
+                            .values()
+                            .forEach(block -> block.collectDocuments(range.start(), range.end(), matches));
+                }
+            }
+            result.retainDocuments(matches);
+            if (result.countDocuments() == 0) {
+                break;
+            }
+        }
+        return result;
+    }
+
+    private void sweepNextBlock() {
+        byte[] key = nextSweptKey;
+        if (key == null) {
+            return;
+        }
+        TermBlock block = Objects.requireNonNull(blocks.remove(key));
+        blockBytes -= block.estimateHeapBytes();
+        TermBlock swept = block.moveTerms(0, block.getTermCount(), sweptIds);
+        if (swept.getTermCount() > 0 || key.length == 0) {
+            putBlock(key, swept);
+        }
+        nextSweptKey = blocks.higherKey(key);
+        if (nextSweptKey == null) {
+            freeIds.addElements(freeIds.size(), sweptIds.toArray());
+        }
+    }
+
+    private void putBlock(byte[] key, TermBlock block) {
+        TermBlock previous = blocks.put(key, block);
+        blockBytes += block.estimateHeapBytes() - (previous == null ? 0 : previous.estimateHeapBytes());
+    }
+}

@@ -1,0 +1,137 @@
+package com.worthwise.vector.search;
+
+import com.worthwise.index.TermRange;
+import com.worthwise.protocol.ChunkHash;
+import com.worthwise.protocol.message.Attribute;
+import com.worthwise.protocol.message.AttributeCondition;
+import com.worthwise.protocol.message.AttributeValue;
+import com.worthwise.protocol.message.DocumentFilter;
+import com.worthwise.vector.message.DocumentAccess;
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * Translates readers, attributes and filters to the terms of {@link TermPostings}, with the semantics of {@code DocumentMatcher}.
+ *
+ * <pre>
+ * reader    = 0xFE | name
+ * attribute = name | 0xFF | type (1 byte) | value, in an encoding that sorts as the values do
+ * </pre>
+ */
+final class AccessTerms {
+    // UTF-8 has neither byte.
+    private static final byte[] READER_PREFIX = {(byte) 0xFE};
+    private static final byte NAME_END = (byte) 0xFF;
+
+    private AccessTerms() {}
+
+    static List<byte[]> listTerms(DocumentAccess access) {
+        List<byte[]> terms = new ArrayList<>();
+        access.getReadersList().forEach(reader -> terms.add(encodeReader(reader)));
+        for (Attribute attribute : access.getAttributesList()) {
+            if (!attribute.getValue().hasListValue()) {
+                terms.add(encodeAttribute(attribute.getName(), attribute.getValue()));
+            }
+            for (String element : attribute.getValue().getListValue().getValuesList()) {
+                terms.add(encodeAttribute(
+                        attribute.getName(),
+                        AttributeValue.newBuilder().setStringValue(element).build()));
+            }
+        }
+        return terms;
+    }
+
+    static List<List<TermRange>> listClauses(DocumentFilter filter) {
+        List<List<TermRange>> clauses = new ArrayList<>();
+        filter.getConditionsList().forEach(condition -> clauses.add(listRanges(condition)));
+        clauses.add(filter.getPrincipalsList().stream()
+                .map(principal -> TermRange.ofTerm(encodeReader(principal)))
+                .toList());
+        return clauses;
+    }
+
+    private static List<TermRange> listRanges(AttributeCondition condition) {
+        String name = condition.getName();
+        if (!condition.hasGt() && !condition.hasGte() && !condition.hasLt() && !condition.hasLte()) {
+            return condition.getAnyOfList().stream()
+                    .map(value -> TermRange.ofTerm(encodeAttribute(name, value)))
+                    .toList();
+        }
+        TermRange range = new TermRange(new byte[0], new byte[] {NAME_END, NAME_END});
+        range = condition.hasGt() ? applyLowerBound(range, name, condition.getGt(), TermRange::end) : range;
+        range = condition.hasGte() ? applyLowerBound(range, name, condition.getGte(), TermRange::start) : range;
+        range = condition.hasLt() ? applyUpperBound(range, name, condition.getLt(), TermRange::start) : range;
+        range = condition.hasLte() ? applyUpperBound(range, name, condition.getLte(), TermRange::end) : range;
+        return List.of(range);
+    }
+
+    private static TermRange applyLowerBound(
+            TermRange range, String name, AttributeValue bound, Function<TermRange, byte[]> edge) {
+        return range.intersectRange(
+                edge.apply(TermRange.ofTerm(encodeAttribute(name, bound))), encodePrefix(name, getType(bound) + 1));
+    }
+
+    private static TermRange applyUpperBound(
+            TermRange range, String name, AttributeValue bound, Function<TermRange, byte[]> edge) {
+        return range.intersectRange(
+                encodePrefix(name, getType(bound)), edge.apply(TermRange.ofTerm(encodeAttribute(name, bound))));
+    }
+
+    private static byte[] encodeReader(String reader) {
+        return concatenateBytes(READER_PREFIX, reader.getBytes(StandardCharsets.UTF_8));
+    }
+
+    private static byte[] encodeAttribute(String name, AttributeValue value) {
+        byte[] encoded = value.hasNumberValue()
+                ? encodeNumber(new BigDecimal(value.getNumberValue()))
+                : (value.hasStringValue() ? value.getStringValueBytes() : value.toByteString()).toByteArray();
+        return concatenateBytes(encodePrefix(name, getType(value)), encoded);
+    }
+
+    private static int getType(AttributeValue value) {
+        return value.hasNumberValue() ? 0 : value.hasStringValue() ? 1 : 2;
+    }
+
+    /** Every element of a list repeats the prefix, so a long name is replaced by its hash. */
+    private static byte[] encodePrefix(String name, int type) {
+        byte[] bytes = name.getBytes(StandardCharsets.UTF_8);
+        if (bytes.length > 2 * ChunkHash.BYTES) {
+            bytes = concatenateBytes(
+                    new byte[] {(byte) 0xFD},
+                    ChunkHash.hashText(bytes, 0, bytes.length).toBytes().toByteArray());
+        }
+        return concatenateBytes(bytes, new byte[] {NAME_END, (byte) type});
+    }
+
+    /** The sign, then the decimal exponent, the significant digits and a terminator, all inverted if it is negative. */
+    private static byte[] encodeNumber(BigDecimal number) {
+        if (number.signum() == 0) {
+            return new byte[] {1};
+        }
+        byte[] digits = number.unscaledValue().abs().toString().getBytes(StandardCharsets.US_ASCII);
+        int digitCount = digits.length;
+        while (digits[digitCount - 1] == '0') {
+            digitCount--;
+        }
+        byte[] encoded = ByteBuffer.allocate(Long.BYTES + digitCount + 2)
+                .put((byte) (1 + number.signum()))
+                .putLong(((long) digits.length - number.scale()) ^ Long.MIN_VALUE)
+                .put(digits, 0, digitCount)
+                .array();
+        for (int index = 1; number.signum() < 0 && index < encoded.length; index++) {
+            encoded[index] = (byte) ~encoded[index];
+        }
+        return encoded;
+    }
+
+    private static byte[] concatenateBytes(byte[] first, byte[] second) {
+        return ByteBuffer.allocate(first.length + second.length)
+                .put(first)
+                .put(second)
+                .array();
+    }
+}

@@ -1,0 +1,69 @@
+package com.worthwise.vector.search;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.index.Codebook;
+import com.worthwise.index.EncodedEntry;
+import com.worthwise.index.StagedComputation;
+import com.worthwise.runtime.disk.DatabaseReader;
+import com.worthwise.vector.rows.DocumentRow;
+import com.worthwise.vector.rows.VectorRows;
+import com.worthwise.vector.rows.VectorTables;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The rows of consecutive documents of one workspace, from one snapshot. Its tasks encode the vectors. */
+final class IndexBatch implements StagedComputation {
+    private static final int VECTORS_PER_TASK = 256;
+    private static final int MAX_DOCUMENT_BYTES = 4 << 20;
+
+    final List<Map.Entry<byte[], byte[]>> documents = new ArrayList<>();
+    final List<Map.Entry<byte[], byte[]>> vectors = new ArrayList<>();
+
+    /** One for each of {@link #vectors}, after the tasks have run. */
+    final EncodedEntry[] entries;
+
+    /** The key of the first document after the batch, or null at the end of the workspace. */
+    final byte @Nullable [] nextKey;
+
+    private final Codebook codebook;
+    private boolean tasksCreated;
+
+    /** Reads documents with about {@code maxChunkCount} chunks from {@code startKey} on. */
+    IndexBatch(
+            DatabaseReader snapshot, ByteString workspaceKey, byte[] startKey, int maxChunkCount, Codebook codebook) {
+        this.codebook = codebook;
+        byte[] endKey = VectorTables.getPrefixEnd(workspaceKey);
+        try (DatabaseReader.Cursor cursor = snapshot.openCursor(VectorTables.DOCUMENTS, startKey, endKey)) {
+            boolean hasRow = cursor.advance();
+            for (int chunkCount = 0, sizeBytes = 0;
+                    hasRow && chunkCount < maxChunkCount && sizeBytes < MAX_DOCUMENT_BYTES;
+                    hasRow = cursor.advance()) {
+                byte[] row = cursor.getValue();
+                documents.add(Map.entry(cursor.getKey(), row));
+                chunkCount += Math.max(1, new DocumentRow(row).getSlotCount());
+                sizeBytes += row.length;
+            }
+            nextKey = hasRow ? cursor.getKey() : null;
+        }
+        try (DatabaseReader.Cursor cursor =
+                snapshot.openCursor(VectorTables.VECTORS, startKey, nextKey == null ? endKey : nextKey)) {
+            while (cursor.advance()) {
+                vectors.add(Map.entry(cursor.getKey(), cursor.getValue()));
+            }
+        }
+        entries = new EncodedEntry[vectors.size()];
+    }
+
+    @Override
+    public List<Runnable> createNextTasks() {
+        int count = tasksCreated ? 0 : entries.length;
+        tasksCreated = true;
+        return StagedComputation.divideRange(
+                count,
+                VECTORS_PER_TASK,
+                index ->
+                        entries[index] = codebook.encodeEntry(vectors.get(index).getValue(), VectorRows.CODE_OFFSET));
+    }
+}

@@ -1,0 +1,119 @@
+package com.worthwise.vector.search;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.index.Codebook;
+import com.worthwise.index.CodebookTrainer;
+import com.worthwise.index.StagedComputation;
+import com.worthwise.runtime.disk.Database;
+import com.worthwise.runtime.disk.DatabaseReader;
+import com.worthwise.store.ReplicaHandle;
+import com.worthwise.vector.rows.VectorRows;
+import com.worthwise.vector.rows.VectorTables;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/**
+ * The passes over one workspace's rows that train a codebook, load an index and rebuild it. Each step of a pass has a
+ * snapshot of its own. Methods and callbacks run on the replica's loop, and the steps on {@code executor}.
+ */
+record IndexBuilder(ReplicaHandle replica, ByteString workspaceKey, Executor executor, BooleanSupplier isCancelled) {
+    private static final int CHUNKS_PER_STEP = 1 << 12;
+    private static final int CHUNKS_PER_SAMPLING_STEP = 1 << 15;
+
+    void trainCodebook(CodebookTrainer trainer, Consumer<Codebook> onCompletion) {
+        sampleVectors(trainer, workspaceKey.toByteArray(), onCompletion);
+    }
+
+    /** {@code onProgress} runs on the executor after each batch. */
+    void loadIndex(WorkspaceIndex index, Runnable onProgress, Runnable onCompletion) {
+        encodeBatches(
+                index,
+                workspaceKey.toByteArray(),
+                batch -> {
+                    index.loadBatch(batch);
+                    onProgress.run();
+                },
+                onCompletion);
+    }
+
+    void rebuildIndex(WorkspaceIndex index, Codebook codebook, Runnable onCompletion) {
+        replica.runOnExecutor(executor, () -> {
+            index.startRebuild(codebook);
+            continueOnLoop(() -> encodeBatches(index, workspaceKey.toByteArray(), index::rebuildBatch, onCompletion));
+        });
+    }
+
+    private void sampleVectors(CodebookTrainer trainer, byte[] startKey, Consumer<Codebook> onCompletion) {
+        readSnapshot(snapshot -> {
+            try (DatabaseReader.Cursor cursor =
+                    snapshot.openCursor(VectorTables.VECTORS, startKey, VectorTables.getPrefixEnd(workspaceKey))) {
+                for (int count = 0; cursor.advance(); count++) {
+                    if (count == CHUNKS_PER_SAMPLING_STEP) {
+                        byte[] nextKey = cursor.getKey();
+                        continueOnLoop(() -> sampleVectors(trainer, nextKey, onCompletion));
+                        return;
+                    }
+                    trainer.offerCode(cursor.getValue(), VectorRows.CODE_OFFSET);
+                }
+            }
+            runStages(trainer, () -> {
+                Codebook codebook = trainer.createCodebook();
+                continueOnLoop(() -> onCompletion.accept(codebook));
+            });
+        });
+    }
+
+    private void encodeBatches(
+            WorkspaceIndex index, byte[] startKey, Consumer<IndexBatch> consumer, Runnable onCompletion) {
+        index.discardUnloadedChanges();
+        readSnapshot(snapshot -> {
+            IndexBatch batch = new IndexBatch(snapshot, workspaceKey, startKey, CHUNKS_PER_STEP, index.getCodebook());
+            runStages(batch, () -> {
+                consumer.accept(batch);
+                byte[] nextKey = batch.nextKey;
+                if (nextKey == null) {
+                    continueOnLoop(onCompletion);
+                } else {
+                    continueOnLoop(() -> encodeBatches(index, nextKey, consumer, onCompletion));
+                }
+            });
+        });
+    }
+
+    private void readSnapshot(Consumer<DatabaseReader> reader) {
+        Database.Snapshot snapshot = replica.getDatabase().createPrefixSnapshot(workspaceKey.toByteArray());
+        replica.runOnExecutor(executor, () -> {
+            try (snapshot) {
+                reader.accept(snapshot);
+            }
+        });
+    }
+
+    /** Runs the tasks of each stage in parallel. The last one to finish starts the next stage. */
+    private void runStages(StagedComputation computation, Runnable onCompletion) {
+        List<Runnable> tasks = computation.createNextTasks();
+        if (tasks.isEmpty()) {
+            onCompletion.run();
+        }
+        AtomicInteger remainingCount = new AtomicInteger(tasks.size());
+        for (Runnable task : tasks) {
+            replica.runOnExecutor(executor, () -> {
+                task.run();
+                if (remainingCount.decrementAndGet() == 0 && !isCancelled.getAsBoolean()) {
+                    runStages(computation, onCompletion);
+                }
+            });
+        }
+    }
+
+    private void continueOnLoop(Runnable task) {
+        replica.getLoop().execute(() -> {
+            if (!isCancelled.getAsBoolean()) {
+                task.run();
+            }
+        });
+    }
+}
