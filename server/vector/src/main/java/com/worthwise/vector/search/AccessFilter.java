@@ -11,6 +11,7 @@ import java.util.Map;
 
 /** Evaluates the filter of one search against encoded {@link DocumentAccess} values, most of which are equal. */
 final class AccessFilter {
+    private static final int MAX_MEMOIZED_ACCESS_BYTES = 1024;
     private static final int MAX_MEMO_SIZE = 4096;
 
     private final DocumentMatcher matcher;
@@ -22,7 +23,7 @@ final class AccessFilter {
 
     boolean matchesAccess(ByteString encodedAccess) {
         // A full memo means that the values are mostly distinct, and hashing them would be wasted.
-        boolean memoized = resultsByAccess.size() < MAX_MEMO_SIZE;
+        boolean memoized = resultsByAccess.size() < MAX_MEMO_SIZE && encodedAccess.size() <= MAX_MEMOIZED_ACCESS_BYTES;
         Boolean known = memoized ? resultsByAccess.get(encodedAccess) : null;
         if (known != null) {
             return known;

@@ -57,17 +57,18 @@ final class RequestLimitsTest {
             ApiCall.ofEmpty("DELETE", SMALL + "/documents/a"));
 
     /** The small workspace shares its partition and its shards with the heavy ones. No timeout depends on the machine. */
-    private final TemporaryCluster temporary = TemporaryCluster.startCluster(ClusterSpec.parseNodes("all=3")
-            .withSettings(Map.of(
-                    "node.memory",
-                    "1700MiB",
-                    "log.initial_partition_count",
-                    "1",
-                    "embedder.dimensions",
-                    "64",
-                    "gateway.write_timeout",
-                    "60s"))
-            .withJavaOptions(List.of("-XX:ActiveProcessorCount=4")));
+    private final TemporaryCluster temporary =
+            TemporaryCluster.startCluster(ClusterSpec.parseNodes(System.getProperty("limits.nodes", "all=3"))
+                    .withSettings(Map.of(
+                            "node.memory",
+                            "1700MiB",
+                            "log.initial_partition_count",
+                            "1",
+                            "embedder.dimensions",
+                            "64",
+                            "gateway.write_timeout",
+                            "60s"))
+                    .withJavaOptions(List.of("-XX:ActiveProcessorCount=4")));
 
     private final LocalCluster cluster = temporary.getCluster();
     private final ClusterFile clusterFile = cluster.readClusterFile();
@@ -106,12 +107,16 @@ final class RequestLimitsTest {
 
     @Test
     void survivesLargeSearchesOfDocumentsWithManyReaders() {
-        DocumentWrite fields = DocumentWrite.ofText("apple").withReaders(new LimitRequests(1).createNames(1000, 256));
+        LimitRequests generator = new LimitRequests(1);
         try (WorthwiseClient client = cluster.createClient()) {
             assertThat(client.writeBatch(IntStream.range(0, 1000)
-                            .mapToObj(index -> WriteOperation.put("heavy", "d" + index, fields))
+                            .mapToObj(index -> WriteOperation.put(
+                                    "heavy",
+                                    "d" + index,
+                                    DocumentWrite.ofText("apple").withReaders(generator.createNames(1000, 256))))
                             .toList()))
                     .allMatch(BatchResult::isAcknowledged);
+            sendUntilAccepted(ApiCall.ofBatch("patch", "heavy", 1000, _ -> Map.of("title", "patched")));
             assertThat(Polling.waitUntil(
                             Duration.ofMinutes(3),
                             () -> client.getWorkspace("heavy")
