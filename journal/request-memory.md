@@ -38,6 +38,8 @@ what the gateway has reserved, and a larger answer is replaced by its size. Docu
   that log reads share, and the small workspace got a 503 and a 504. Such reads now run on the threads for scans.
 - With a different list of readers in each page, the vector role ran out of heap: a search memoized up to 4,096 lists, of any size. Equal
   lists had hidden that. The memo now takes values of up to 1 KiB.
+- On a machine with four runnable threads for each core, reads of the heavy workspaces timed out at the log. The cause was not isolated.
+  Large bodies now have a pool of their own, and one read of a listing parses at most 1 MiB of rows.
 - Classing every write of a workspace with 4 MiB in flight as bulk failed `OverloadSimulationTest`: thousands of tiny puts then bypassed the
   put throttle. Only writes above 32 KiB are bulk now.
 

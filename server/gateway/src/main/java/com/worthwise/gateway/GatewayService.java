@@ -177,9 +177,7 @@ public final class GatewayService implements RoleService, HttpHandler {
             Route route, ApiRequest request, Permissions permissions, AdmissionPool.Permit permit) {
         request.setAdmission(permit);
         long startNanos = clock.getMonotonicNanos();
-        Executor executor = request.getBody().length > MAX_INLINE_BODY_BYTES
-                ? context.environment().getWorkerExecutor()
-                : Runnable::run;
+        Executor executor = request.getBody().length > MAX_INLINE_BODY_BYTES ? routes.getBodyExecutor() : Runnable::run;
         String auditEntry = route.isAudited() ? formatAuditEntry(route, request, permissions) : null;
         return CompletableFuture.completedFuture(request)
                 .thenComposeAsync(admitted -> route.handler().handleRequest(admitted, permissions), executor)

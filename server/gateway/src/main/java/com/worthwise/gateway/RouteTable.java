@@ -34,6 +34,9 @@ final class RouteTable {
     private static final int MIN_SHEDDING_REQUEST_COUNT = 64;
 
     private final GatewayMetrics metrics;
+    /** Parses and encodes large bodies, which would delay every short read on the shared worker pool. */
+    private final Executor bodyExecutor;
+
     private final SearchApi search;
     private final List<Route> routes = new ArrayList<>();
 
@@ -45,6 +48,7 @@ final class RouteTable {
 
     RouteTable(NodeContext context, Embedder embedder, Authenticator authenticator, GatewayMetrics metrics) {
         this.metrics = metrics;
+        bodyExecutor = context.environment().createWorkerPool(0.75);
         Settings settings = context.environment().getSettings();
         int maxWriteCount = settings.get(GatewaySettings.MAX_CONCURRENT_WRITES);
         putPool = new AdmissionPool("put", maxWriteCount, metrics);
@@ -52,20 +56,21 @@ final class RouteTable {
         readPool = new AdmissionPool("read", settings.get(GatewaySettings.MAX_CONCURRENT_READS), metrics);
         adminPool = new AdmissionPool("admin", MAX_ADMIN_REQUEST_COUNT, metrics);
 
-        addWriteRoutes(
-                context.environment().getWorkerExecutor(),
-                new LogWriter(
-                        context,
-                        metrics,
-                        settings.get(GatewaySettings.WRITE_LINGER),
-                        settings.get(GatewaySettings.WRITE_TIMEOUT)));
+        addWriteRoutes(new LogWriter(
+                context,
+                metrics,
+                settings.get(GatewaySettings.WRITE_LINGER),
+                settings.get(GatewaySettings.WRITE_TIMEOUT)));
         search = new SearchApi(
                 context,
                 embedder,
                 metrics,
                 settings.get(GatewaySettings.QUERY_LINGER),
                 settings.get(GatewaySettings.HEDGE_DELAY));
-        addReadRoutes(search, new ReadApi(context, search.createFreshnessReader()), new ListingApi(context));
+        addReadRoutes(
+                search,
+                new ReadApi(context, search.createFreshnessReader(), bodyExecutor),
+                new ListingApi(context, bodyExecutor));
         addAdminRoutes(new ClusterApi(context), new KeyApi(context, authenticator));
     }
 
@@ -90,6 +95,10 @@ final class RouteTable {
         return new ForwardedSearchHandler(search, readPool, memoryPool);
     }
 
+    Executor getBodyExecutor() {
+        return bodyExecutor;
+    }
+
     List<String> listMethods(String[] path) {
         return routes.stream()
                 .filter(route -> route.matchesPath(path))
@@ -106,7 +115,7 @@ final class RouteTable {
                 .<@Nullable Void>thenApply(_ -> null);
     }
 
-    private void addWriteRoutes(Executor workerExecutor, LogWriter writer) {
+    private void addWriteRoutes(LogWriter writer) {
         WriteApi api = new WriteApi(writer);
         Group puts = new Group(ApiKey.Scope.WRITE, putPool);
         Group updates = new Group(ApiKey.Scope.WRITE, updatePool);
@@ -130,7 +139,7 @@ final class RouteTable {
         updates.addRoute("put_workspace", "PUT", WORKSPACE, api::putWorkspace, ApiRequest.IF_MATCH);
         updates.addRoute("delete_workspace", "DELETE", WORKSPACE, api::deleteWorkspace);
         puts.addRouteWithPermissions(
-                "batch", "POST", "/v1/batch", new BatchApi(writer, metrics, workerExecutor)::writeBatch);
+                "batch", "POST", "/v1/batch", new BatchApi(writer, metrics, bodyExecutor)::writeBatch);
     }
 
     private void addReadRoutes(SearchApi search, ReadApi api, ListingApi listings) {

@@ -46,9 +46,9 @@ public final class ListingApi {
     private final PartitionReader reader;
     private final Executor workerExecutor;
 
-    public ListingApi(NodeContext context) {
+    public ListingApi(NodeContext context, Executor workerExecutor) {
         reader = new PartitionReader(context);
-        workerExecutor = context.environment().getWorkerExecutor();
+        this.workerExecutor = workerExecutor;
     }
 
     public CompletableFuture<HttpResponse> listWorkspaces(ApiRequest request, Permissions permissions) {

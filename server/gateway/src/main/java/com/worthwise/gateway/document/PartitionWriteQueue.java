@@ -77,7 +77,7 @@ final class PartitionWriteQueue {
     private int inFlightBulkRequestCount;
     private long inFlightBulkBytes;
     private boolean holding;
-    private @Nullable CompletableFuture<?> leaderProbe;
+    private @Nullable CompletableFuture<GetPartitionResponse> leaderProbe;
 
     PartitionWriteQueue(
             NodeContext context,
@@ -332,9 +332,10 @@ final class PartitionWriteQueue {
             }
             holding = true;
         }
-        probeLeader().thenRun(() -> {
+        // The route's address also changes when an unrelated call times out, so only the leader's own answer counts.
+        probeLeader().thenAccept(partition -> {
             if (!originalLeaderAddress.isEmpty()
-                    && !route.getClient().getLeaderAddress().equals(originalLeaderAddress)) {
+                    && !partition.getLeaderAddress().equals(originalLeaderAddress)) {
                 Futures.failAfterTimeout(
                         call,
                         timer,
@@ -345,7 +346,7 @@ final class PartitionWriteQueue {
     }
 
     /** Returns a future that succeeds when a leader has answered. Concurrent callers share one probe. */
-    private CompletableFuture<?> probeLeader() {
+    private CompletableFuture<GetPartitionResponse> probeLeader() {
         CompletableFuture<GetPartitionResponse> probe = new CompletableFuture<>();
         synchronized (this) {
             if (leaderProbe != null) {

@@ -34,10 +34,10 @@ public final class ReadApi {
     private final FreshnessReader freshnessReader;
     private final Executor workerExecutor;
 
-    public ReadApi(NodeContext context, FreshnessReader freshnessReader) {
+    public ReadApi(NodeContext context, FreshnessReader freshnessReader, Executor workerExecutor) {
         this.freshnessReader = freshnessReader;
         reader = new PartitionReader(context);
-        workerExecutor = context.environment().getWorkerExecutor();
+        this.workerExecutor = workerExecutor;
     }
 
     public CompletableFuture<HttpResponse> getDocument(ApiRequest request) {

@@ -21,12 +21,12 @@ import java.util.function.Predicate;
 
 /** Lists workspaces, documents and records from one state, with bounded work. The caller has checked the range. */
 public final class ListingQueries {
-    /** A listing of records ends with the record that reaches this size, with its text uncompressed. */
+    /** A response ends with the row that reaches this size, with its text uncompressed. */
     private static final int MAX_RECORD_BYTES = 1 << 20;
 
     /** Receives the rows of a listing. */
     private interface RowCollector {
-        /** Returns the bytes that {@code row} adds to the response. */
+        /** Returns the bytes that were read for {@code row}. */
         long addRow(ByteString key, DocumentRow row);
     }
 
@@ -65,7 +65,7 @@ public final class ListingQueries {
                                 .setVersion(row.getVersion());
                         SourceOrder.findHighestSourceVersion(row).ifPresent(entry::setSourceVersion);
                         response.addEntries(entry);
-                        return key.size();
+                        return row.getSerializedSize();
                     })
                     .ifPresent(response::setNextAfterKey);
         }
