@@ -49,11 +49,8 @@ start_node() {
   shift 2
   [ -w "$parent/cgroup.procs" ] || fail "CGROUP_PARENT=$parent is not a writable cgroup"
   cgroup=$parent/worthwise-$$-$name
-  local node_cgroups=("$cgroup")
-  # In version 1, the count of the node's own disk reads is in another hierarchy.
-  [ ! -w "$(get_cgroup blkio)/cgroup.procs" ] || node_cgroups+=("$(get_cgroup blkio)/worthwise-$$-$name")
-  mkdir "${node_cgroups[@]}"
-  cgroups+=("${node_cgroups[@]}")
+  mkdir "$cgroup"
+  cgroups+=("$cgroup")
   if [ -f "$cgroup/memory.max" ]; then
     echo "${limit_mib}M" >"$cgroup/memory.max"
     [ ! -f "$cgroup/memory.swap.max" ] || echo 0 >"$cgroup/memory.swap.max"
@@ -62,7 +59,7 @@ start_node() {
     echo 0 >"$cgroup/memory.swappiness"
   fi
   (
-    for cgroup in "${node_cgroups[@]}"; do echo "$BASHPID" >"$cgroup/cgroup.procs"; done
+    echo "$BASHPID" >"$cgroup/cgroup.procs"
     exec "$worthwise" node --roles all --name "$name" --failure-domain "$name" --data-dir "$data_directory/$name" \
       --config "$config_file" "$@"
   ) >>"$data_directory/$name.log" 2>&1 &

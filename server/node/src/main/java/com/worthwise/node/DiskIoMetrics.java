@@ -34,16 +34,10 @@ final class DiskIoMetrics {
                 .register(registry);
     }
 
-    /** Linux counts read requests for a cgroup and for a device, but not for a process. */
+    /** Linux counts read requests for a cgroup of version 2 and for a device, but not for a process. */
     private static KernelCounter selectReadCounter(String deviceNumber) {
-        return Stream.concat(
-                        findGroups("/proc/self/cgroup", "^\\d+:blkio:(/.+)")
-                                .map(cgroup -> new KernelCounter(
-                                        "/sys/fs/cgroup/blkio" + cgroup + "/blkio.throttle.io_serviced",
-                                        " Read (\\d+)")),
-                        findGroups("/proc/self/cgroup", "^0::(/.+)")
-                                .map(cgroup ->
-                                        new KernelCounter("/sys/fs/cgroup" + cgroup + "/io.stat", " rios=(\\d+)")))
+        return findGroups("/proc/self/cgroup", "^0::(/.+)")
+                .map(cgroup -> new KernelCounter("/sys/fs/cgroup" + cgroup + "/io.stat", " rios=(\\d+)"))
                 .filter(counter -> Files.isReadable(Path.of(counter.file)))
                 .findFirst()
                 .orElseGet(() -> new KernelCounter("/sys/dev/block/" + deviceNumber + "/stat", "^ *(\\d+)"));
