@@ -19,7 +19,7 @@ majority needs another. The next entry is the hedge, so a follower with a stalle
 follower applies an entry up to 25 ms later.
 
 Batching by destination gains nothing at two leaders a node, and would add a timer to every message. It matters with many partitions:
-12 groups on one leader took 202 frames for 100 ticks in the simulator, instead of 2,400. So it starts at four shared groups.
+12 groups on one leader took 202 frames for 100 ticks in the simulator, against 2,400 at two for each entry. So it starts at four shared groups.
 
 Idle groups repeated their commit index twice a second, in case it was lost. Followers now report it in their keepalive, and an idle group sends nothing.
 

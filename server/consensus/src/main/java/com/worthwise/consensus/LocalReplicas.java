@@ -37,7 +37,8 @@ public interface LocalReplicas<S extends StateMachine> {
     CompletableFuture<@Nullable Void> recoverReplica(long groupId, List<Replica> members);
 
     /**
-     * Creates a replica with a new ID for the leader to add as a learner, or returns the one that exists.
+     * Creates a replica with a new ID for the leader to add as a learner, or returns an unused one. Fails with
+     * REJECTED while the node has a replica that is a member, or that cannot learn of its removal.
      *
      * @param memberAddresses the addresses of the current members
      */

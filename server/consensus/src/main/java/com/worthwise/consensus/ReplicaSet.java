@@ -133,8 +133,14 @@ final class ReplicaSet<S extends StateMachine> implements LocalReplicas<S> {
                         long replicaId = random.nextLong(1L << 32, Long.MAX_VALUE);
                         createEmptyReplica(groupId, createRecord(groupId, replicaId, memberAddresses), true);
                     }
-                    return Memberships.toReplica(
-                            getReplica(groupId, RpcStatus.INTERNAL).context.self());
+                    LocalReplica<S> replica = getReplica(groupId, RpcStatus.INTERNAL);
+                    if (!replica.isTrusted()
+                            || replica.getStatus().lastPosition().getIndex() != 0) {
+                        throw new RpcException(
+                                RpcStatus.REJECTED,
+                                "the node has a replica that is or was a member: " + replica.context.describeReplica());
+                    }
+                    return Memberships.toReplica(replica.context.self());
                 }));
     }
 

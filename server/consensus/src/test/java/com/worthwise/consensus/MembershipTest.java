@@ -30,6 +30,20 @@ final class MembershipTest {
     }
 
     @Test
+    void neverAddsARemovedReplicaAgainUnderItsOldId() {
+        cluster.moveLeadership(GROUP, A);
+        long removedId = cluster.findMember(GROUP, C).getReplicaId();
+        cluster.network.isolateMachine(C);
+        cluster.removeMember(GROUP, C);
+
+        assertThat(cluster.awaitStatus(cluster.getReplicas(C).createLearner(GROUP, List.of(A, B))))
+                .isEqualTo(RpcStatus.REJECTED);
+        cluster.network.healPartitions();
+        cluster.addVoter(GROUP, C);
+        assertThat(cluster.findMember(GROUP, C).getReplicaId()).isNotEqualTo(removedId);
+    }
+
+    @Test
     void replacesADeadVoter() {
         cluster.getNode(C).crash();
         cluster.addVoter(GROUP, D);

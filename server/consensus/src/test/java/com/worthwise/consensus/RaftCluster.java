@@ -81,9 +81,9 @@ final class RaftCluster {
         this(seed, Settings.DEFAULTS);
     }
 
-    /** The source of {@code @MethodSource}. The system property {@code seedCount} widens it. */
+    /** The source of {@code @MethodSource}. The system properties {@code firstSeed} and {@code seedCount} bound it. */
     static LongStream listSeeds() {
-        return LongStream.rangeClosed(1, Long.getLong("seedCount", 10));
+        return LongStream.rangeClosed(Long.getLong("firstSeed", 1), Long.getLong("seedCount", 10));
     }
 
     static List<Replica> createMembers(List<String> addresses) {

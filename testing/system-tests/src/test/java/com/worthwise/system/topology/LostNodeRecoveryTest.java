@@ -105,14 +105,22 @@ class LostNodeRecoveryTest {
         startTraffic(5);
         loaded.load.stopTraffic();
         cluster.waitFor(Duration.ofSeconds(5));
-        List<String> lostNames = loaded.listShards("log", "").getFirst().replicas().stream().map(ClusterStatus.Replica::node).limit(2).toList();
+        List<String> lostNames = loaded.listShards("log", "").getFirst().replicas().stream()
+                .map(ClusterStatus.Replica::node)
+                .limit(2)
+                .toList();
         lostNames.forEach(cluster::destroyNode);
         List<String> names = cluster.listNodes("log");
         names.forEach(cluster::killNode);
         names.forEach(cluster::startNode);
 
-        assertThat(recoverLostNode(names.getFirst(), lostNames.getFirst(), false).getRefusedGroupIdsList()).contains(1L).doesNotContain(0L);
-        lostNames.forEach(name -> assertThat(recoverLostNode(names.getFirst(), name, true).getPendingGroupIdsList()).isEmpty());
+        assertThat(recoverLostNode(names.getFirst(), lostNames.getFirst(), false)
+                        .getRefusedGroupIdsList())
+                .contains(1L)
+                .doesNotContain(0L);
+        lostNames.forEach(
+                name -> assertThat(recoverLostNode(names.getFirst(), name, true).getPendingGroupIdsList())
+                        .isEmpty());
         assertThat(loaded.waitUntilSettled().nodes()).hasSize(3);
         loaded.checkPromises();
     }
