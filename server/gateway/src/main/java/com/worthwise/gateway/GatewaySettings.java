@@ -8,7 +8,7 @@ import java.util.List;
 public final class GatewaySettings {
     public static final Setting<Duration> WRITE_LINGER = Setting.ofDuration(
             "gateway.write_linger",
-            "20ms",
+            "25ms",
             "Least interval between write requests to one log node. Writes that arrive within it share a message.");
     public static final Setting<Duration> WRITE_TIMEOUT = Setting.ofDuration(
             "gateway.write_timeout",

@@ -148,8 +148,9 @@ final class BalanceRules {
     private boolean moveIntoGroup(NodeLoad source, int maxReplicaCount) {
         for (ReplicaSet set : listCandidates(
                 source,
-                candidate -> round.groups.isOutsideGroup(candidate, source),
-                Comparator.comparingLong(candidate -> candidate.partition().getPartitionId()))) {
+                candidate -> round.groups.listPreferredAddresses(candidate).stream()
+                        .anyMatch(address -> pool.getReplicaCount(address) <= maxReplicaCount),
+                Comparator.comparing(candidate -> !round.groups.isOutsideGroup(candidate, source)))) {
             for (String address : round.groups.listPreferredAddresses(set)) {
                 NodeLoad target = pool.getLoad(address);
                 if (target.replicaCount <= maxReplicaCount

@@ -20,6 +20,10 @@ final class ExchangeRules {
     private static final double DATA_TOLERANCE = 0.18;
     private static final double MIN_DATA_GAIN_SHARE = 0.05;
     private static final long MIN_GAIN_CHUNKS = 10_000;
+
+    /** On nodes with less, uneven data costs nothing. */
+    private static final double MIN_BALANCED_CHUNKS = 250_000;
+
     private static final double TIME_TOLERANCE = 0.2;
     private static final long MIN_GAIN_MICROS_PER_SECOND = 500_000;
     private static final double UNGROUPED_TOLERANCE = 0.1;
@@ -175,6 +179,9 @@ final class ExchangeRules {
         double meanChunkCount = pool.computeMean(node -> node.chunkCount);
         double meanBytes = pool.computeMean(node -> node.sizeBytes);
         return node -> {
+            if (Math.max((double) node.chunkCount / 2, meanChunkCount) < MIN_BALANCED_CHUNKS) {
+                return false;
+            }
             double chunkDeviation = Math.abs((double) node.chunkCount - meanChunkCount);
             // Bytes count only if the chunks deviate too, and not just the state of compaction.
             return chunkDeviation > DATA_TOLERANCE * meanChunkCount
@@ -200,7 +207,7 @@ final class ExchangeRules {
                             .flatMap(partner ->
                                     findExchange(heavy ? node : partner, heavy ? partner : node, measure, minGain)
                                             .stream())
-                            .findFirst();
+                            .max(Comparator.comparingInt(this::computeGroupGain));
             if (measure == Measure.TIME) {
                 best.ifPresent(exchange -> startOptimization(exchange, "balancing load"));
             } else {
@@ -220,7 +227,14 @@ final class ExchangeRules {
                 .filter(exchange -> (double) exchange.computeGain(measure) >= minGain
                         && exchange.keepsSiblingsSpread()
                         && keepsTimeEven(exchange))
-                .max(Comparator.comparingLong(exchange -> exchange.computeGain(measure)));
+                .max(Comparator.comparingInt(this::computeGroupGain)
+                        .thenComparingLong(exchange -> exchange.computeGain(measure)));
+    }
+
+    private int computeGroupGain(Exchange exchange) {
+        ReplicaSet incoming = exchange.incoming();
+        return round.groups.computeGain(exchange.outgoing(), exchange.heavy(), exchange.light())
+                + (incoming == null ? 0 : round.groups.computeGain(incoming, exchange.light(), exchange.heavy()));
     }
 
     /** Copies, the reads of a peer that does not serve, and the cold caches of a new replica distort a node's times. */

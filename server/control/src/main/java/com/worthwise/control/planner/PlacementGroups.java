@@ -54,12 +54,12 @@ final class PlacementGroups {
 
     /** Returns 1 if the move brings the replica into its group, -1 if it takes it out, and otherwise 0. */
     int computeGain(ReplicaSet set, NodeLoad source, NodeLoad target) {
-        List<String> preferred = listPreferredAddresses(set);
+        List<String> preferred = listGroupAddresses(set);
         return Boolean.compare(preferred.contains(target.getAddress()), preferred.contains(source.getAddress()));
     }
 
     boolean isOutsideGroup(ReplicaSet set, NodeLoad node) {
-        List<String> preferred = listPreferredAddresses(set);
+        List<String> preferred = listGroupAddresses(set);
         return !preferred.isEmpty() && !preferred.contains(node.getAddress());
     }
 
@@ -68,6 +68,11 @@ final class PlacementGroups {
         return role != Role.LOG
                 && (round.getPool(Role.LOG).isCopying()
                         || (role != Role.VECTOR && round.getPool(Role.VECTOR).isCopying()));
+    }
+
+    /** A partition never moves for its stores, but if it must move, a member without stores should leave. */
+    private List<String> listGroupAddresses(ReplicaSet set) {
+        return set.shard() == null ? listVectorHosts(set.partition(), set.getRange()) : listPreferredAddresses(set);
     }
 
     private List<String> listMembers(PartitionView partition) {

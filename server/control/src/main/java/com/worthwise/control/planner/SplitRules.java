@@ -148,7 +148,7 @@ final class SplitRules {
         }
         // The parts are placed by the load after the cut-over, when the source's replicas are gone.
         round.countShard(shard, -1, load);
-        List<Step.SplitPart> parts = placeParts(pool, partition, load, ranges);
+        List<Step.SplitPart> parts = placeParts(pool, partition, load, ranges, dominatesLogNodes(round, partition));
         round.countShard(shard, 1, load);
         if (parts.size() == ranges.size()) {
             round.addShardStep(new Step.SplitShard(subject, shard, parts), load);
@@ -174,16 +174,28 @@ final class SplitRules {
                                         pool.getLoad(address), load.sizeBytes(), NodePool.Priority.REQUIRED));
     }
 
+    /** Returns true if the partition has, or an import may give it, more data than the mean log node. */
+    private static boolean dominatesLogNodes(Round round, PartitionView partition) {
+        NodePool pool = round.getPool(Role.LOG);
+        return pool.isImporting()
+                || (double) round.getGroupLoad(partition.group()).chunkCount()
+                        > pool.computeMean(node -> node.chunkCount);
+    }
+
     /** Returns fewer parts than {@code ranges} if too few nodes are free. Leaves {@code pool} unchanged. */
     private static List<Step.SplitPart> placeParts(
-            NodePool pool, PartitionView partition, ReplicaLoad load, List<KeyRange> ranges) {
+            NodePool pool,
+            PartitionView partition,
+            ReplicaLoad load,
+            List<KeyRange> ranges,
+            boolean dominatesLogNodes) {
         List<Step.SplitPart> parts = new ArrayList<>();
         for (KeyRange range : ranges) {
             ReplicaLoad partLoad = load.estimatePart(range, ranges.size());
             // Parts on the same nodes would divide neither the load nor the growth that caused the split.
             List<List<String>> avoided = new ArrayList<>();
             parts.forEach(part -> avoided.add(part.addresses()));
-            if (partLoad.hasSiblings()) {
+            if (partLoad.hasSiblings() && dominatesLogNodes) {
                 // The log cannot divide the workspace, so these nodes already store and send all of it.
                 avoided.add(partition.group().listAddresses());
             }

@@ -64,6 +64,21 @@ class PlannerLoadTest {
     }
 
     @Test
+    void copiesOnlyTheHotShardOn16NodesWith56MillionChunks() {
+        LoadSimulation simulation = new LoadSimulation(16);
+        simulation.diskBytes = 24_000_000_000L;
+        simulation.workload.large.importChunksPerSecond = 0.024 * 56e6 / 180;
+        simulation.workload.small.importChunksPerSecond = 0.976 * 56e6 / 180;
+        assertThat(simulation.runSeconds(180)).isEmpty();
+        simulation.workload.large.importChunksPerSecond = 0;
+        simulation.workload.small.importChunksPerSecond = 0;
+        startReferenceTraffic(simulation, 25_000);
+
+        assertThat(simulation.runSeconds(60)).singleElement().isInstanceOf(Step.SplitShard.class);
+        assertThat(simulation.runSeconds(1200)).isEmpty();
+    }
+
+    @Test
     void splitsTheShardsOfAWorkspaceWith20000EditsPerSecondBeforeIsolatingIt() {
         LoadSimulation simulation = new LoadSimulation(3);
         loadReferenceCorpus(simulation, 2e6, 20);
