@@ -33,3 +33,18 @@ and full, corrupt and empty disks on store nodes; 70 seeds had no violation.
 
 A replica learns of shard table changes from its feed, and a copying replica has no feed. So the target of an aborted
 transition went on copying until the end. It now polls the descriptor while it copies.
+
+## Concurrent parts and an automatic rate
+
+One request at a time left the source's disk, the link and the target idle in turn, and the source read one blob after another. The rate was
+fixed at 64 MiB/s.
+
+| Option | Outcome |
+|---|---|
+| Divide the range by key arithmetic | Keys are hashes, but one workspace can hold most of a range. Not built |
+| Several cursors in the checkpoint | A new stored format, and the same question of where to divide. Not built |
+| **The source names the next 64 boundaries**, from the documents per byte of its last response | 8 parts are in flight and are stored in key order, so the checkpoint stays one key |
+
+Blobs are read 32 at a time. The rate grows by a quarter every 250 ms, and halves when over 1% of the reads on either node are delayed by 20 ms. The
+duration of a scan is no signal, because it depends on the workspace, so only its wait for a thread counts. The old rate is the floor, so that a
+repair always ends. `CopyBudgetTest` checks the control loop in virtual time. The gain on real disks was not timed.

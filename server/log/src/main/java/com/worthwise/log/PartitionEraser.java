@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Erases one partition replica. It waits until the replica has applied what the leader had committed and has purged
- * the rows of deleted workspaces, overwrites the unused text of base pages, and then erases the database.
+ * the rows of deleted workspaces, overwrites the unused text of base texts, and then erases the database.
  */
 final class PartitionEraser implements ErasureTarget {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);

@@ -2,6 +2,7 @@ package com.worthwise.protocol;
 
 import com.worthwise.protocol.message.Role;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -20,7 +21,10 @@ public enum StoreTrait {
      * between its workspaces.
      */
     PENDING_CHUNKS,
-    /** The cost of a read grows with the workspace, so the shards of a large one are read at their least busy replicas. */
+    /**
+     * The cost of a read grows with the workspace. Its shards are therefore small and balanced first, and the other
+     * stores' shards and the searches go to its nodes.
+     */
     SCANS;
 
     private static final Map<Role, Set<StoreTrait>> TRAITS_BY_STORE = new EnumMap<>(Map.of(
@@ -31,5 +35,15 @@ public enum StoreTrait {
     /** Returns false also if {@code role} is not a store. */
     public boolean appliesTo(Role role) {
         return TRAITS_BY_STORE.getOrDefault(role, Set.of()).contains(this);
+    }
+
+    /** Returns the only store with this trait. */
+    public Role getStore() {
+        List<Role> stores =
+                TRAITS_BY_STORE.keySet().stream().filter(this::appliesTo).toList();
+        if (stores.size() != 1) {
+            throw new IllegalStateException("expected one store with trait=" + this + ": stores=" + stores);
+        }
+        return stores.getFirst();
     }
 }

@@ -39,6 +39,9 @@ public final class NodeEraser implements ControllerLink.Participant {
     private final Supplier<List<ErasureTarget>> targetSource;
     private final EventLoop loop;
     private final long maxDelayMillis;
+    /** Keeps the nodes that hold the replicas of one shard from erasing at the same time. */
+    private final long jitterMillis;
+
     private volatile ErasureRecord record;
     private volatile @Nullable RequestedPass requested;
     private @Nullable ErasurePass periodicPass;
@@ -52,6 +55,7 @@ public final class NodeEraser implements ControllerLink.Participant {
         loop = environment.createEventLoop("erasure");
         maxDelayMillis =
                 environment.getSettings().get(ClusterSettings.ERASURE_MAX_DELAY).toMillis();
+        jitterMillis = environment.createRandom().nextLong(maxDelayMillis / 12 + 1);
         record = ErasureRecord.newBuilder()
                 .setStartWallClockMillis(environment.getClock().getWallClockMillis())
                 .build();
@@ -130,7 +134,7 @@ public final class NodeEraser implements ControllerLink.Participant {
         if (pass == null) {
             // After the wall clock was set back, the true age is unknown.
             long ageMillis = getAgeMillis();
-            if (ageMillis >= computeIntervalMillis(maxDelayMillis, record.getDurationMillis())
+            if (ageMillis >= computeIntervalMillis(maxDelayMillis, record.getDurationMillis()) - jitterMillis
                     || ageMillis < -maxDelayMillis / 8) {
                 periodicPass = createPass(KeyRanges.ALL_KEYS, PERIODIC_CONCURRENCY);
                 periodicPass.startErasures();

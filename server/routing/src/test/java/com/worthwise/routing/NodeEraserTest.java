@@ -58,7 +58,9 @@ class NodeEraserTest {
                 startNode();
             }
         }
-        assertThat(replica.erasureCount).isLessThanOrEqualTo(12);
+        assertThat(replica.erasureCount)
+                .as("passes at least 5/12 of the delay apart")
+                .isLessThanOrEqualTo(14);
     }
 
     @Test

@@ -21,7 +21,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +42,6 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
     private static final Logger LOGGER = LoggerFactory.getLogger(StoreReplica.class);
     private static final long TICK_INTERVAL_MILLIS = 250;
     private static final long IDLE_TICK_INTERVAL_MILLIS = 1000;
-    private static final long SAMPLE_INTERVAL_MILLIS = IDLE_TICK_INTERVAL_MILLIS - TICK_INTERVAL_MILLIS / 2;
     private static final long MAX_CUT_OVER_LAG_MILLIS = 1000;
 
     private final StoreContext context;
@@ -56,8 +54,7 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
     private final BacklogReporter backlogReporter;
     private final OutageRecovery recovery;
     private final ReplicaEraser eraser = new ReplicaEraser(this);
-    private final LongAdder readCount = new LongAdder();
-    private final LongAdder readNanos = new LongAdder();
+    private final LoadSampler loadSampler;
     private final WorkSampler workSampler;
     private final CompletableFuture<@Nullable Void> closing = new CompletableFuture<>();
 
@@ -73,9 +70,6 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
     private boolean readyToServe;
     private boolean cutOverFlushStarted;
     private boolean cutOverFlushFinished;
-    private long sampleMillis;
-    private long sampledChangeCount;
-    private long sampledBusyNanos;
 
     /** Learns, on the replica's loop, that the replica has closed itself. */
     interface Listener {
@@ -103,7 +97,7 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
         recovery = new OutageRecovery(context, this, loop);
         state = database.getCheckpoint().getCopyFinished() ? State.CATCHING_UP : State.COPYING;
         status = describeClosedReplica(manifest).toBuilder().setState(state).build();
-        sampleMillis = context.getNowMillis();
+        loadSampler = new LoadSampler(context.getNowMillis());
     }
 
     static StoreReplicaStatus describeClosedReplica(ReplicaManifest manifest) {
@@ -160,12 +154,12 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
     }
 
     void countRead() {
-        readCount.increment();
+        loadSampler.countRead();
     }
 
     /** Records a read that ran for {@code elapsedNanos}. {@code key} is one of its keys, or empty. */
     void recordReadTime(ByteString key, long elapsedNanos) {
-        readNanos.add(elapsedNanos);
+        loadSampler.addReadTime(elapsedNanos);
         if (!key.isEmpty()) {
             workSampler.recordWork(key, elapsedNanos);
         }
@@ -219,16 +213,8 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
             next.setPendingCount(pendingCount).setLagMillis(Math.max(follower.getLagMillis(), pendingAgeMillis));
             changeCount = follower.getAppliedChangeCount();
         }
-        long elapsedMillis = context.getNowMillis() - sampleMillis;
-        if (elapsedMillis >= SAMPLE_INTERVAL_MILLIS) {
-            next.setSizeBytes(getDatabase().getSizeBytes())
-                    .setChangesPerSecond((int) ((changeCount - sampledChangeCount) * 1000 / elapsedMillis))
-                    .setReadsPerSecond((int) (readCount.sumThenReset() * 1000 / elapsedMillis))
-                    .setLoopMicrosPerSecond((int) ((loop.getBusyNanos() - sampledBusyNanos) / elapsedMillis))
-                    .setReadMicrosPerSecond(Math.clamp(readNanos.sumThenReset() / elapsedMillis, 0, Integer.MAX_VALUE));
-            sampleMillis += elapsedMillis;
-            sampledChangeCount = changeCount;
-            sampledBusyNanos = loop.getBusyNanos();
+        if (loadSampler.sampleRates(next, context.getNowMillis(), changeCount, loop.getBusyNanos())) {
+            next.setSizeBytes(getDatabase().getSizeBytes());
         }
         status = next.build();
         return status;

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.worthwise.control.planner.ClusterView.NodeView;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.ShardTables;
+import com.worthwise.protocol.StoreTrait;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.Role;
 import java.nio.ByteBuffer;
@@ -35,8 +36,10 @@ public final class InitialPlacement {
     /** Returns the partitions in key order. {@code nodes} are all up, and include the log role and each store role. */
     public static List<PartitionLayout> createLayout(List<NodeView> nodes, int partitionCount) {
         Map<Role, List<List<String>>> setsByRole = new EnumMap<>(Role.class);
-        List<List<String>> vectorSets =
-                placeSets(Role.VECTOR, nodes, createEmptyShards(Role.VECTOR, nodes, partitionCount));
+        List<List<String>> vectorSets = placeSets(
+                StoreTrait.SCANS.getStore(),
+                nodes,
+                createEmptyShards(StoreTrait.SCANS.getStore(), nodes, partitionCount));
         for (Role store : ShardTables.STORE_ROLES) {
             setsByRole.put(
                     store,
@@ -73,7 +76,7 @@ public final class InitialPlacement {
 
     private static boolean sharesVectorNodes(Role role, List<NodeView> nodes) {
         return nodes.stream()
-                .allMatch(node -> node.roles().contains(role) == node.roles().contains(Role.VECTOR));
+                .allMatch(node -> node.roles().contains(role) == node.roles().contains(StoreTrait.SCANS.getStore()));
     }
 
     /** Returns the fewest shards, equally many for each partition, that can be spread evenly. */

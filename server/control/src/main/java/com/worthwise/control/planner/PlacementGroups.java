@@ -2,6 +2,7 @@ package com.worthwise.control.planner;
 
 import com.worthwise.control.planner.ClusterView.PartitionView;
 import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.StoreTrait;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.Replica;
 import com.worthwise.protocol.message.Role;
@@ -44,8 +45,8 @@ final class PlacementGroups {
             return List.of();
         }
         NodePool pool = round.getPool(shard.getStore());
-        List<String> addresses =
-                new ArrayList<>(pool.role == Role.VECTOR ? List.of() : listVectorHosts(partition, shard.getRange()));
+        List<String> addresses = new ArrayList<>(
+                StoreTrait.SCANS.appliesTo(pool.role) ? List.of() : listVectorHosts(partition, shard.getRange()));
         if (addresses.size() < pool.replicationFactor) {
             addresses.addAll(listMembers(partition));
         }
@@ -67,7 +68,8 @@ final class PlacementGroups {
     boolean isChanging(Role role) {
         return role != Role.LOG
                 && (round.getPool(Role.LOG).isCopying()
-                        || (role != Role.VECTOR && round.getPool(Role.VECTOR).isCopying()));
+                        || (!StoreTrait.SCANS.appliesTo(role)
+                                && round.getPool(StoreTrait.SCANS.getStore()).isCopying()));
     }
 
     /** A partition never moves for its stores, but if it must move, a member without stores should leave. */
@@ -86,11 +88,11 @@ final class PlacementGroups {
 
     /** Returns the nodes with the most vector replicas in {@code range}, as many as a shard has replicas. */
     private List<String> listVectorHosts(PartitionView partition, KeyRange range) {
-        NodePool pool = round.getPool(Role.VECTOR);
+        NodePool pool = round.getPool(StoreTrait.SCANS.getStore());
         Map<Long, ShardTransition> transitions = Transitions.indexBySource(partition.descriptor());
         Map<String, Integer> replicaCounts = new TreeMap<>();
         for (ShardDescriptor shard : partition.descriptor().getShardsList()) {
-            if (shard.getStore() != Role.VECTOR
+            if (!StoreTrait.SCANS.appliesTo(shard.getStore())
                     || !KeyRanges.isOverlapping(shard.getRange(), range)
                     || ReplicaLoad.dividesWorkspace(shard.getRange())) {
                 continue;

@@ -1,5 +1,6 @@
 package com.worthwise.control.planner;
 
+import com.worthwise.protocol.StoreTrait;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.Role;
 
@@ -36,7 +37,7 @@ public record PlannerLimits(
         return Math.clamp(
                 (long) meanNodeChunkCount / MIN_LARGE_SHARDS_PER_NODE,
                 VECTOR_SHARD_CHUNKS,
-                store == Role.VECTOR ? vectorLimit : KEYED_SHARD_CHUNKS);
+                StoreTrait.SCANS.appliesTo(store) ? vectorLimit : KEYED_SHARD_CHUNKS);
     }
 
     /** Returns the number of replicas of a partition or shard, given enough nodes. */

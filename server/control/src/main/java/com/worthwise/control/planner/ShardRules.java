@@ -5,7 +5,6 @@ import com.worthwise.control.planner.ClusterView.PartitionView;
 import com.worthwise.control.planner.ClusterView.ReplicaView;
 import com.worthwise.protocol.StoreTrait;
 import com.worthwise.protocol.message.Replica;
-import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.ShardDescriptor;
 import com.worthwise.protocol.message.ShardTransition;
 import com.worthwise.protocol.message.StoreReplicaStatus.State;
@@ -29,7 +28,7 @@ final class ShardRules {
             // Vector shards first, because the others follow them.
             List<ShardDescriptor> shards =
                     new ArrayList<>(partition.descriptor().getShardsList());
-            shards.sort(Comparator.comparing(shard -> shard.getStore() != Role.VECTOR));
+            shards.sort(Comparator.comparing(shard -> !StoreTrait.SCANS.appliesTo(shard.getStore())));
             for (ShardDescriptor shard : shards) {
                 Subject subject = Subject.ofShard(partition.getPartitionId(), shard);
                 if (!round.hasStep(subject) && StoreTrait.OWNER.appliesTo(shard.getStore())) {

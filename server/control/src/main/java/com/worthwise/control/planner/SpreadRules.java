@@ -2,6 +2,7 @@ package com.worthwise.control.planner;
 
 import com.worthwise.control.planner.ClusterView.Health;
 import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.StoreTrait;
 import com.worthwise.protocol.message.Role;
 import java.util.Comparator;
 import java.util.List;
@@ -39,7 +40,8 @@ final class SpreadRules {
         }
         double maxChunkCount = Math.max(
                 pool.computeMean(load -> load.chunkCount) / 2,
-                MIN_UNEVEN_SHARD_FILL * (double) round.limits.getMaxChunkCount(Role.VECTOR, KeyRanges.ALL_KEYS, 0));
+                MIN_UNEVEN_SHARD_FILL
+                        * (double) round.limits.getMaxChunkCount(StoreTrait.SCANS.getStore(), KeyRanges.ALL_KEYS, 0));
         for (ReplicaSet set : listLargestSets(round, pool, nodeCount)) {
             double chunkCount = (double) set.load().chunkCount();
             boolean oversized = uneven && chunkCount > maxChunkCount;

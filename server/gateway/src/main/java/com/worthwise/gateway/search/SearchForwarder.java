@@ -9,10 +9,10 @@ import com.worthwise.gateway.metrics.GatewayMetrics;
 import com.worthwise.protocol.GatewayMethods;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.StoreTrait;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.PartitionDescriptor;
 import com.worthwise.protocol.message.Replica;
-import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.RunSearchRequest;
 import com.worthwise.protocol.message.RunSearchResponse;
 import com.worthwise.protocol.message.ShardDescriptor;
@@ -108,7 +108,7 @@ final class SearchForwarder {
             if (!KeyRanges.isOverlapping(shard.getRange(), range)) {
                 continue;
             }
-            if (shard.getStore() == Role.VECTOR) {
+            if (StoreTrait.SCANS.appliesTo(shard.getStore())) {
                 vectorShards.add(shard);
             } else {
                 shard.getReplicasList().forEach(replica -> joinAddresses.add(replica.getAddress()));

@@ -12,17 +12,17 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Overwrites the text that edits have removed from the base pages of one replica, in steps of bounded size. */
+/** Overwrites the text that edits have removed from the base texts of one replica, in steps of bounded size. */
 public final class BaseTextEraser {
     private static final int STEP_BYTES = 1 << 20;
 
     private final Database database;
 
-    /** The base pages to replace, and the start key of the next step, or null after the last row. */
+    /** The base texts to replace, and the start key of the next step, or null after the last row. */
     public record Step(
             List<Replacement> replacements, @Nullable ByteString nextKey) {}
 
-    /** A base page without its unused text. */
+    /** A base text without its unused text. */
     public record Replacement(ByteString documentKey, long baseVersion, ByteString basePage) {}
 
     public BaseTextEraser(Database database) {
@@ -67,7 +67,7 @@ public final class BaseTextEraser {
         return TextDeltas.eraseUnusedText(base, new ChunkList(row.getHeader().getChunkList()), row.getDelta());
     }
 
-    /** Writes the base pages of {@code step} that no write has replaced meanwhile. Call it on the group's event loop. */
+    /** Writes the base texts of {@code step} that no write has replaced meanwhile. Call it on the group's event loop. */
     public void commitStep(Step step) {
         WriteBatch batch = new WriteBatch();
         for (Replacement replacement : step.replacements()) {

@@ -1,4 +1,4 @@
-/** The text store: the compressed page of each document, read by document and chunk hash. */
+/** The text store: the compressed text of each document, read by document and chunk hash. */
 @NullMarked
 package com.worthwise.store.text;
 

@@ -14,9 +14,11 @@ import com.worthwise.launcher.ClusterSpec;
 import com.worthwise.launcher.LocalCluster;
 import com.worthwise.launcher.Polling;
 import com.worthwise.launcher.TemporaryCluster;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -51,14 +53,27 @@ final class ErasureTest {
             requireSuccess(admin, admin.startSplit("metadata", DELETED_WORKSPACE));
             requireSuccess(admin, admin.startSplit("log", DELETED_WORKSPACE));
             requireSuccess(admin, admin.startCompaction(null));
-            assertThat(findSecrets(nodes)).as("live content").hasSize(9);
+            assertThat(findSecrets(nodes)).as("live content").hasSize(10);
 
             client.deleteWorkspace(DELETED_WORKSPACE);
             requireSuccess(admin, admin.startCompaction(DELETED_WORKSPACE));
             assertThat(findSecrets(nodes)).doesNotContainKeys("secret_id_", "secret_reader_", "secret_workspacetext_");
 
+            // A stored vector is not recognizable, but the hash of its chunk, which is stored with it, is.
+            byte[] chunkHash = HexFormat.of()
+                    .parseHex(client.getDocument(KEPT_WORKSPACE, "replaced")
+                            .orElseThrow()
+                            .chunks()
+                            .getFirst()
+                            .chunkHash());
+            Pattern chunkHashPattern =
+                    Pattern.compile(new String(chunkHash, StandardCharsets.ISO_8859_1), Pattern.LITERAL);
+            assertThat(DataDirectorySearch.findMatches(cluster.getDirectory(), chunkHashPattern))
+                    .isNotEmpty();
             removeDocumentSecrets(client);
             requireSuccess(admin, admin.startCompaction(null));
+            assertThat(DataDirectorySearch.findMatches(cluster.getDirectory(), chunkHashPattern))
+                    .isEmpty();
             assertThat(findSecrets(nodes)).isEmpty();
 
             client.putDocument(KEPT_WORKSPACE, "late", DocumentWrite.ofText("secret_late_"));
@@ -120,16 +135,18 @@ final class ErasureTest {
                 DocumentWrite.ofText("secret_deletedtext_").withTitle("secret_deletedtitle_"));
         client.putDocument(KEPT_WORKSPACE, "replaced", DocumentWrite.ofText("secret_replacedtext_"));
         client.putDocument(KEPT_WORKSPACE, "edited", DocumentWrite.ofText("secret_editedtext_ " + LONG_TEXT));
+        client.putDocument(KEPT_WORKSPACE, "blocks", DocumentWrite.ofText("secret_blocktext_ " + LONG_TEXT.repeat(10)));
         client.putDocument(
                 KEPT_WORKSPACE,
                 "patched",
                 DocumentWrite.ofText("text")
                         .withTitle("secret_title_")
                         .withAttributes(Map.of("label", "secret_attribute_")));
-        assertThat(findSecrets(nodes)).hasSize(9);
+        assertThat(findSecrets(nodes)).hasSize(10);
     }
 
     private static void removeDocumentSecrets(WorthwiseClient client) {
+        client.putDocument(KEPT_WORKSPACE, "blocks", DocumentWrite.ofText("harmless " + LONG_TEXT.repeat(10)));
         client.deleteDocument(KEPT_WORKSPACE, "deleted");
         client.putDocument(KEPT_WORKSPACE, "replaced", DocumentWrite.ofText("other text"));
         client.putDocument(KEPT_WORKSPACE, "edited", DocumentWrite.ofText(EDITED_TEXT));
