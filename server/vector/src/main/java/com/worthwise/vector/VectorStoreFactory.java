@@ -23,6 +23,7 @@ import com.worthwise.runtime.disk.Table;
 import com.worthwise.runtime.format.RowFormat;
 import com.worthwise.runtime.format.StoredFormat;
 import com.worthwise.runtime.memory.HeapBudget;
+import com.worthwise.runtime.memory.MemoryPlan;
 import com.worthwise.runtime.memory.OffHeapBudget;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
@@ -95,11 +96,13 @@ public final class VectorStoreFactory implements StoreFactory {
                 ModelIdentity.describeModel(modelName, codec),
                 settings.get(VectorSettings.OWNER_TIMEOUT),
                 metrics);
-        long cacheBytes = settings.get(VectorSettings.INDEX_CACHE_SIZE);
+        MemoryPlan plan = environment.getMemoryPlan();
+        // The settings of the environment have the planned heap bytes in place of the default 0.
+        long cacheBytes = plan.settings().get(VectorSettings.INDEX_CACHE_SIZE);
         long codeCacheBytes = environment.getMemoryPlan().getBytes(OffHeapBudget.VECTOR_CODES);
         IndexCache cache = new IndexCache(
                 new IndexCache.Size(
-                        environment.getMemoryPlan().getBytes(HeapBudget.INDEX_CACHE),
+                        Math.min(plan.getBytes(HeapBudget.INDEX_CACHE), plan.heapBytes() / 2),
                         cacheBytes > 0 ? cacheBytes : codeCacheBytes),
                 cacheBytes > 0 ? cacheBytes : Long.MAX_VALUE,
                 metrics);

@@ -12,10 +12,12 @@ import java.util.Map;
 /** Evaluates the filter of one search against encoded {@link DocumentAccess} values, most of which are equal. */
 final class AccessFilter {
     private static final int MAX_MEMOIZED_ACCESS_BYTES = 1024;
-    private static final int MAX_MEMO_SIZE = 4096;
+    private static final int MAX_MEMO_BYTES = 256 << 10;
+    private static final int MEMO_ENTRY_BYTES = 64;
 
     private final DocumentMatcher matcher;
     private final Map<ByteString, Boolean> resultsByAccess = new HashMap<>();
+    private int memoBytes;
 
     AccessFilter(DocumentFilter filter) {
         matcher = new DocumentMatcher(filter);
@@ -23,7 +25,8 @@ final class AccessFilter {
 
     boolean matchesAccess(ByteString encodedAccess) {
         // A full memo means that the values are mostly distinct, and hashing them would be wasted.
-        boolean memoized = resultsByAccess.size() < MAX_MEMO_SIZE && encodedAccess.size() <= MAX_MEMOIZED_ACCESS_BYTES;
+        boolean memoized =
+                memoBytes + encodedAccess.size() < MAX_MEMO_BYTES && encodedAccess.size() <= MAX_MEMOIZED_ACCESS_BYTES;
         Boolean known = memoized ? resultsByAccess.get(encodedAccess) : null;
         if (known != null) {
             return known;
@@ -31,7 +34,9 @@ final class AccessFilter {
         DocumentAccess access = parseAccess(encodedAccess);
         boolean matches = matcher.matchesDocument(access.getReadersList(), access.getAttributesList());
         if (memoized) {
-            resultsByAccess.put(encodedAccess, matches);
+            // A copy, because the value shares the bytes of a whole extent.
+            resultsByAccess.put(ByteString.copyFrom(encodedAccess.asReadOnlyByteBuffer()), matches);
+            memoBytes += MEMO_ENTRY_BYTES + encodedAccess.size();
         }
         return matches;
     }
