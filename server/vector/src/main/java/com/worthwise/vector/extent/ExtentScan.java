@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class ExtentScan {
     // In standard errors of an estimate.
     private static final float SIGN_MARGIN = 2.25f;
-    private static final float TWO_PLANE_MARGIN = 2f;
+    private static final float TWO_PLANE_MARGIN = 1.5f;
 
     /** The best estimates are biased upward by about this much. */
     private static final float SELECTION_BIAS = 1f;
