@@ -27,7 +27,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -161,46 +160,12 @@ final class ModeledDatabase {
     List<Hit> searchWorkspace(String workspaceId, String reader, int querySeed, int candidateCount, boolean exact) {
         ByteString access =
                 DocumentRow.encodeAccess(Change.newBuilder().addReaders(reader).build());
-        PriorityQueue<Map.Entry<Hit, Float>> best = new PriorityQueue<>(Map.Entry.comparingByValue());
+        HitCollector hits = new HitCollector(access, candidateCount);
         try (WorkspaceView view = database.openWorkspace(Keys.createWorkspaceKey(workspaceId))) {
-            boolean exhausted =
-                    view.findCandidates(CODEC.prepareQuery(createVector(querySeed)), exact, new ScanTarget() {
-                        @Override
-                        public int getCandidateCount() {
-                            return candidateCount;
-                        }
-
-                        @Override
-                        public float getMinScore() {
-                            return best.size() < candidateCount
-                                    ? Float.NEGATIVE_INFINITY
-                                    : best.element().getValue();
-                        }
-
-                        @Override
-                        public boolean matchesAccess(ByteString encodedAccess) {
-                            return encodedAccess.equals(access);
-                        }
-
-                        @Override
-                        public void offerCandidate(
-                                float score, ByteString documentKey, ChunkHash hash, long hitVersion) {
-                            best.add(Map.entry(new Hit(documentKey, (int) hash.low(), hitVersion), score));
-                            if (best.size() > candidateCount) {
-                                best.remove();
-                            }
-                        }
-
-                        @Override
-                        public void checkDeadline() {}
-                    });
-            assertThat(exhausted).isEqualTo(best.size() < candidateCount);
+            boolean exhausted = view.findCandidates(CODEC.prepareQuery(createVector(querySeed)), exact, hits);
+            assertThat(exhausted).isEqualTo(hits.listHits().size() < candidateCount);
         }
-        return best.stream()
-                .sorted(Map.Entry.comparingByValue())
-                .map(Map.Entry::getKey)
-                .toList()
-                .reversed();
+        return hits.listHits();
     }
 
     /** Compares searches, a cursor and reads by key with the model. A returned chunk may have its vector early. */

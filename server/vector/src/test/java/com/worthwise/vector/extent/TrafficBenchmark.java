@@ -1,0 +1,162 @@
+package com.worthwise.vector.extent;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.embedder.fake.FakeEmbedding;
+import com.worthwise.index.VectorCodec;
+import com.worthwise.protocol.ChunkHash;
+import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.message.Change;
+import com.worthwise.runtime.disk.Disk;
+import com.worthwise.runtime.disk.WriteBatch;
+import com.worthwise.storage.LocalDisk;
+import com.worthwise.testkit.workload.TextGenerator;
+import com.worthwise.vector.metrics.VectorMetrics;
+import com.worthwise.vector.rows.DocumentRow;
+import com.worthwise.vector.rows.VectorRows;
+import com.worthwise.vector.rows.VectorTables;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * Counts the reads and writes of one replica's extents under traffic like the reference workload, on one thread.
+ * Arguments: an empty directory, the chunk count, the cache bytes for a chunk, and the number of rounds. A round is one
+ * edit for every ten chunks.
+ */
+public final class TrafficBenchmark {
+    private static final int DIMENSIONS = 768;
+    private static final int CHUNKS_PER_PAGE = 8;
+    private static final double SEARCHES_PER_EDIT = 0.24;
+    private static final double BUFFER_BYTES_PER_CHUNK = 4.5;
+
+    private final VectorCodec codec = new VectorCodec(DIMENSIONS);
+    private final VectorMetrics metrics = new VectorMetrics(new SimpleMeterRegistry());
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final Queue<Runnable> tasks = new ArrayDeque<>();
+    private final NavigableMap<Double, List<Page>> workspacesByCumulativeWeight = new TreeMap<>();
+    private final ExtentDatabase database;
+    private int paragraphCount;
+
+    private record Page(ByteString key, long seed, List<ChunkHash> hashes) {}
+
+    private TrafficBenchmark(Path directory, long chunkCount, long cacheBytesPerChunk) {
+        Disk disk = new LocalDisk(directory, 128 << 20);
+        ExtentContext context = new ExtentContext(
+                disk,
+                tasks::add,
+                tasks::add,
+                codec,
+                () -> chunkCount * cacheBytesPerChunk,
+                (long) (BUFFER_BYTES_PER_CHUNK * (double) chunkCount),
+                metrics);
+        database = new ExtentDatabase(
+                context, disk.openDatabase(ModeledDatabase.PATH, ModeledDatabase.ROW_TABLES), ModeledDatabase.PATH);
+    }
+
+    public static void main(String[] arguments) {
+        int chunkCount = Integer.parseInt(arguments[1]);
+        TrafficBenchmark benchmark =
+                new TrafficBenchmark(Path.of(arguments[0]), chunkCount, Long.parseLong(arguments[2]));
+        benchmark.importWorkspaces(chunkCount);
+        for (int round = Integer.parseInt(arguments[3]); round > 0; round--) {
+            benchmark.runRound(chunkCount / 10, chunkCount);
+        }
+        benchmark.database.close();
+    }
+
+    private void importWorkspaces(int chunkCount) {
+        double totalWeight = 0;
+        while (paragraphCount < chunkCount) {
+            ByteString workspaceKey = Keys.createWorkspaceKey("workspace" + paragraphCount);
+            // Lognormal with mean 83 and sigma 2, below the size that gets an index.
+            double size = Math.min(48_000, 83 * Math.exp(2 * random.nextGaussian() - 2));
+            List<Page> pages = new ArrayList<>();
+            while (pages.size() * CHUNKS_PER_PAGE < size) {
+                pages.add(new Page(
+                        Keys.createDocumentKey(workspaceKey, "page" + pages.size()),
+                        random.nextLong(),
+                        new ArrayList<>()));
+                replaceChunks(pages.getLast(), CHUNKS_PER_PAGE);
+            }
+            totalWeight += size / Math.sqrt(random.nextDouble(0.001, 1));
+            workspacesByCumulativeWeight.put(totalWeight, pages);
+        }
+    }
+
+    private void runRound(int editCount, int chunkCount) {
+        double startReads = metrics.extentReads.count();
+        double startReadBytes = metrics.extentReadBytes.count();
+        double startWrittenBytes = metrics.segmentWrittenBytes.count();
+        for (int edit = 0; edit < editCount; edit++) {
+            double kind = random.nextDouble();
+            replaceChunks(pickPage(), kind < 0.07 ? CHUNKS_PER_PAGE : kind < 0.7 ? 1 : 0);
+            if (random.nextDouble() < SEARCHES_PER_EDIT) {
+                searchWorkspace(pickPage());
+            }
+        }
+        System.out.printf(
+                "perEdit: reads=%.2f readKB=%.1f writtenKB=%.1f segmentBytesPerChunk=%d%n",
+                (metrics.extentReads.count() - startReads) / editCount,
+                (metrics.extentReadBytes.count() - startReadBytes) / editCount / 1000,
+                (metrics.segmentWrittenBytes.count() - startWrittenBytes) / editCount / 1000,
+                database.estimateRangeBytes(VectorTables.VECTORS, new byte[0], new byte[0]) / chunkCount);
+    }
+
+    /** Pages within a workspace are Zipf 0.8. */
+    private Page pickPage() {
+        List<Page> pages = workspacesByCumulativeWeight
+                .ceilingEntry(random.nextDouble(workspacesByCumulativeWeight.lastKey()))
+                .getValue();
+        return pages.get((int) (pages.size() * Math.pow(random.nextDouble(), 5)));
+    }
+
+    private void replaceChunks(Page page, int chunkCount) {
+        WriteBatch batch = new WriteBatch();
+        while (page.hashes.size() > CHUNKS_PER_PAGE - chunkCount) {
+            batch.delete(
+                    VectorTables.VECTORS,
+                    VectorRows.createKey(page.key, page.hashes.remove(random.nextInt(page.hashes.size()))));
+        }
+        List<ChunkHash> addedHashes = Stream.generate(() -> new ChunkHash(random.nextLong(), paragraphCount++))
+                .limit(chunkCount)
+                .toList();
+        page.hashes.addAll(addedHashes);
+        batch.put(
+                VectorTables.DOCUMENTS,
+                page.key.toByteArray(),
+                DocumentRow.encodeRow(Change.getDefaultInstance(), 0, page.hashes));
+        for (ChunkHash hash : addedHashes) {
+            byte[] code = codec.encodeVector(FakeEmbedding.embedText(createText(page, hash), DIMENSIONS));
+            batch.put(
+                    VectorTables.VECTORS,
+                    VectorRows.createKey(page.key, hash),
+                    VectorRows.createValue(hash, ByteString.copyFrom(code)));
+        }
+        database.write(batch);
+        while (!tasks.isEmpty()) {
+            tasks.remove().run();
+        }
+    }
+
+    private void searchWorkspace(Page page) {
+        String query = createText(page, page.hashes.getFirst()).substring(0, random.nextInt(25, 190));
+        try (WorkspaceView view = database.openWorkspace(Keys.getWorkspaceKey(page.key))) {
+            view.findCandidates(
+                    codec.prepareQuery(FakeEmbedding.embedText(query, DIMENSIONS)),
+                    false,
+                    new HitCollector(ByteString.EMPTY, random.nextDouble() < 0.7 ? 15 : 60));
+        }
+    }
+
+    private static String createText(Page page, ChunkHash hash) {
+        return new String(TextGenerator.createParagraph(page.seed, (int) hash.low(), 800), StandardCharsets.UTF_8);
+    }
+}
