@@ -6,13 +6,13 @@ import java.util.List;
 /** Chooses the segments to merge. Lists have the newest segment first. */
 final class MergePolicy {
     /** With fewer, vectors are rewritten more often. With more, a search of an edited workspace reads more extents. */
-    private static final int MIN_MERGED_COUNT = 6;
+    private static final int MIN_MERGED_COUNT = 8;
 
     /** A merge must multiply the size of its largest input by this, which bounds how often a vector is rewritten. */
-    private static final int MIN_GROWTH_FACTOR = 3;
+    private static final int MIN_GROWTH_FACTOR = 5;
 
     private static final long MIN_EFFECTIVE_BYTES = 64 << 10;
-    private static final double MAX_GARBAGE_SHARE = 0.28;
+    private static final double MAX_GARBAGE_SHARE = 0.2;
     private static final int MIN_GARBAGE_COUNT = 256;
 
     private MergePolicy() {}
