@@ -2,6 +2,7 @@ package com.worthwise.index;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
 /**
@@ -87,10 +88,30 @@ public final class PlaneEstimator {
                     blockWords,
                     0,
                     Kernels.roundUpToGroup(count) * wordCount);
-            KernelSelection.getQueryKernels().computeQueryDistances(blockWords, count, queryWords, blockDistances);
-            for (int index = 0; index < count; index++) {
-                distances[start + index] = (int) blockDistances[index];
+            computeBlockDistances(distances, start, count);
+        }
+    }
+
+    /** The same for the full codes in {@code records}, of which one starts every {@code recordBytes}. */
+    public void computeSignDistances(MemorySegment records, int recordBytes, int[] distances) {
+        ByteBuffer bytes = records.asByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
+        for (int start = 0; start < distances.length; start += BLOCK_SIZE) {
+            int count = Math.min(BLOCK_SIZE, distances.length - start);
+            // The inner loop reads one word of each record, so that their cache misses overlap.
+            for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
+                for (int index = 0; index < count; index++) {
+                    blockWords[Kernels.getWordOffset(index, wordCount) + wordIndex * Kernels.GROUP_SIZE] =
+                            bytes.getLong((start + index) * recordBytes + wordIndex * Long.BYTES);
+                }
             }
+            computeBlockDistances(distances, start, count);
+        }
+    }
+
+    private void computeBlockDistances(int[] distances, int start, int count) {
+        KernelSelection.getQueryKernels().computeQueryDistances(blockWords, count, queryWords, blockDistances);
+        for (int index = 0; index < count; index++) {
+            distances[start + index] = (int) blockDistances[index];
         }
     }
 

@@ -35,8 +35,14 @@ final class ChunkLookup {
     /** Returns the values of {@link VectorRows} for {@code keys} in order, with null for an absent one. */
     static List<byte @Nullable []> readValues(ExtentContext context, LayerSet layers, List<byte[]> keys) {
         Map<ByteString, ChunkLookup> lookups = new LinkedHashMap<>();
+        List<byte @Nullable []> values = new ArrayList<>(keys.size());
         for (byte[] key : keys) {
             ByteString documentKey = VectorRows.getDocumentKey(key);
+            // Followers pull new vectors, which must not cost the reads of their workspace's extents.
+            values.add(layers.findBufferedVector(documentKey.toByteArray(), VectorRows.getKeyHash(key)));
+            if (values.getLast() != null) {
+                continue;
+            }
             lookups.computeIfAbsent(Keys.getWorkspaceKey(documentKey), ChunkLookup::new)
                     .addHandle(
                             ChunkReader.getDocumentHash(documentKey),
@@ -47,13 +53,12 @@ final class ChunkLookup {
             lookup.readChunks(context, layers, Double.NEGATIVE_INFINITY);
             found.putAll(lookup.chunks);
         }
-        List<byte @Nullable []> values = new ArrayList<>(keys.size());
-        for (byte[] key : keys) {
+        for (int index = 0; index < keys.size(); index++) {
+            byte[] key = keys.get(index);
             StoredChunk chunk = found.get(Map.entry(VectorRows.getDocumentKey(key), VectorRows.getKeyHash(key)));
-            values.add(
-                    chunk == null
-                            ? null
-                            : VectorRows.createValue(chunk.hash(), UnsafeByteOperations.unsafeWrap(chunk.code())));
+            if (chunk != null) {
+                values.set(index, VectorRows.createValue(chunk.hash(), UnsafeByteOperations.unsafeWrap(chunk.code())));
+            }
         }
         return values;
     }

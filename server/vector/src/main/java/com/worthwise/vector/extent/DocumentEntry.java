@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one layer holds of a document: some of its vectors and, if the document changed, a header. Immutable.
@@ -81,6 +82,11 @@ final class DocumentEntry {
     /** Returns true if the entry has no effect unless there is an older layer. */
     boolean isEmpty() {
         return inheritedHashes.isEmpty() && vectors.isEmpty();
+    }
+
+    byte @Nullable [] findVector(ChunkHash hash) {
+        int index = Collections.binarySearch(vectors, hash.toBytes().toByteArray(), VECTOR_ORDER);
+        return index < 0 ? null : vectors.get(index);
     }
 
     boolean inheritsHash(ChunkHash hash) {

@@ -39,6 +39,11 @@ final class EntryBuffer implements Layer {
         return entries.sequencedValues();
     }
 
+    @Nullable
+    DocumentEntry findEntry(byte[] key) {
+        return entries.get(key);
+    }
+
     void addEntry(DocumentEntry entry) {
         if (entry.isWorkspaceDeletion()) {
             Collection<DocumentEntry> deleted = selectPrefix(entry.getKey());

@@ -10,7 +10,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
@@ -179,12 +178,17 @@ final class ExtentScan {
         private final VectorSource source;
         private final int startIndex;
         private final int endIndex;
-        private final int[] documentIndexes;
-        private final BitSet resolvedDocuments = new BitSet();
+
+        private final BitSet mismatchedVectors = new BitSet();
         private final @Nullable CurrentHeader[] matchingHeaders;
         private final Long2ObjectOpenHashMap<Boolean> matchesByAccessId = new Long2ObjectOpenHashMap<>();
         private final IntArrayList selectedIndexes = new IntArrayList();
         private int[] signDistances = {};
+
+        // The last result of findDocumentIndex, and the range of its vectors.
+        private int lastDocumentIndex;
+        private int lastStartIndex;
+        private int lastEndIndex;
 
         SourceScan(Slice slice, VectorSource source, long firstHash, long lastHash) {
             this.slice = slice;
@@ -195,12 +199,6 @@ final class ExtentScan {
                     ? source.vectorCount
                     : documents.getFirstVectorIndex(documents.findDocument(lastHash + 1));
             matchingHeaders = new CurrentHeader[documents.getDocumentCount()];
-            documentIndexes = new int[source.vectorCount];
-            for (int index = 0, start = 0; index < matchingHeaders.length; index++) {
-                int end = documents.getFirstVectorIndex(index + 1);
-                Arrays.fill(documentIndexes, start, end, index);
-                start = end;
-            }
         }
 
         void addAllMatches(List<Contender> contenders) {
@@ -223,9 +221,7 @@ final class ExtentScan {
 
         void selectVectors(float minEstimate) {
             for (int index = startIndex; index < endIndex; index++) {
-                if (estimator.estimateFromSigns(signDistances[index]) >= minEstimate
-                        && (matchingHeaders[documentIndexes[index]] != null
-                                || !resolvedDocuments.get(documentIndexes[index]))) {
+                if (estimator.estimateFromSigns(signDistances[index]) >= minEstimate && !mismatchedVectors.get(index)) {
                     selectedIndexes.add(index);
                 }
             }
@@ -250,14 +246,31 @@ final class ExtentScan {
         /** Returns null if the vector has ended or its document fails the filter. */
         @Nullable
         CurrentHeader findMatchingHeader(int vectorIndex) {
-            int documentIndex = documentIndexes[vectorIndex];
-            if (!resolvedDocuments.get(documentIndex)) {
-                resolvedDocuments.set(documentIndex);
+            int documentIndex = findDocumentIndex(vectorIndex);
+            if (matchingHeaders[documentIndex] == null && !mismatchedVectors.get(vectorIndex)) {
                 CurrentHeader found = slice.findHeader(source, documentIndex);
-                matchingHeaders[documentIndex] = found != null && matchesFilter(found) ? found : null;
+                if (found != null && matchesFilter(found)) {
+                    matchingHeaders[documentIndex] = found;
+                } else {
+                    mismatchedVectors.set(lastStartIndex, lastEndIndex);
+                }
             }
             CurrentHeader header = matchingHeaders[documentIndex];
             return header != null && header.mayKeepVector(source, vectorIndex) ? header : null;
+        }
+
+        private int findDocumentIndex(int vectorIndex) {
+            if (vectorIndex < lastStartIndex || vectorIndex >= lastEndIndex) {
+                DocumentList documents = source.documents;
+                int low = 0;
+                for (int count = matchingHeaders.length; count > 1; count -= count / 2) {
+                    low += documents.getFirstVectorIndex(low + count / 2) <= vectorIndex ? count / 2 : 0;
+                }
+                lastDocumentIndex = low;
+                lastStartIndex = documents.getFirstVectorIndex(low);
+                lastEndIndex = documents.getFirstVectorIndex(low + 1);
+            }
+            return lastDocumentIndex;
         }
 
         private boolean matchesFilter(CurrentHeader header) {

@@ -1,9 +1,13 @@
 package com.worthwise.vector.extent;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import com.worthwise.protocol.ChunkHash;
+import com.worthwise.protocol.Keys;
 import com.worthwise.runtime.disk.DiskException;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The current layers of one replica. Thread-safe. Its monitor is never held during I/O. */
 final class LayerSet {
@@ -74,26 +78,45 @@ final class LayerSet {
     }
 
     /**
-     * Returns a view of the keys of one workspace that start with one of {@code prefixes}. It has one buffer, without
-     * a workspace deletion.
+     * Returns a view of the segments of one workspace. Adds its buffered documents that start with one of the ascending
+     * {@code prefixes} to {@code documents}, in key order.
      */
-    synchronized View createWorkspaceView(byte[] workspaceKey, List<ByteString> prefixes) {
-        int bufferCount = 0;
+    synchronized View createWorkspaceView(
+            byte[] workspaceKey, List<ByteString> prefixes, List<DocumentEntry> documents) {
         boolean deleted = false;
-        while (!deleted && bufferCount < buffers.size()) {
-            deleted = buffers.get(bufferCount++).deletesWorkspace(workspaceKey);
-        }
-        EntryBuffer merged = new EntryBuffer();
-        for (EntryBuffer buffer : buffers.subList(0, bufferCount).reversed()) {
+        for (int index = 0; index < buffers.size() && !deleted; index++) {
+            deleted = buffers.get(index).deletesWorkspace(workspaceKey);
             for (ByteString prefix : prefixes) {
-                for (DocumentEntry entry : buffer.selectPrefix(prefix)) {
+                for (DocumentEntry entry : buffers.get(index).selectPrefix(prefix)) {
                     if (entry.key.length > workspaceKey.length) {
-                        merged.addEntry(entry);
+                        documents.add(entry);
                     }
                 }
             }
         }
-        return new View(List.of(merged), deleted ? List.of() : referenceSegments());
+        if (buffers.size() > 1) {
+            EntryBuffer merged = new EntryBuffer();
+            documents.reversed().forEach(merged::addEntry);
+            documents.clear();
+            documents.addAll(merged.getEntries());
+        }
+        return new View(List.of(), deleted ? List.of() : referenceSegments());
+    }
+
+    /** Returns the live vector with {@code hash} if a buffer has it. */
+    synchronized byte @Nullable [] findBufferedVector(byte[] documentKey, ChunkHash hash) {
+        for (EntryBuffer buffer : buffers) {
+            DocumentEntry entry = buffer.findEntry(documentKey);
+            byte[] vector = entry == null ? null : entry.findVector(hash);
+            boolean ended = entry != null && entry.version != DocumentEntry.NO_HEADER && !entry.inheritsHash(hash);
+            if (vector != null
+                    || ended
+                    || buffer.deletesWorkspace(Keys.getWorkspaceKey(UnsafeByteOperations.unsafeWrap(documentKey))
+                            .toByteArray())) {
+                return vector;
+            }
+        }
+        return null;
     }
 
     /** Releases the files, and returns the heap bytes of the buffers. */

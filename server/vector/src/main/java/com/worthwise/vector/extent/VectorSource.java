@@ -3,6 +3,7 @@ package com.worthwise.vector.extent;
 import com.worthwise.index.PlaneEstimator;
 import com.worthwise.vector.rows.VectorRows;
 import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -52,13 +53,14 @@ final class VectorSource {
         int[] distances = new int[vectorCount];
         if (signPlane != null) {
             estimator.computeSignDistances(signPlane, distances);
-            return distances;
-        }
-        for (int index = 0; index < vectorCount; index++) {
-            distances[index] = records == null
-                    ? estimator.computeDistance(MemorySegment.ofArray(getVector(index)), VectorRows.CODE_OFFSET)
-                    : estimator.computeDistance(
-                            records, (long) index * getExtent().recordBytes() + VectorRows.CODE_OFFSET);
+        } else if (records != null && vectorCount > 0) {
+            estimator.computeSignDistances(
+                    records.asSlice(VectorRows.CODE_OFFSET), getExtent().recordBytes(), distances);
+        } else {
+            Arrays.setAll(
+                    distances,
+                    index ->
+                            estimator.computeDistance(MemorySegment.ofArray(getVector(index)), VectorRows.CODE_OFFSET));
         }
         return distances;
     }

@@ -24,7 +24,7 @@ public final class WorkspaceView implements AutoCloseable {
 
     private final LayerSet.View view;
 
-    /** The view is valid for the documents whose keys start with one of {@code prefixes}, which must be distinct. */
+    /** The view is valid for the documents whose keys start with one of {@code prefixes}, which must ascend. */
     WorkspaceView(
             ExtentContext context,
             LayerSet layers,
@@ -35,9 +35,9 @@ public final class WorkspaceView implements AutoCloseable {
         this.workspaceKey = workspaceKey;
         this.logRate = logRate;
         byte[] key = workspaceKey.toByteArray();
-        view = layers.createWorkspaceView(key, prefixes);
-        bufferedDocuments = new BufferedDocuments(
-                workspaceKey, List.copyOf(view.buffers().getFirst().getEntries()));
+        List<DocumentEntry> entries = new ArrayList<>();
+        view = layers.createWorkspaceView(key, prefixes, entries);
+        bufferedDocuments = new BufferedDocuments(workspaceKey, entries);
         for (Segment segment : view.segments()) {
             Segment.ExtentRange range = segment.findWorkspace(key);
             if (!range.isEmpty()) {

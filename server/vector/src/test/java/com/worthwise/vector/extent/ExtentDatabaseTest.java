@@ -17,6 +17,7 @@ import com.worthwise.simulator.SimulatedDisk;
 import com.worthwise.simulator.SimulatedNode;
 import com.worthwise.simulator.Simulation;
 import com.worthwise.storage.LocalDisk;
+import com.worthwise.vector.rows.VectorRows;
 import com.worthwise.vector.rows.VectorTables;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -215,6 +216,19 @@ class ExtentDatabaseTest {
         assertThat(replica.searchWorkspace("w2", "ann", 99, 10, false)).hasSize(8);
 
         assertThat(replica.metrics.extentReads.count()).isEqualTo(2);
+    }
+
+    @Test
+    void newVectorIsReadByKeyWithoutTheExtentsOfItsWorkspace() {
+        startReplica(0, 1 << 20);
+        replica.importDocuments("w", 50);
+        settleAndMeasureBytes();
+        replica.putDocument(createKey("w", 7), "*", IntStream.of(56, 1000));
+        replica.storeVectors(createKey("w", 7));
+
+        byte[] key = VectorRows.createKey(createKey("w", 7), ModeledDatabase.createHash(1000));
+        assertThat(replica.database.getValue(VectorTables.VECTORS, key)).isEqualTo(ModeledDatabase.createValue(1000));
+        assertThat(replica.metrics.extentReads.count()).isZero();
     }
 
     @Test
