@@ -38,6 +38,7 @@ partition, and for a node without a replica.
 
 With one follower asked and no confirmations attached, ReadIndex still measured 0.85 frames for an edit, not the expected 0.5. The same run had
 1.0 frames of `get_partition`, and the gateway's probe of a slow leader is such a read, with a barrier. The script slows writes tenfold but not that probe's threshold.
+With searches forwarded to a replica's node, confirmations attached and no such probes, it measured 0.13. These three were not measured apart.
 
 ## State copy
 
