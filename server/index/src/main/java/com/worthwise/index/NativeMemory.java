@@ -29,12 +29,6 @@ public final class NativeMemory {
         }
     }
 
-    /** Returns a copy of {@code bytes} that the caller must free, or null if the allocation fails. */
-    public static @Nullable MemorySegment copyBytes(byte[] bytes) {
-        MemorySegment copy = allocateBytes(bytes.length);
-        return copy == null ? null : copy.copyFrom(MemorySegment.ofArray(bytes));
-    }
-
     public static void freeBytes(MemorySegment bytes) {
         try {
             FREE.invokeExact(bytes);

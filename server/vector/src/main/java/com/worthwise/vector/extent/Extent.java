@@ -3,6 +3,7 @@ package com.worthwise.vector.extent;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The location of consecutive documents of one workspace in a segment file.
@@ -83,9 +84,9 @@ record Extent(
         return offset + documentBytes + signPlaneBytes + secondPlaneBytes + (long) vectorIndex * recordBytes;
     }
 
-    /** Throws CORRUPT unless {@code bytes}, which are whole blocks from {@code fileOffset} on, are intact. */
-    void verifyBlocks(long fileOffset, byte[] bytes) {
-        for (int start = 0; start < bytes.length; ) {
+    /** Throws CORRUPT unless the first {@code sizeBytes}, whole blocks from {@code fileOffset} on, are intact. */
+    void verifyBlocks(long fileOffset, byte[] bytes, int sizeBytes) {
+        for (int start = 0; start < sizeBytes; ) {
             long position = fileOffset + start - offset;
             int blockBytes = fileOffset + start >= getRecordOffset(0)
                     ? recordBytes
@@ -97,10 +98,11 @@ record Extent(
         }
     }
 
-    /** Returns the value of {@link VectorRows} in the record at {@code index} of {@code records}. */
-    byte[] copyVector(MemorySegment records, int index) {
-        byte[] vector = new byte[recordBytes - Checksums.BYTES];
-        MemorySegment.copy(records, ValueLayout.JAVA_BYTE, (long) index * recordBytes, vector, 0, vector.length);
+    /** Returns the value of {@link VectorRows} at {@code index} of {@code records}, in {@code reusable} if that has its size. */
+    byte[] copyVector(MemorySegment records, int index, byte @Nullable [] reusable) {
+        int sizeBytes = recordBytes - Checksums.BYTES;
+        byte[] vector = reusable != null && reusable.length == sizeBytes ? reusable : new byte[sizeBytes];
+        MemorySegment.copy(records, ValueLayout.JAVA_BYTE, (long) index * recordBytes, vector, 0, sizeBytes);
         return vector;
     }
 }

@@ -5,6 +5,8 @@ import com.worthwise.runtime.disk.Disk;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.FileRead;
 import com.worthwise.vector.metrics.VectorMetrics;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -19,6 +21,7 @@ import org.slf4j.LoggerFactory;
 /** What the extents of all replicas of one node share. Thread-safe. */
 public final class ExtentContext {
     private static final int MAX_QUEUED_LOAD_COUNT = 64;
+    private static final int LOAD_PART_BYTES = 448 << 10;
     private static final long MIN_LONG_MERGE_BYTES = 256 << 20;
 
     /** A load costs a read that no search needs, so it requires twice the rate that caching a section just read does. */
@@ -43,6 +46,7 @@ public final class ExtentContext {
     private final Semaphore shortMergePermits = new Semaphore(2, true);
     private final Semaphore longMergePermits = new Semaphore(2, true);
 
+    private final ReadBuffers readBuffers = new ReadBuffers();
     private final Executor loadExecutor;
     private final Set<SectionCache.Key> loadingKeys = ConcurrentHashMap.newKeySet();
 
@@ -80,9 +84,12 @@ public final class ExtentContext {
         loadExecutor.execute(() -> {
             try {
                 if (cache.isAdmissible(extent.getSizeBytes(section), savedCost, logRate - LOAD_MARGIN)) {
-                    BlockRead read = new BlockRead(extent, key.offset(), extent.getSizeBytes(section));
-                    readBlocks(List.of(read));
-                    cache.offerSection(key, read.bytes, savedCost, logRate);
+                    cache.offerSection(
+                            key,
+                            extent.getSizeBytes(section),
+                            target -> loadSection(extent, section, target),
+                            savedCost,
+                            logRate);
                 }
             } catch (DiskException e) {
                 // The search, merge or scrub that needs these bytes reports the failure to the replica.
@@ -94,6 +101,25 @@ public final class ExtentContext {
         });
     }
 
+    /** Reads records in parts, because an array for all of them would be a humongous object for the collector. */
+    private void loadSection(Extent extent, Extent.Section section, MemorySegment target) {
+        int sizeBytes = extent.getSizeBytes(section);
+        int partBytes = section == Extent.Section.RECORDS
+                ? LOAD_PART_BYTES / extent.recordBytes() * extent.recordBytes()
+                : sizeBytes;
+        for (int offset = 0; offset < sizeBytes; offset += partBytes) {
+            BlockRead read =
+                    prepareRead(extent, extent.getOffset(section) + offset, Math.min(partBytes, sizeBytes - offset));
+            readBlocks(List.of(read));
+            target.asSlice(offset).copyFrom(read.getBytes());
+            read.releaseBuffer();
+        }
+    }
+
+    BlockRead prepareRead(Extent extent, long offset, int sizeBytes) {
+        return new BlockRead(extent, offset, sizeBytes);
+    }
+
     /** Performs {@code reads} as one batch, and verifies their checksums. */
     void readBlocks(List<BlockRead> reads) {
         if (reads.isEmpty()) {
@@ -102,25 +128,42 @@ public final class ExtentContext {
         List<FileRead> fileReads = new ArrayList<>(reads.size());
         long byteCount = 0;
         for (BlockRead read : reads) {
-            fileReads.add(read.extent.file().prepareRead(read.offset, read.bytes));
-            byteCount += read.bytes.length;
+            fileReads.add(new FileRead(
+                    read.extent.file().diskFile, read.offset, ByteBuffer.wrap(read.buffer, 0, read.sizeBytes)));
+            byteCount += read.sizeBytes;
         }
         disk.readBatch(fileReads);
         metrics.extentReads.increment(reads.size());
         metrics.extentReadBytes.increment((double) byteCount);
-        reads.forEach(read -> read.extent.verifyBlocks(read.offset, read.bytes));
+        for (int index = 0; index < reads.size(); index++) {
+            BlockRead read = reads.get(index);
+            if (fileReads.get(index).target().hasRemaining()) {
+                throw read.extent.file().createCorruption("a segment file is truncated", read.offset);
+            }
+            read.extent.verifyBlocks(read.offset, read.buffer, read.sizeBytes);
+        }
     }
 
-    /** A read of whole blocks of one extent. */
-    static final class BlockRead {
+    /** A read of whole blocks of one extent. Its bytes are valid until it is released, which is optional. */
+    final class BlockRead {
         final Extent extent;
         final long offset;
-        final byte[] bytes;
+        final int sizeBytes;
+        private final byte[] buffer;
 
-        BlockRead(Extent extent, long offset, int sizeBytes) {
+        private BlockRead(Extent extent, long offset, int sizeBytes) {
             this.extent = extent;
             this.offset = offset;
-            bytes = new byte[sizeBytes];
+            this.sizeBytes = sizeBytes;
+            buffer = readBuffers.acquireBuffer(sizeBytes);
+        }
+
+        MemorySegment getBytes() {
+            return MemorySegment.ofArray(buffer).asSlice(0, sizeBytes);
+        }
+
+        void releaseBuffer() {
+            readBuffers.releaseBuffer(buffer);
         }
     }
 }

@@ -2,6 +2,7 @@ package com.worthwise.vector.extent;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.index.NativeMemory;
+import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.vector.metrics.VectorMetrics;
 import java.lang.foreign.MemorySegment;
 import java.lang.ref.Cleaner;
@@ -12,6 +13,7 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -131,22 +133,28 @@ final class SectionCache {
         return missingBytes <= 0;
     }
 
-    /** Copies {@code bytes} if they are admissible. The caller must hold a reference to their file. */
-    void offerSection(Key key, byte[] bytes, double savedCost, double logRate) {
-        MemorySegment copy = isAdmissible(bytes.length, savedCost, logRate) ? NativeMemory.copyBytes(bytes) : null;
+    /** Caches a section if it is admissible. The caller must hold a reference to its file. */
+    void offerSection(Key key, int sizeBytes, Consumer<MemorySegment> fillSection, double savedCost, double logRate) {
+        MemorySegment copy = isAdmissible(sizeBytes, savedCost, logRate) ? NativeMemory.allocateBytes(sizeBytes) : null;
         if (copy == null) {
             return;
         }
+        try {
+            fillSection.accept(copy);
+        } catch (DiskException e) {
+            NativeMemory.freeBytes(copy);
+            throw e;
+        }
         synchronized (this) {
             CachedSection section =
-                    new CachedSection(key, copy, insertionCount++, computeLogSaving(bytes.length, savedCost));
+                    new CachedSection(key, copy, insertionCount++, computeLogSaving(sizeBytes, savedCost));
             section.priority = logRate + section.logSaving;
             if (sections.putIfAbsent(key, section) != null) {
                 section.unpin();
                 return;
             }
             evictionOrder.add(section);
-            usedBytes += bytes.length + ENTRY_OVERHEAD_BYTES;
+            usedBytes += sizeBytes + ENTRY_OVERHEAD_BYTES;
             evictExcess();
         }
     }

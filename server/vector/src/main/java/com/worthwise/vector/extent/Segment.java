@@ -3,6 +3,7 @@ package com.worthwise.vector.extent;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.runtime.disk.Disk;
+import com.worthwise.runtime.disk.FileRead;
 import com.worthwise.runtime.format.StoredFormat;
 import com.worthwise.vector.message.SegmentDescriptor;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -142,7 +143,7 @@ final class Segment implements Layer {
 
     byte[] readBytes(long offset, int sizeBytes) {
         byte[] bytes = new byte[sizeBytes];
-        disk.readBatch(List.of(file.prepareRead(offset, bytes)));
+        disk.readBatch(List.of(new FileRead(file.diskFile, offset, ByteBuffer.wrap(bytes))));
         return bytes;
     }
 

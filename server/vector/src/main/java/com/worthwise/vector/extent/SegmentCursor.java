@@ -70,7 +70,7 @@ final class SegmentCursor implements EntryCursor {
                 readBlocks(extent, extent.getRecordOffset(firstIndex), count * extent.recordBytes()));
         List<byte[]> vectors = new ArrayList<>(count);
         for (int index = 0; index < count; index++) {
-            vectors.add(extent.copyVector(records, index));
+            vectors.add(extent.copyVector(records, index, null));
         }
         return loaded.decodeEntry(documentIndex, vectors);
     }
@@ -123,7 +123,7 @@ final class SegmentCursor implements EntryCursor {
             System.arraycopy(window, start, bytes, copiedBytes, count);
             copiedBytes += count;
         }
-        extent.verifyBlocks(offset, bytes);
+        extent.verifyBlocks(offset, bytes, sizeBytes);
         return bytes;
     }
 }

@@ -3,8 +3,6 @@ package com.worthwise.vector.extent;
 import com.worthwise.runtime.disk.Disk;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.DiskFile;
-import com.worthwise.runtime.disk.FileRead;
-import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -45,10 +43,6 @@ final class SegmentFile {
             diskFile.close();
             released.complete(null);
         }
-    }
-
-    FileRead prepareRead(long offset, byte[] target) {
-        return new FileRead(diskFile, offset, ByteBuffer.wrap(target));
     }
 
     DiskException createCorruption(String reason, long offset) {

@@ -32,6 +32,11 @@ final class Slice implements AutoCloseable {
     private final List<List<VectorSource>> sourcesByLayer = new ArrayList<>();
     private final List<SectionCache.CachedSection> pinnedSections = new ArrayList<>();
     private final List<ExtentContext.BlockRead> sectionReads = new ArrayList<>();
+    private int finishedReadCount;
+
+    /** Reused, so a vector that this slice provides is valid until the next one. */
+    private byte @Nullable [] lastVector;
+
     private long recordReadCost;
     private int cachedVectorCount;
     private int scannedCount;
@@ -89,15 +94,17 @@ final class Slice implements AutoCloseable {
     }
 
     void readRequestedSections() {
-        context.readBlocks(sectionReads);
-        for (ExtentContext.BlockRead read : sectionReads) {
+        List<ExtentContext.BlockRead> reads = sectionReads.subList(finishedReadCount, sectionReads.size());
+        context.readBlocks(reads);
+        for (ExtentContext.BlockRead read : reads) {
             context.cache.offerSection(
                     new SectionCache.Key(read.extent.file().cacheToken, read.offset),
-                    read.bytes,
-                    SectionCache.READ_COST_BYTES + read.bytes.length,
+                    read.sizeBytes,
+                    target -> target.copyFrom(read.getBytes()),
+                    SectionCache.READ_COST_BYTES + read.sizeBytes,
                     view.logRate);
         }
-        sectionReads.clear();
+        finishedReadCount = sectionReads.size();
     }
 
     /** Returns the newest header of the document at {@code documentIndex} of {@code holder}, or null if it has none. */
@@ -141,7 +148,15 @@ final class Slice implements AutoCloseable {
 
     byte[] getCachedVector(Location location) {
         cachedVectorCount++;
-        return location.source.getVector(location.vectorIndex);
+        VectorSource source = location.source;
+        return source.records == null
+                ? source.getBufferedVector(location.vectorIndex)
+                : copyVector(source.getExtent(), source.records, location.vectorIndex);
+    }
+
+    private byte[] copyVector(Extent extent, MemorySegment records, int index) {
+        lastVector = extent.copyVector(records, index, lastVector);
+        return lastVector;
     }
 
     /** Reads the vectors at {@code locations} from disk, passes them to {@code consumer}, and empties the list. */
@@ -157,7 +172,7 @@ final class Slice implements AutoCloseable {
                 Extent extent = group.getFirst().source.getExtent();
                 int sizeBytes = (group.getLast().vectorIndex - group.getFirst().vectorIndex + 1) * extent.recordBytes();
                 groups.add(group);
-                reads.add(new ExtentContext.BlockRead(extent, group.getFirst().getOffset(), sizeBytes));
+                reads.add(context.prepareRead(extent, group.getFirst().getOffset(), sizeBytes));
                 recordReadCost += SectionCache.READ_COST_BYTES + sizeBytes;
                 batchBytes += sizeBytes;
                 start += group.size();
@@ -168,10 +183,9 @@ final class Slice implements AutoCloseable {
                 int firstIndex = groups.get(index).getFirst().vectorIndex;
                 for (Location location : groups.get(index)) {
                     consumer.accept(
-                            location,
-                            read.extent.copyVector(
-                                    MemorySegment.ofArray(read.bytes), location.vectorIndex - firstIndex));
+                            location, copyVector(read.extent, read.getBytes(), location.vectorIndex - firstIndex));
                 }
+                read.releaseBuffer();
             }
         }
         locations.clear();
@@ -191,6 +205,7 @@ final class Slice implements AutoCloseable {
     @Override
     public void close() {
         pinnedSections.forEach(SectionCache.CachedSection::unpin);
+        sectionReads.forEach(ExtentContext.BlockRead::releaseBuffer);
         context.metrics.cachedVectors.increment(cachedVectorCount);
         context.metrics.scannedSignCodes.increment(scannedCount);
     }
@@ -213,8 +228,8 @@ final class Slice implements AutoCloseable {
         if (cached != null) {
             return cached;
         }
-        sectionReads.add(new ExtentContext.BlockRead(extent, extent.getOffset(section), extent.getSizeBytes(section)));
-        return MemorySegment.ofArray(sectionReads.getLast().bytes);
+        sectionReads.add(context.prepareRead(extent, extent.getOffset(section), extent.getSizeBytes(section)));
+        return sectionReads.getLast().getBytes();
     }
 
     private @Nullable MemorySegment findCachedSection(Extent extent, Extent.Section section) {

@@ -42,11 +42,9 @@ final class VectorSource {
         return extent == null || records != null;
     }
 
-    /** Returns a value of {@link VectorRows}. It requires {@link #hasVectorsInMemory}. */
-    byte[] getVector(int vectorIndex) {
-        return documents instanceof BufferedDocuments buffered
-                ? buffered.getVector(vectorIndex)
-                : getExtent().copyVector(Objects.requireNonNull(records), vectorIndex);
+    /** Returns a value of {@link VectorRows}. The source must be the buffer. */
+    byte[] getBufferedVector(int vectorIndex) {
+        return ((BufferedDocuments) documents).getVector(vectorIndex);
     }
 
     int[] computeSignDistances(PlaneEstimator estimator) {
@@ -59,8 +57,8 @@ final class VectorSource {
         } else {
             Arrays.setAll(
                     distances,
-                    index ->
-                            estimator.computeDistance(MemorySegment.ofArray(getVector(index)), VectorRows.CODE_OFFSET));
+                    index -> estimator.computeDistance(
+                            MemorySegment.ofArray(getBufferedVector(index)), VectorRows.CODE_OFFSET));
         }
         return distances;
     }
