@@ -185,7 +185,7 @@ public final class ControllerService implements RoleService {
 
         @Override
         public List<Table> getTables() {
-            return List.of(ControllerState.ROWS);
+            return List.of(ControllerState.ROWS, ControllerState.SPARE_ROWS);
         }
 
         @Override
@@ -195,8 +195,7 @@ public final class ControllerService implements RoleService {
 
         @Override
         public ByteString readDamagedCopyBatch(Database database, ByteString request) {
-            return ControllerStateMachine.readCopyBatch(
-                    database, new ControllerState(database).getAppliedIndex(), request);
+            return ControllerStateMachine.readCopyBatch(ControllerState.readDamagedRows(database), request);
         }
 
         @Override

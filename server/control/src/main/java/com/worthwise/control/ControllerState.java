@@ -15,12 +15,14 @@ import com.worthwise.protocol.message.ApiKey;
 import com.worthwise.protocol.message.OperationStatus;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DatabaseReader;
+import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.Table;
 import com.worthwise.runtime.disk.WriteBatch;
 import java.nio.charset.StandardCharsets;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -32,6 +34,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class ControllerState {
     static final Table ROWS = new Table("controller", Table.Layout.SMALL_VALUES);
+    /**
+     * A second copy of the rows, in files of its own. They fill only a few table blocks, so damage to different rows would
+     * otherwise make the same rows unreadable on every replica.
+     */
+    static final Table SPARE_ROWS = new Table("spare_rows", Table.Layout.QUEUE);
+
     /** Applies to requested and to automatic operations separately, so that neither kind displaces the other. */
     static final int MAX_FINISHED_OPERATIONS = 500;
 
@@ -51,13 +59,46 @@ final class ControllerState {
 
     ControllerState(Database database) {
         this.database = database;
-        readRows(database).getRowsList().forEach(this::indexRow);
+        StateCopy rows = readRows(database);
+        rows.getRowsList().forEach(this::indexRow);
+        // Format version 1 has no spare rows.
+        if (!rows.equals(readRows(database, SPARE_ROWS))) {
+            replaceRows(database, rows);
+        }
     }
 
     /** Returns one consistent view of all rows. */
     static StateCopy readRows(Database database) {
+        return readRows(database, ROWS);
+    }
+
+    /** Like {@link #readRows}, but falls back to the spare rows. */
+    static StateCopy readDamagedRows(Database database) {
+        try {
+            return readRows(database);
+        } catch (DiskException e) {
+            StateCopy spareRows = readRows(database, SPARE_ROWS);
+            if (spareRows.getRowsCount() == 0) {
+                throw e;
+            }
+            return spareRows;
+        }
+    }
+
+    private static void writeRows(Database database, WriteBatch batch) {
+        for (WriteBatch.Mutation mutation : List.copyOf(batch.getMutations())) {
+            switch (mutation) {
+                case WriteBatch.Put put -> batch.put(SPARE_ROWS, put.key(), put.value());
+                case WriteBatch.Delete delete -> batch.delete(SPARE_ROWS, delete.key());
+                case WriteBatch.DeleteRange range -> batch.deleteRange(SPARE_ROWS, range.startKey(), range.endKey());
+            }
+        }
+        database.write(batch);
+    }
+
+    private static StateCopy readRows(Database database, Table table) {
         StateCopy.Builder copy = StateCopy.newBuilder();
-        try (DatabaseReader.Cursor cursor = database.openCursor(ROWS, UNBOUNDED_KEY, UNBOUNDED_KEY)) {
+        try (DatabaseReader.Cursor cursor = database.openCursor(table, UNBOUNDED_KEY, UNBOUNDED_KEY)) {
             while (cursor.advance()) {
                 copy.addRows(StateRow.parseFrom(cursor.getValue()));
             }
@@ -72,7 +113,7 @@ final class ControllerState {
         WriteBatch batch = new WriteBatch();
         readRows(database).getRowsList().forEach(row -> batch.delete(ROWS, createRowKey(row)));
         copy.getRowsList().forEach(row -> batch.put(ROWS, createRowKey(row), row.toByteArray()));
-        database.write(batch);
+        writeRows(database, batch);
     }
 
     long getAppliedIndex() {
@@ -170,7 +211,7 @@ final class ControllerState {
         putRow(
                 batch,
                 StateRow.newBuilder().setCounters(next.setLastAllocatedId(lastId + command.getAllocatedIdCount())));
-        database.write(batch);
+        writeRows(database, batch);
         return lastId + 1;
     }
 

@@ -67,16 +67,20 @@ final class ControllerStateMachine implements StateMachine {
 
     @Override
     public ByteString readCopyBatch(ByteString request) {
-        return readCopyBatch(database, getAppliedIndex(), request);
+        return readCopyBatch(ControllerState.readRows(database), request);
     }
 
-    static ByteString readCopyBatch(Database database, long appliedIndex, ByteString request) {
+    static ByteString readCopyBatch(StateCopy rows, ByteString request) {
+        long appliedIndex = rows.getRowsList().stream()
+                .mapToLong(row -> row.getCounters().getAppliedIndex())
+                .max()
+                .orElse(0);
         long minIndex = request.asReadOnlyByteBuffer().getLong();
         if (appliedIndex < minIndex) {
             throw new RpcException(
                     RpcStatus.UNAVAILABLE, "appliedIndex=" + appliedIndex + " is below the requester's " + minIndex);
         }
-        return ControllerState.readRows(database).toByteString();
+        return rows.toByteString();
     }
 
     @Override

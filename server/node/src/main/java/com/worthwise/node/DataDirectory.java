@@ -64,7 +64,7 @@ final class DataDirectory {
             boolean corrupt = e.getKind() == DiskException.Kind.CORRUPT;
             throw new IllegalArgumentException(
                     e.getMessage()
-                            + (corrupt ? ": empty the directory, and the node copies its data from the others" : ""),
+                            + (corrupt ? ": delete that file if the directory belongs to this node and release" : ""),
                     e);
         }
         if (!identity.isEmpty()) {

@@ -122,8 +122,15 @@ final class LogCorruptionTest {
             damageRow(nodes.get(index), keyOrder.get(120 * index));
             damageText(nodes.get(index), keyOrder.get(120 * ((index + 1) % 3)));
         }
-        for (ClusterFile.Node node : nodes.subList(0, 2)) {
-            flipBit(Path.of(node.dataDir(), "raft/state/0"), ByteString.copyFromUtf8(node.name()));
+        for (ClusterFile.Node node : nodes) {
+            ByteString name = ByteString.copyFromUtf8(node.name());
+            flipBit(
+                    listFiles(Path.of(node.dataDir(), "raft/state/0")).stream()
+                            .filter(file -> file.toString().endsWith(".sst") && findOffset(file, name) >= 0)
+                            .sorted()
+                            .findFirst()
+                            .orElseThrow(),
+                    name);
         }
         cluster.startCluster();
 
@@ -131,6 +138,20 @@ final class LogCorruptionTest {
         waitUntilReplicasAreReplaced();
         waitUntilTextsAreIntact(keyOrder.get(0), keyOrder.get(120), keyOrder.get(240));
         checkDocuments(Set.of());
+    }
+
+    @Test
+    void rebuildsAllReplicasAfterACompactionFindsTheDamage() {
+        cluster.startCluster();
+        checkDocuments(Set.of());
+        List<Integer> keyOrder = listIndexesInKeyOrder();
+        IntStream.range(0, 3).forEach(index -> damageRow(nodes.get(index), keyOrder.get(120 * index)));
+        putDocument(DOCUMENT_COUNT);
+        client.getAdmin().startCompaction(null);
+
+        waitUntilReplicasAreReplaced();
+        checkDocuments(Set.of());
+        assertThat(client.getDocument(workspaceId, "d" + DOCUMENT_COUNT)).isPresent();
     }
 
     @Test
