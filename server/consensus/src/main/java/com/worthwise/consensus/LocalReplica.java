@@ -187,6 +187,7 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
     CompletableFuture<ReadRowsResponse> readRows(ByteString query) {
         return callOnLoop(response -> {
             Objects.requireNonNull(scrubber).requestPass();
+            Objects.requireNonNull(state).machine.onRepairQuery(query);
             CopySource.readRows(context, owner.factory, Objects.requireNonNull(state), damagedState, query, response);
         });
     }

@@ -61,6 +61,9 @@ public interface StateMachine {
         return CompletableFuture.completedFuture(batch);
     }
 
+    /** A member has sent {@code query} to this replica, so it has damage there. */
+    default void onRepairQuery(ByteString query) {}
+
     /** Starts to overwrite a value that a scrub could not read, or throws CORRUPT to have the database replaced. */
     default CompletableFuture<?> repairValue(ScrubPass.DamagedValue value) {
         throw value.failure();

@@ -9,6 +9,7 @@ import com.worthwise.log.feed.ChangeTail;
 import com.worthwise.log.feed.StateWaiters;
 import com.worthwise.log.message.LogCommand;
 import com.worthwise.log.message.PositionRow;
+import com.worthwise.log.message.RepairQuery;
 import com.worthwise.log.state.AppliedState;
 import com.worthwise.log.state.CopyPlan;
 import com.worthwise.log.state.CopyRepair;
@@ -194,6 +195,15 @@ final class PartitionReplica implements StateMachine {
     @Override
     public CompletableFuture<ByteString> completeCopyBatch(ByteString batch, RepairSource source) {
         return CopyRepair.completeBatch(batch, source, group.getEventLoop(), lossPolicy);
+    }
+
+    /** The leader checks its own copy at once, because its hints tell all replicas that a text is lost. */
+    @Override
+    public void onRepairQuery(ByteString query) {
+        ByteString key = LogTables.parseMessage(RepairQuery.parser(), query).getKey();
+        if (writer != null && !Keys.isWorkspaceBoundary(key)) {
+            textRepair.repairText(key);
+        }
     }
 
     @Override

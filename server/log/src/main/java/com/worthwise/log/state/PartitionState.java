@@ -251,6 +251,10 @@ public final class PartitionState {
         return hasLostTexts && new PartitionReader(database).isTextLost(row.getTextVersion());
     }
 
+    public boolean hasLostTexts() {
+        return hasLostTexts;
+    }
+
     /** Records that no member could supply the text of {@code row}. */
     void markTextLost(DocumentRow row) {
         WriteBatch batch = new WriteBatch();

@@ -256,8 +256,9 @@ final class WriteTransaction {
                 .setChunkCount(workspace.getChunkCount() + countChunks(document.row) - countChunks(previous))
                 .build();
         StoredText text = putsText ? StoredText.fromPut(operation.getPut()) : StoredText.NONE;
-        changes.add(
-                Changes.addPrevious(Changes.createDocumentChange(operation.getKey(), document.row, text), previous));
+        Change change = Changes.createDocumentChange(operation.getKey(), document.row, text);
+        // A store can have a lost document or its tombstone, so it must read what it replaces.
+        changes.add(previous.getLost() || hint.getTextLost() ? change : Changes.addPrevious(change, previous));
 
         return createResult(Outcome.APPLIED, lastVersion);
     }

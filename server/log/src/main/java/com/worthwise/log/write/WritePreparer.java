@@ -60,11 +60,13 @@ public final class WritePreparer {
                     hint.setDocument(row);
                     allowedBytes -= row.size();
                 }
+                DocumentRow document = LogTables.decodeDocument(
+                        operation.hasPut() || (state.hasLostTexts() && (operation.hasPatch() || operation.hasDelete()))
+                                ? row
+                                : ByteString.EMPTY);
+                hint.setTextLost(state.isTextLost(document));
                 prepared.operations()
-                        .add(
-                                operation.hasPut()
-                                        ? preparePut(operation, LogTables.decodeDocument(row), hint, response)
-                                        : operation);
+                        .add(operation.hasPut() ? preparePut(operation, document, hint, response) : operation);
                 prepared.hints().add(hint.build());
             }
         }
@@ -77,9 +79,7 @@ public final class WritePreparer {
                 operation.getPut().hasPlainText() ? encoder.encodePut(operation, row, response) : operation;
         PutDocument put = encoded.getPut();
         if (put.hasPageText() && Changes.hasChunks(row, put)) {
-            hint.setComparedTextVersion(row.getTextVersion())
-                    .setTextEqual(state.hasText(operation.getKey(), row, put))
-                    .setTextLost(state.isTextLost(row));
+            hint.setComparedTextVersion(row.getTextVersion()).setTextEqual(state.hasText(operation.getKey(), row, put));
         }
         return encoded;
     }

@@ -141,15 +141,19 @@ final class LogCorruptionTest {
     }
 
     @Test
-    void rebuildsAllReplicasAfterACompactionFindsTheDamage() {
+    void compactionThatMeetsDamageOnEveryReplicaSucceeds() throws InterruptedException {
         cluster.startCluster();
         checkDocuments(Set.of());
         List<Integer> keyOrder = listIndexesInKeyOrder();
-        IntStream.range(0, 3).forEach(index -> damageRow(nodes.get(index), keyOrder.get(120 * index)));
+        IntStream.range(0, 3).forEach(index -> damageRow(nodes.get(index), keyOrder.get(60 + 90 * index)));
         putDocument(DOCUMENT_COUNT);
-        client.getAdmin().startCompaction(null);
+        assertThat(client.getAdmin()
+                        .waitForOperation(client.getAdmin().startCompaction(null), TIMEOUT)
+                        .state())
+                .isEqualTo("succeeded");
+        cluster.stopCluster();
+        cluster.startCluster();
 
-        waitUntilReplicasAreReplaced();
         checkDocuments(Set.of());
         assertThat(client.getDocument(workspaceId, "d" + DOCUMENT_COUNT)).isPresent();
     }
@@ -165,7 +169,7 @@ final class LogCorruptionTest {
 
         checkDocuments(Set.of(5, 6, 7));
         putDocument(5);
-        putDocument(6);
+        client.putDocument(workspaceId, "d6", DocumentWrite.ofText(createText(6)));
         long version =
                 client.writeDocument(WriteOperation.delete(workspaceId, "d7")).version();
         assertThat(client.getDocument(workspaceId, "d5").orElseThrow().text()).isEqualTo(createText(5));
@@ -203,7 +207,9 @@ final class LogCorruptionTest {
         client.putDocument(
                 workspaceId,
                 "d" + index,
-                DocumentWrite.ofText(createText(index)).withTitle(createTitle(index)));
+                DocumentWrite.ofText(createText(index))
+                        .withTitle(createTitle(index))
+                        .withSourceVersion(1));
     }
 
     private String createTitle(int index) {
