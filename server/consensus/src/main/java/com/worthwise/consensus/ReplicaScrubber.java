@@ -6,9 +6,11 @@ import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.ScrubPass;
 import com.worthwise.runtime.disk.Table;
+import com.worthwise.runtime.format.RowFormat;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Schedules the scrub passes of one replica. A small database is cheap to read, so the interval grows with the size, up
@@ -34,7 +36,8 @@ final class ReplicaScrubber {
     ReplicaScrubber(ReplicaContext context, ReplicaState state, List<Table> tables) {
         this.context = context;
         this.state = state;
-        this.tables = tables;
+        this.tables = Stream.concat(Stream.of(RowFormat.FORMAT_TABLE), tables.stream())
+                .toList();
         maxIntervalMillis = context.host()
                 .environment
                 .getSettings()

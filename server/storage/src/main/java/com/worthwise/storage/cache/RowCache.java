@@ -2,6 +2,7 @@ package com.worthwise.storage.cache;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.LongBuffer;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -122,7 +123,9 @@ final class RowCache {
         private final int slabBytes;
         private final long capacityBytes;
         private final int setCount;
-        private long[] slots = {};
+        /** Off the heap, like the slabs, because its size follows theirs. */
+        private volatile LongBuffer slots = LongBuffer.allocate(0);
+
         private byte[] keyBuffer = new byte[128];
         /** Only grows. It starts above the capacity, so that the position 0 of an empty slot counts as overwritten. */
         private long endPosition;
@@ -138,18 +141,18 @@ final class RowCache {
 
         /** Reads without the lock, so the result means nothing. */
         long touchSet(long hash) {
-            long[] index = slots;
+            LongBuffer index = slots;
             int firstIndex = getFirstSlotIndex(hash);
-            return index.length == 0 ? 0 : index[firstIndex] + index[firstIndex + SLOTS_PER_SET - 1];
+            return index.capacity() == 0 ? 0 : index.get(firstIndex) + index.get(firstIndex + SLOTS_PER_SET - 1);
         }
 
         /** Reads without the lock, so the result means nothing. */
         long touchRecord(long hash) {
-            long[] index = slots;
+            LongBuffer index = slots;
             int firstIndex = getFirstSlotIndex(hash);
             long position = 0;
-            for (int slotIndex = 0; slotIndex < SLOTS_PER_SET && index.length > 0; slotIndex++) {
-                long slot = index[firstIndex + slotIndex];
+            for (int slotIndex = 0; slotIndex < SLOTS_PER_SET && index.capacity() > 0; slotIndex++) {
+                long slot = index.get(firstIndex + slotIndex);
                 position = ((slot ^ hash) & ~POSITION_MASK) == 0 ? slot & POSITION_MASK : position;
             }
             ByteBuffer slab = slabs.getAcquire(getSlabIndex(position));
@@ -162,7 +165,7 @@ final class RowCache {
             if (slotIndex < 0) {
                 return null;
             }
-            long position = slots[slotIndex] & POSITION_MASK;
+            long position = slots.get(slotIndex) & POSITION_MASK;
             ByteBuffer slab = getSlab(position);
             int offset = getOffset(position);
             int length = slab.getInt(offset + VALUE_LENGTH_OFFSET);
@@ -178,14 +181,14 @@ final class RowCache {
         void putValue(long namespace, byte[] key, long hash, byte[] value) {
             int slotIndex = findSlot(namespace, key, hash);
             if (slotIndex >= 0) {
-                long position = slots[slotIndex] & POSITION_MASK;
+                long position = slots.get(slotIndex) & POSITION_MASK;
                 ByteBuffer slab = getSlab(position);
                 int offset = getOffset(position);
                 if (slab.getInt(offset + VALUE_LENGTH_OFFSET) >= value.length) {
                     writeValue(slab, offset, key, value);
                     return;
                 }
-                slots[slotIndex] = 0;
+                slots.put(slotIndex, 0);
             }
             if ((long) HEADER_BYTES + key.length + value.length <= slabBytes) {
                 appendRecord(findOldestSlot(hash), namespace, key, hash, value);
@@ -194,9 +197,9 @@ final class RowCache {
 
         private int findSlot(long namespace, byte[] key, long hash) {
             int firstIndex = getFirstSlotIndex(hash);
-            for (int index = firstIndex; index < Math.min(slots.length, firstIndex + SLOTS_PER_SET); index++) {
-                long position = slots[index] & POSITION_MASK;
-                if (((slots[index] ^ hash) & ~POSITION_MASK) == 0
+            for (int index = firstIndex; index < Math.min(slots.capacity(), firstIndex + SLOTS_PER_SET); index++) {
+                long position = slots.get(index) & POSITION_MASK;
+                if (((slots.get(index) ^ hash) & ~POSITION_MASK) == 0
                         && endPosition - position <= capacityBytes
                         && matchesKey(position, namespace, key)) {
                     return index;
@@ -206,13 +209,16 @@ final class RowCache {
         }
 
         private int findOldestSlot(long hash) {
-            if (slots.length == 0) {
-                slots = new long[setCount * SLOTS_PER_SET];
+            if (slots.capacity() == 0) {
+                slots = slabAllocator
+                        .apply(setCount * SLOTS_PER_SET * Long.BYTES)
+                        .order(ByteOrder.nativeOrder())
+                        .asLongBuffer();
             }
             int firstIndex = getFirstSlotIndex(hash);
             int oldestIndex = firstIndex;
             for (int index = firstIndex + 1; index < firstIndex + SLOTS_PER_SET; index++) {
-                if ((slots[index] & POSITION_MASK) < (slots[oldestIndex] & POSITION_MASK)) {
+                if ((slots.get(index) & POSITION_MASK) < (slots.get(oldestIndex) & POSITION_MASK)) {
                     oldestIndex = index;
                 }
             }
@@ -245,7 +251,7 @@ final class RowCache {
                     .putInt(offset + KEY_LENGTH_OFFSET, key.length)
                     .put(offset + HEADER_BYTES, key);
             writeValue(slab, offset, key, value);
-            slots[slotIndex] = (hash & ~POSITION_MASK) | position;
+            slots.put(slotIndex, (hash & ~POSITION_MASK) | position);
             endPosition = position + recordBytes;
         }
 

@@ -24,7 +24,14 @@ import org.junit.jupiter.params.provider.MethodSource;
 @Execution(ExecutionMode.CONCURRENT)
 class LogCorruptionSimulationTest {
     private static final Map<String, String> SETTINGS = Map.of(
-            "log.initial_partition_count", "1", "raft.scrub_interval", "10s", "log.feed_cache_bytes", "64KiB", "raft.max_retained_bytes", "128KiB");
+            "log.initial_partition_count",
+            "1",
+            "raft.scrub_interval",
+            "10s",
+            "log.feed_cache_bytes",
+            "64KiB",
+            "raft.max_retained_bytes",
+            "128KiB");
 
     static LongStream listSeeds() {
         return SimulationSeeds.listSeeds(4);
