@@ -5,6 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.protocol.ChunkHash;
 import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.Freshness;
 import com.worthwise.protocol.message.PreviousDocument;
@@ -235,6 +236,10 @@ final class VectorStore implements Store, VectorSink {
             mutations.put(VectorTables.DOCUMENTS, change.key(), row);
         }
         ByteString documentKey = UnsafeByteOperations.unsafeWrap(change.key());
+        // The log omits the previous document if its text was lost, and this change can have restored that text.
+        if (change.previous() == null && rejectedChunks.getCount(Keys.getWorkspaceKey(documentKey)) > 0) {
+            RejectedChunks.readHashes(replica.getDatabase(), documentKey).forEach(chunks::replaceChunk);
+        }
         for (ChunkHash hash : chunks.removedHashes()) {
             byte[] key = VectorRows.createKey(documentKey, hash);
             mutations.delete(VectorTables.VECTORS, key);

@@ -21,4 +21,11 @@ public record ChunkChanges(List<ChunkHash> hashes, Set<ChunkHash> removedHashes,
         }
         return new ChunkChanges(hashes, removedHashes, addedHashes);
     }
+
+    /** Treats the chunk with {@code hash}, which the document had before, as removed and added if the change keeps it. */
+    public void replaceChunk(ChunkHash hash) {
+        if (hashes.contains(hash) && removedHashes.add(hash)) {
+            addedHashes.add(hash);
+        }
+    }
 }
