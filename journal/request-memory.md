@@ -39,7 +39,9 @@ what the gateway has reserved, and a larger answer is replaced by its size. Docu
 - With a different list of readers in each page, the vector role ran out of heap: a search memoized up to 4,096 lists, of any size. Equal
   lists had hidden that. The memo now takes values of up to 1 KiB.
 - On a machine with four runnable threads for each core, reads of the heavy workspaces timed out at the log. The cause was not isolated.
-  Large bodies now have a pool of their own, and one read of a listing parses at most 1 MiB of rows.
+  Large bodies now have a pool of their own, and one read of a listing parses at most 1 MiB of rows. One more such run failed afterwards.
+- On two shared cores, a search of the small workspace was `partial`, with a lag: its shard applies the heavy writes too, in log order.
+  The test now searches with `min_version`, and the lag remains.
 - Classing every write of a workspace with 4 MiB in flight as bulk failed `OverloadSimulationTest`: thousands of tiny puts then bypassed the
   put throttle. Only writes above 32 KiB are bulk now.
 
