@@ -84,7 +84,7 @@ final class ShardSplitPolicy {
             partCount = SplitRules.countParts((double) loopMicrosPerSecond, partMicrosPerSecond);
             reason = "applying changes for " + loopMicrosPerSecond / 10_000
                     + "% of the time exceeds shard.max_busy_percent";
-        } else if (!importing && busyMicrosPerSecond > Math.max(partMicrosPerSecond, 2 * meanNodeMicrosPerSecond)) {
+        } else if (!importing && busyMicrosPerSecond > Math.max(2 * partMicrosPerSecond, 2 * meanNodeMicrosPerSecond)) {
             partCount = SplitRules.countParts(
                     busyMicrosPerSecond, Math.max(partMicrosPerSecond / 2, meanNodeMicrosPerSecond));
             reason = "a replica is busy for " + Math.round(busyMicrosPerSecond / 1000)

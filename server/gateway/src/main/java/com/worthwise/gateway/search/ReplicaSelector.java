@@ -16,13 +16,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Orders the replicas of a shard for a read. Thread-safe.
  *
  * <p>A workspace keeps to one replica, so that each replica needs to cache its share of them only. One that spans
  * vector shards goes to the node with the fewest reads in flight instead: every replica holds its index, and each
- * search waits for its slowest shard.
+ * search waits for its slowest shard. So does a {@link HotWorkspace}.
  *
  * <p>A replica that refused or lagged is avoided until a probe finds it current, and a silent node until it answers
  * again. Once per {@link #PROBE_INTERVAL_MILLIS}, one read tries a silent node, and hedging protects that read.
@@ -79,6 +80,7 @@ final class ReplicaSelector {
 
     private static final class ShardState {
         final AtomicInteger readCount = new AtomicInteger();
+        final HotWorkspace hotWorkspace = new HotWorkspace();
         volatile Freshness lastFreshness = Freshness.getDefaultInstance();
         volatile long nextLagProbeMillis = Long.MIN_VALUE;
     }
@@ -87,10 +89,19 @@ final class ReplicaSelector {
         this.clock = clock;
     }
 
-    List<Replica> orderReplicas(ShardDescriptor shard, ByteString workspaceKey, ReadLatencies latencies) {
+    /** Counts a read that may be hedged towards the budget of {@link #tryAcquireHedge}. */
+    void addHedgeCredit() {
         if (hedgeCredit.get() < MAX_HEDGE_CREDIT) {
             hedgeCredit.incrementAndGet();
         }
+    }
+
+    /** Counts a search that is routed to a replica of {@code shard}. */
+    void recordSearch(ShardDescriptor shard, ByteString workspaceKey) {
+        getShard(shard).hotWorkspace.recordSearch(workspaceKey, clock.getMonotonicMillis());
+    }
+
+    List<Replica> orderReplicas(ShardDescriptor shard, ByteString workspaceKey, ReadLatencies latencies) {
         int rotation = computeRotation(shard, workspaceKey);
         int replicaCount = shard.getReplicasCount();
         long nowMillis = clock.getMonotonicMillis();
@@ -124,13 +135,16 @@ final class ReplicaSelector {
     }
 
     /** For a sample of the calls, returns the responsive replicas that get the workspace's scans only after a failure. */
-    List<Replica> sampleStandbys(ShardDescriptor shard, ByteString workspaceKey) {
+    List<Replica> sampleStandbys(ShardDescriptor shard, ByteString workspaceKey, @Nullable String readAddress) {
         if (scanCount.incrementAndGet() % SCANS_PER_STANDBY_HINT != 0) {
             return List.of();
         }
-        Replica preferred = getReplica(shard, computeRotation(shard, workspaceKey));
+        String preferredAddress = readAddress != null
+                ? readAddress
+                : getReplica(shard, computeRotation(shard, workspaceKey)).getAddress();
         return shard.getReplicasList().stream()
-                .filter(replica -> !replica.equals(preferred) && !getNode(replica.getAddress()).silent)
+                .filter(replica ->
+                        !replica.getAddress().equals(preferredAddress) && !getNode(replica.getAddress()).silent)
                 .toList();
     }
 
@@ -223,7 +237,8 @@ final class ReplicaSelector {
 
     private int computeRotation(ShardDescriptor shard, ByteString workspaceKey) {
         if (StoreTrait.SCANS.appliesTo(shard.getStore())
-                && !KeyRanges.containsRange(shard.getRange(), Keys.getPrefixRange(workspaceKey))) {
+                && (getShard(shard).hotWorkspace.isHot(workspaceKey)
+                        || !KeyRanges.containsRange(shard.getRange(), Keys.getPrefixRange(workspaceKey)))) {
             return findLeastBusyRotation(shard);
         }
         // Shard ranges depend on the high bytes of the workspace's hash, so use its low bytes.
@@ -232,7 +247,8 @@ final class ReplicaSelector {
 
     /** Equally busy nodes alternate. */
     private int findLeastBusyRotation(ShardDescriptor shard) {
-        int firstRotation = getShard(shard).readCount.getAndIncrement();
+        // The Thue-Morse sequence stays even when each search takes several of its elements.
+        int firstRotation = Integer.bitCount(getShard(shard).readCount.getAndIncrement());
         int bestRotation = firstRotation;
         int minReadCount = Integer.MAX_VALUE;
         for (int offset = 0; offset < shard.getReplicasCount(); offset++) {

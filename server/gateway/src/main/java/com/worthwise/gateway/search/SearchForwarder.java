@@ -121,6 +121,8 @@ final class SearchForwarder {
                 || vectorShards.getFirst().getReplicasList().stream().noneMatch(isHost)) {
             return List.of();
         }
+        selector.addHedgeCredit();
+        selector.recordSearch(vectorShards.getFirst(), workspaceKey);
         return selector.orderReplicas(vectorShards.getFirst(), workspaceKey, latencies).stream()
                 .takeWhile(isHost)
                 .toList();
@@ -183,6 +185,7 @@ final class SearchForwarder {
                     ? CompletableFuture.completedFuture(context.withLocalPreference())
                             .thenCompose(localSearch)
                     : callNode(address);
+            findHost(address).ifPresent(host -> selector.trackRead(host, attempt));
             attempt.whenComplete((response, failure) -> {
                 if (failure == null) {
                     latencies.recordResponse(address, sentMillis, !result.complete(response));

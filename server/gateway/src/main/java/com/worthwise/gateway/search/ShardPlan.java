@@ -109,7 +109,11 @@ record ShardPlan(
 
     /** Tells the other replicas of the vector {@code shard} about a sample of its scans, and ignores their answers. */
     void notifyStandbys(ShardDescriptor shard) {
-        for (Replica replica : context.selector().sampleStandbys(shard, workspaceKey)) {
+        for (Replica replica : context.selector()
+                .sampleStandbys(
+                        shard,
+                        workspaceKey,
+                        context.prefersLocalReplicas() ? context.environment().getAddress() : null)) {
             SearchVectorsRequest request = SearchVectorsRequest.newBuilder()
                     .setTarget(ReadTarget.newBuilder()
                             .setReplicaId(replica.getReplicaId())

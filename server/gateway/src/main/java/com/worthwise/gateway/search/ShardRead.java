@@ -79,6 +79,9 @@ final class ShardRead<Q extends MessageLite, R extends MessageLite> {
         if (context.prefersLocalReplicas()) {
             selector.preferReplica(ordered, context.environment().getAddress());
         }
+        if (ordered.isEmpty() || !isHedgedByForwarder(ordered.getFirst())) {
+            selector.addHedgeCredit();
+        }
         for (Replica replica : ordered) {
             replicas.add(new Attempts(replica));
         }
@@ -244,12 +247,16 @@ final class ShardRead<Q extends MessageLite, R extends MessageLite> {
             if (!attempts.running) {
                 continue;
             }
+            if (minVersion == 0 && isHedgedByForwarder(attempts.replica)) {
+                return false;
+            }
             runningCount++;
             if (selector.isInSlowStart(attempts.replica)) {
                 delayCount = 1;
             }
             long allowedMillis = minVersion == 0 ? delayMillis : delayMillis + MAX_WAIT_MILLIS;
             if (nowMillis - attempts.sentMillis < allowedMillis
+                    || isHedgedByForwarder(attempts.replica)
                     || selector.hasRespondedSince(attempts.replica, nowMillis - delayMillis)) {
                 responsive = true;
             } else {
@@ -269,6 +276,12 @@ final class ShardRead<Q extends MessageLite, R extends MessageLite> {
             context.metrics().countEvent(GatewayMetrics.Event.HEDGED_READ);
         }
         return hedged;
+    }
+
+    /** The whole search is hedged if this node is slow, and a hedge of each of its reads would multiply that. */
+    private boolean isHedgedByForwarder(Replica replica) {
+        return context.prefersLocalReplicas()
+                && replica.getAddress().equals(context.environment().getAddress());
     }
 
     /** A read that waits for a node in an outage is hedged even without budget. */

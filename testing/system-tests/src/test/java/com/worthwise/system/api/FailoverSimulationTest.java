@@ -144,6 +144,34 @@ class FailoverSimulationTest {
     }
 
     @Test
+    void hedgesOfForwardedSearchesStayWithinTheirBudget() {
+        startGroupedCluster();
+        delayResponses(
+                700, message -> message.method().equals(StoreMethods.SEARCH_VECTORS) && api.getNowMillis() % 3 == 0);
+        measureLatencies(4);
+        long hedgeCount = api.cluster.sumCounter("worthwise.gateway.hedged.reads");
+        measureLatencies(2);
+
+        assertThat(api.cluster.sumCounter("worthwise.gateway.hedged.reads") - hedgeCount)
+                .isLessThan(2 * SEARCHES_PER_SECOND / 10);
+    }
+
+    @Test
+    void hotWorkspaceIsSearchedOnBothReplicas() {
+        startGroupedCluster();
+        workspaces = List.of(api.workspace);
+        List<String> scanningAddresses = new ArrayList<>();
+        delayResponses(
+                0,
+                message -> message.method().equals(StoreMethods.GET_CHUNK_TEXTS)
+                        && scanningAddresses.add(message.sender()));
+        measureLatencies(1);
+
+        assertThat(Collections.frequency(scanningAddresses, scanningAddresses.getFirst()))
+                .isBetween(SEARCHES_PER_SECOND / 3, 2 * SEARCHES_PER_SECOND / 3);
+    }
+
+    @Test
     void responseAboveTheReservedSizeArrivesWhole() {
         startGroupedCluster();
         String title = "t".repeat(4000);
