@@ -8,7 +8,7 @@ import java.util.List;
  * The scores of such a model lie so close together that the error of a plain code would reorder them. Thread-safe.
  */
 public final class AdaptiveEncoder {
-    private static final double MIN_MEAN_SIMILARITY = 0.4;
+    static final double MIN_MEAN_SIMILARITY = 0.4;
 
     /** The mean similarity is a moving average over about this many vectors. */
     private static final int AVERAGED_COUNT = 32;
@@ -34,6 +34,11 @@ public final class AdaptiveEncoder {
         return updateMeanSimilarity(codec.readSignCode(code, 0)) < MIN_MEAN_SIMILARITY
                 ? code
                 : codec.refineCode(code, rotated);
+    }
+
+    /** Returns a refined code, whatever the stream's similarity. */
+    public byte[] encodeRefinedVector(float[] vector) {
+        return codec.encodeRefinedVector(vector);
     }
 
     private synchronized double updateMeanSimilarity(long[] signCode) {

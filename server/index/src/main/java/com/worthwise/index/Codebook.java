@@ -1,17 +1,18 @@
 package com.worthwise.index;
 
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The mean direction and the centroids of an index. Immutable. Any codebook gives unbiased estimates for any vector, so
  * one that fits the data badly only makes searches slower.
  *
- * <pre>bytes = trained count (4) | 3 floats of Calibration | mean direction (float32 each) | centroid codes</pre>
+ * <pre>bytes = trained count (4) | 4 floats of Calibration | mean direction (float32 each) | centroid codes</pre>
  */
 public final class Codebook {
     static final int MAX_CENTROID_COUNT = Short.MAX_VALUE;
 
-    private static final int HEADER_BYTES = Integer.BYTES + 3 * Float.BYTES;
+    private static final int HEADER_BYTES = Integer.BYTES + 4 * Float.BYTES;
 
     private static final int MIN_RETRAINED_COUNT = 1024;
     private static final int MAX_GROWTH = 2;
@@ -30,8 +31,9 @@ public final class Codebook {
      *
      * @param minSecondaryGain the gain from which an entry gets a secondary posting
      * @param outlierCosine the cosine to the nearest centroid below which an entry is an outlier
+     * @param refinedShare the share of the full codes that are refined
      */
-    record Calibration(float meanProjection, float minSecondaryGain, float outlierCosine) {}
+    record Calibration(float meanProjection, float minSecondaryGain, float outlierCosine, float refinedShare) {}
 
     Codebook(
             VectorCodec codec,
@@ -46,15 +48,20 @@ public final class Codebook {
         this.calibration = calibration;
     }
 
-    /** Parses the result of {@link #toBytes} of a codebook of {@code codec}. */
-    public static Codebook fromBytes(VectorCodec codec, ByteBuffer bytes) {
+    /** Parses the result of {@link #toBytes}, or returns null if no codebook of {@code codec} has that size. */
+    public static @Nullable Codebook fromBytes(VectorCodec codec, ByteBuffer bytes) {
+        VectorCodec centroidCodec = createCentroidCodec(codec);
+        int centroidBytes = bytes.remaining() - HEADER_BYTES - codec.getWordsPerPlane() * Long.SIZE * Float.BYTES;
+        if (centroidBytes <= 0 || centroidBytes % centroidCodec.getCodeBytes() != 0) {
+            return null;
+        }
         int trainedCount = bytes.getInt();
-        Calibration calibration = new Calibration(bytes.getFloat(), bytes.getFloat(), bytes.getFloat());
+        Calibration calibration =
+                new Calibration(bytes.getFloat(), bytes.getFloat(), bytes.getFloat(), bytes.getFloat());
         float[] meanDirection = new float[codec.getWordsPerPlane() * Long.SIZE];
         for (int index = 0; index < meanDirection.length; index++) {
             meanDirection[index] = bytes.getFloat();
         }
-        VectorCodec centroidCodec = createCentroidCodec(codec);
         byte[][] codes = new byte[bytes.remaining() / centroidCodec.getCodeBytes()][centroidCodec.getCodeBytes()];
         for (byte[] code : codes) {
             bytes.get(code);
@@ -77,7 +84,8 @@ public final class Codebook {
         bytes.putInt(trainedCount)
                 .putFloat(calibration.meanProjection)
                 .putFloat(calibration.minSecondaryGain)
-                .putFloat(calibration.outlierCosine);
+                .putFloat(calibration.outlierCosine)
+                .putFloat(calibration.refinedShare);
         for (float value : meanDirection) {
             bytes.putFloat(value);
         }

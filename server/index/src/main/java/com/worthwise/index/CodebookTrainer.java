@@ -35,6 +35,7 @@ public final class CodebookTrainer implements StagedComputation {
     private final List<byte[]> calibrationCodes = new ArrayList<>();
     private int offeredCount;
     private int sampledCount;
+    private int refinedCount;
     private @Nullable KMeans clustering;
 
     /** {@code expectedCount} is an estimate of the number of vectors that will be offered. */
@@ -46,8 +47,9 @@ public final class CodebookTrainer implements StagedComputation {
         meanDirection = new float[codec.getWordsPerPlane() * Long.SIZE];
     }
 
-    /** Offers the full code at {@code offset} for the sample. */
+    /** Offers the full code from {@code offset} to the end of {@code code} for the sample. */
     public void offerCode(byte[] code, int offset) {
+        refinedCount += codec.isRefined(code, offset) ? 1 : 0;
         if (offeredCount++ > 0 && random.nextInt(sampleInterval) != 0) {
             addToReservoir(
                     calibrationCodes,
@@ -79,7 +81,7 @@ public final class CodebookTrainer implements StagedComputation {
         CentroidTable centroids = Objects.requireNonNull(clustering).getCentroids();
         int trainedCount = (int) Math.min(offeredCount, (long) maxSampleCount * sampleInterval);
         Codebook uncalibrated =
-                new Codebook(codec, meanDirection, centroids, trainedCount, new Codebook.Calibration(0, 1, -1));
+                new Codebook(codec, meanDirection, centroids, trainedCount, new Codebook.Calibration(0, 1, -1, 0));
         if (calibrationCodes.isEmpty()) {
             return uncalibrated;
         }
@@ -90,7 +92,8 @@ public final class CodebookTrainer implements StagedComputation {
                 computeQuantile(
                         entries, entry -> Posting.getMeanWeight(entry.primary.weights()) / Posting.WEIGHT_UNIT, 0.5),
                 computeQuantile(entries, entry -> entry.secondaryGain, 1 - SECONDARY_SHARE),
-                computeQuantile(entries, entry -> Posting.getCosine(entry.primary.weights()), OUTLIER_SHARE));
+                computeQuantile(entries, entry -> Posting.getCosine(entry.primary.weights()), OUTLIER_SHARE),
+                (float) refinedCount / (float) offeredCount);
         return new Codebook(codec, meanDirection, centroids, trainedCount, calibration);
     }
 

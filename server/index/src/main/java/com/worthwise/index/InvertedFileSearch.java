@@ -42,7 +42,7 @@ final class InvertedFileSearch {
 
     /** Data without cluster structure keeps adding results as the budget doubles, and so gets a longer scan. */
     void scanNearestLists() {
-        StopRule rule = new StopRule(scoresById[idsByRank[0]], scoresById.length, selective);
+        StopRule rule = new StopRule(scoresById[idsByRank[0]], file.codebook, selective);
         byte[] primaryBandCounts = new byte[idsByRank.length];
         byte[] secondaryBandCounts = new byte[idsByRank.length];
         float meanProjection = file.codebook.calibration.meanProjection();
@@ -67,7 +67,7 @@ final class InvertedFileSearch {
             scanner.scanQueuedRanges();
             // A doubling that read few bands is no evidence of convergence.
             if (bandCount > checkedBandCount + checkedBandCount / 4) {
-                if (collector.finishRound() <= StopRule.MAX_RECENT_SHARE && checkedBandCount > 0) {
+                if (rule.hasConverged(collector.finishRound()) && checkedBandCount > 0) {
                     return;
                 }
                 checkedBandCount = bandCount;

@@ -10,13 +10,18 @@ final class StopRule {
     static final int MIN_SAMPLE_COUNT = 50;
 
     /** A search doubles its budget again while the last doubling found more than this share of the sample. */
-    static final double MAX_RECENT_SHARE = 0.09;
+    private static final double MAX_RECENT_SHARE = 0.09;
+
+    /** Refined full codes lose about 0.013 less recall than plain ones, which the scan may lose instead. */
+    private static final float REFINEMENT_DISCOUNT = 0.45f;
 
     /** The first budget for {@link #REFERENCE_LIST_COUNT} lists. More lists divide a topic further, and get more. */
     private static final float REFERENCE_BUDGET = 150;
 
+    private static final float MIN_BUDGET = 85;
+
     private static final double REFERENCE_LIST_COUNT = 2000;
-    private static final double LIST_COUNT_EXPONENT = 0.25;
+    private static final double LIST_COUNT_EXPONENT = 0.4;
 
     /** The matches of a selective filter are spread over more lists, each of which costs less to read. */
     private static final float SELECTIVE_FACTOR = 1.5f;
@@ -34,15 +39,28 @@ final class StopRule {
     }
 
     private final float bestCentroidScore;
+    private final double maxRecentShare;
     private float budget;
     private float requiredScore = Float.NEGATIVE_INFINITY;
     private float scoreFactor = Float.POSITIVE_INFINITY;
 
-    StopRule(float bestCentroidScore, int listCount, boolean selective) {
-        budget = REFERENCE_BUDGET
-                * (float) StrictMath.pow(listCount / REFERENCE_LIST_COUNT, LIST_COUNT_EXPONENT)
+    StopRule(float bestCentroidScore, Codebook codebook, boolean selective) {
+        Codebook.Calibration calibration = codebook.calibration;
+        // A model with a common component needs its refinement to reach the recall of other models.
+        boolean hasCommonComponent =
+                calibration.meanProjection() * calibration.meanProjection() > AdaptiveEncoder.MIN_MEAN_SIMILARITY;
+        float discount = hasCommonComponent ? 1 : 1 - REFINEMENT_DISCOUNT * calibration.refinedShare();
+        double sizeFactor = StrictMath.pow(codebook.centroids.getCount() / REFERENCE_LIST_COUNT, LIST_COUNT_EXPONENT);
+        budget = Math.max(MIN_BUDGET, REFERENCE_BUDGET * (float) sizeFactor)
+                * discount
                 * (selective ? SELECTIVE_FACTOR : 1);
+        maxRecentShare = selective ? MAX_RECENT_SHARE : MAX_RECENT_SHARE / discount;
         this.bestCentroidScore = bestCentroidScore;
+    }
+
+    /** {@code recentShare} is the share of the sample that the last doubling found. */
+    boolean hasConverged(double recentShare) {
+        return recentShare <= maxRecentShare;
     }
 
     void doubleBudget() {

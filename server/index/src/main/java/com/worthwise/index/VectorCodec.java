@@ -72,6 +72,18 @@ public final class VectorCodec {
         return encodeRotatedVector(rotateVector(vector));
     }
 
+    /** Returns the refined code of {@code vector}, or the plain one if that has no error. */
+    public byte[] encodeRefinedVector(float[] vector) {
+        float[] rotated = rotateVector(vector);
+        return refineCode(encodeRotatedVector(rotated), rotated);
+    }
+
+    /** Returns true if the code from {@code offset} to the end of {@code bytes} has a refinement that is not padding. */
+    boolean isRefined(byte[] bytes, int offset) {
+        return bytes.length - offset == getRefinedCodeBytes()
+                && (float) FLOAT_VIEW.get(bytes, bytes.length - Float.BYTES) != 0;
+    }
+
     public QueryVector prepareQuery(float[] vector) {
         float[] rotated = rotateVector(vector);
         BitPlanes planes = BitPlanes.quantizeVector(rotated, QUERY_PLANE_COUNT);

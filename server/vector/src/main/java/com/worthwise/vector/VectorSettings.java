@@ -42,6 +42,13 @@ public final class VectorSettings {
             "256MiB",
             "Heap for the vectors that are not in segment files yet. By default at most 6% of the heap.");
 
+    public static final Setting<Integer> REFINEMENT_THRESHOLD = Setting.ofInteger(
+            "vector.refinement_threshold_chunks",
+            1_500_000,
+            1,
+            Integer.MAX_VALUE,
+            "Size of a workspace in one shard from which its new vectors are stored with two more bits for each dimension, which shortens searches.");
+
     public static final List<Setting<?>> ALL = List.of(
             MAX_CONCURRENT_EMBEDDER_CALLS,
             OWNER_TIMEOUT,
@@ -49,7 +56,8 @@ public final class VectorSettings {
             WRITE_BUFFER_SIZE,
             INDEX_CACHE_SIZE,
             CACHE_THRESHOLD,
-            CLUSTERING_THRESHOLD);
+            CLUSTERING_THRESHOLD,
+            REFINEMENT_THRESHOLD);
 
     private VectorSettings() {}
 }

@@ -268,6 +268,11 @@ final class VectorStore implements Store, VectorSink {
     }
 
     @Override
+    public boolean needsRefinedCodes(ByteString workspaceKey) {
+        return indexes.getIndexedChunkCount(workspaceKey) >= search.refinementThreshold();
+    }
+
+    @Override
     public void rejectChunks(List<PendingChunk> chunks) {
         List<PendingChunk> pendingChunks =
                 chunks.stream().filter(PendingChunk::isPending).toList();

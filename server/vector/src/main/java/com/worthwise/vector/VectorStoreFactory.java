@@ -111,6 +111,7 @@ public final class VectorStoreFactory implements StoreFactory {
                 cache,
                 settings.get(VectorSettings.CACHE_THRESHOLD),
                 settings.get(VectorSettings.CLUSTERING_THRESHOLD),
+                settings.get(VectorSettings.REFINEMENT_THRESHOLD),
                 new BuildQueue(environment.createWorkerPool(INDEX_REBUILD_CORE_SHARE), 1),
                 new BuildQueue(environment.createWorkerPool(INDEX_LOAD_CORE_SHARE), MAX_INDEX_LOAD_COUNT),
                 environment.getTransport(),

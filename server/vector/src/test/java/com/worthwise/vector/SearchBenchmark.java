@@ -114,6 +114,7 @@ public final class SearchBenchmark {
                     new IndexCache(new IndexCache.Size(Long.MAX_VALUE, Long.MAX_VALUE), Long.MAX_VALUE, metrics),
                     method.equals("index") ? 1 : Integer.MAX_VALUE,
                     Settings.DEFAULTS.get(VectorSettings.CLUSTERING_THRESHOLD),
+                    Integer.MAX_VALUE,
                     new BuildQueue(loop, 1),
                     new BuildQueue(loop, 1),
                     null,

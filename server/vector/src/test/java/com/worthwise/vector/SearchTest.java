@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.within;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.embedder.fake.FakeEmbedding;
+import com.worthwise.index.VectorCodec;
+import com.worthwise.protocol.ChunkHash;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.Attribute;
 import com.worthwise.protocol.message.AttributeValue;
@@ -18,6 +20,7 @@ import com.worthwise.runtime.RuntimeSettings;
 import com.worthwise.runtime.settings.Settings;
 import com.worthwise.store.ReadCost;
 import com.worthwise.testkit.workload.TextGenerator;
+import com.worthwise.vector.rows.VectorRows;
 import com.worthwise.vector.rows.VectorTables;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -293,6 +296,25 @@ class SearchTest {
         loadIndex("w");
         assertThat(cluster.getReplica(1).getMeter("index.trainings")).isEqualTo(1);
         assertThat(cluster.listHashes(1, "w")).hasSize(4 * 700);
+    }
+
+    @Test
+    void newVectorsOfAVeryLargeWorkspaceGetRefinedCodes() {
+        cluster = new VectorCluster(4, SMALL_THRESHOLDS.with(VectorSettings.REFINEMENT_THRESHOLD, "300"));
+        IntStream.range(0, 100).forEach(document -> putPage("w", document));
+        cluster.assertConverged();
+        cluster.searchReplica(1, createSearch("w", "any", 1));
+        cluster.runFor(1000);
+        List.of("v", "w").forEach(workspaceId -> cluster.log.putDocument(workspaceId, "new", "new text"));
+        cluster.assertConverged();
+        VectorCodec codec = new VectorCodec(ScriptedEmbedder.DIMENSIONS);
+        assertThat(List.of("v", "w"))
+                .map(workspaceId -> VectorRows.createKey(
+                        Keys.createDocumentKey(Keys.createWorkspaceKey(workspaceId), "new"),
+                        ChunkHash.fromBytes(hashText("new text"))))
+                .map(key -> VectorRows.getCode(cluster.getReplica(2).database.getValue(VectorTables.VECTORS, key))
+                        .size())
+                .containsExactly(codec.getCodeBytes(), codec.getRefinedCodeBytes());
     }
 
     private void eraseRemovedContent() {

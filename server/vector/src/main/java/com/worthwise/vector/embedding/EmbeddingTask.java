@@ -40,10 +40,12 @@ final class EmbeddingTask {
     ByteString code;
 
     private final ChunkText source;
+    private final boolean refined;
     private final RefusalCheck refusalCheck = new RefusalCheck();
     private ChunkInput input = new ChunkInput(ByteString.EMPTY);
 
-    EmbeddingTask(Client client, PendingChunk chunk, ChunkText source) {
+    EmbeddingTask(Client client, PendingChunk chunk, ChunkText source, boolean refined) {
+        this.refined = refined;
         this.client = client;
         this.chunk = chunk;
         this.source = source;
@@ -84,7 +86,8 @@ final class EmbeddingTask {
         refusalCheck.resetOutcomes();
         float[] chunkVector = input.addVector(vector);
         if (chunkVector != null) {
-            code = UnsafeByteOperations.unsafeWrap(encoder.encodeVector(chunkVector));
+            code = UnsafeByteOperations.unsafeWrap(
+                    refined ? encoder.encodeRefinedVector(chunkVector) : encoder.encodeVector(chunkVector));
         }
     }
 

@@ -12,6 +12,9 @@ public interface VectorSink {
     /** Records that each of {@code chunks} that is still pending cannot be embedded. */
     void rejectChunks(List<PendingChunk> chunks);
 
+    /** Returns true if the workspace is so large that the error of a plain code would reorder its nearest chunks. */
+    boolean needsRefinedCodes(ByteString workspaceKey);
+
     /** The code of one chunk's vector. */
     record ChunkVector(PendingChunk chunk, ByteString code) {}
 }

@@ -94,7 +94,8 @@ public final class VectorSupplier {
             if (text == null) {
                 textFetcher.addChunk(chunk);
             } else {
-                tasks.add(new EmbeddingTask(schedulerClient, chunk, text));
+                tasks.add(new EmbeddingTask(
+                        schedulerClient, chunk, text, sink.needsRefinedCodes(chunk.getWorkspaceKey())));
                 submittedTasks.put(chunk, tasks.getLast());
             }
         }

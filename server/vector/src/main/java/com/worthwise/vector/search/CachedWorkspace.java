@@ -81,6 +81,10 @@ final class CachedWorkspace {
         return getLoadedIndex() != null;
     }
 
+    long getChunkCount() {
+        return reservedChunkCount;
+    }
+
     boolean isEssential() {
         return reservedChunkCount >= ESSENTIAL_CHUNK_COUNT;
     }
@@ -184,8 +188,7 @@ final class CachedWorkspace {
     /** Called on any thread. It trains a codebook if {@code bytes} hold no suitable one. */
     private void loadWithCodebook(IndexBuilder builder, ByteString bytes) {
         replica.runOnExecutor(builder.executor(), () -> {
-            Codebook stored =
-                    bytes.isEmpty() ? null : Codebook.fromBytes(context.codec(), bytes.asReadOnlyByteBuffer());
+            Codebook stored = Codebook.fromBytes(context.codec(), bytes.asReadOnlyByteBuffer());
             replica.getLoop().execute(() -> {
                 if (stored != null && stored.suitsEntryCount(reservedChunkCount)) {
                     loadIndex(builder, stored);

@@ -1,12 +1,14 @@
 package com.worthwise.vector.search;
 
 import com.worthwise.vector.metrics.VectorMetrics;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 
 /**
  * The memory budget of all workspace indexes of a node. Thread-safe. The index of a workspace that is too large to scan
- * is essential and is never evicted, which would thrash.
+ * is essential. Only one of over twice its size evicts it, so that evictions cannot form a cycle.
  */
 public final class IndexCache {
     /** An amount of memory on and outside the heap. */
@@ -39,8 +41,9 @@ public final class IndexCache {
     /** The least recently used first. */
     private final SequencedSet<Reservation> evictable = new LinkedHashSet<>();
 
+    private final SequencedSet<Reservation> essentials = new LinkedHashSet<>();
+
     private volatile Size used = Size.ZERO;
-    private Size essentialUsed = Size.ZERO;
 
     public IndexCache(Size capacity, long maxTotalBytes, VectorMetrics metrics) {
         this.capacity = capacity;
@@ -55,20 +58,20 @@ public final class IndexCache {
     /** Sets the size of {@code reservation}. Returns false, with it released, if evictions cannot free enough. */
     synchronized boolean reserveMemory(Reservation reservation, boolean essential, Size size) {
         releaseMemory(reservation);
-        if (!canReserve(size)) {
+        if (!canReserve(essential, size)) {
             return false;
         }
         while (!isWithinCapacity(used.addSize(size, 1))) {
-            Reservation victim = evictable.getFirst();
+            Reservation victim = evictable.isEmpty()
+                    ? Collections.min(essentials, Comparator.comparingLong(other -> other.size.getTotalBytes()))
+                    : evictable.getFirst();
             releaseMemory(victim);
             victim.evictionAction.run();
             metrics.indexEvictions.increment();
         }
         reservation.size = size;
-        if (!essential) {
-            evictable.add(reservation);
-        }
-        addUsedSize(size, essential, 1);
+        (essential ? essentials : evictable).add(reservation);
+        addUsedSize(size, 1);
         return true;
     }
 
@@ -79,12 +82,20 @@ public final class IndexCache {
     }
 
     synchronized void releaseMemory(Reservation reservation) {
-        addUsedSize(reservation.size, !evictable.remove(reservation), -1);
+        evictable.remove(reservation);
+        essentials.remove(reservation);
+        addUsedSize(reservation.size, -1);
         reservation.size = Size.ZERO;
     }
 
-    synchronized boolean canReserve(Size size) {
-        return isWithinCapacity(essentialUsed.addSize(size, 1));
+    synchronized boolean canReserve(boolean essential, Size size) {
+        Size required = size;
+        for (Reservation other : essentials) {
+            if (!essential || 2 * other.size.getTotalBytes() >= size.getTotalBytes()) {
+                required = required.addSize(other.size, 1);
+            }
+        }
+        return isWithinCapacity(required);
     }
 
     private boolean isWithinCapacity(Size size) {
@@ -93,9 +104,8 @@ public final class IndexCache {
                 && size.getTotalBytes() <= maxTotalBytes;
     }
 
-    private synchronized void addUsedSize(Size size, boolean essential, int factor) {
+    private synchronized void addUsedSize(Size size, int factor) {
         used = used.addSize(size, factor);
-        essentialUsed = essentialUsed.addSize(size, essential ? factor : 0);
         metrics.indexBytes.set(used.getTotalBytes());
     }
 }

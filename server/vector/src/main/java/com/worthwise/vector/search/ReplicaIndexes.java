@@ -110,6 +110,12 @@ public final class ReplicaIndexes {
         }
     }
 
+    /** Returns the approximate size of the workspace's index, or 0 if it has none. */
+    public long getIndexedChunkCount(ByteString workspaceKey) {
+        CachedWorkspace cached = workspaces.get(workspaceKey);
+        return cached == null ? 0 : cached.getChunkCount();
+    }
+
     public void dropWorkspace(ByteString workspaceKey) {
         CachedWorkspace cached = workspaces.get(workspaceKey);
         if (cached != null) {
@@ -180,7 +186,7 @@ public final class ReplicaIndexes {
     /** A split needs memory twice until its source retires, so a refusal is often brief. */
     private void scheduleReload(ByteString workspaceKey, IndexCache.Size size, int checkCount) {
         replica.getLoop().schedule(REFUSAL_CHECK_INTERVAL, () -> {
-            if (checkCount < MAX_REFUSAL_CHECK_COUNT && !context.cache().canReserve(size)) {
+            if (checkCount < MAX_REFUSAL_CHECK_COUNT && !context.cache().canReserve(true, size)) {
                 scheduleReload(workspaceKey, size, checkCount + 1);
             } else {
                 refusedWorkspaceKeys.remove(workspaceKey);

@@ -10,12 +10,14 @@ import com.worthwise.vector.metrics.VectorMetrics;
  *
  * @param cacheThreshold the chunk count from which a search gives a workspace an index
  * @param clusteringThreshold the chunk count from which a search reads only the nearest lists of an index
+ * @param refinementThreshold the chunk count from which new vectors get refined codes
  */
 public record SearchContext(
         VectorCodec codec,
         IndexCache cache,
         int cacheThreshold,
         int clusteringThreshold,
+        int refinementThreshold,
         BuildQueue rebuildQueue,
         BuildQueue loadQueue,
         Transport transport,

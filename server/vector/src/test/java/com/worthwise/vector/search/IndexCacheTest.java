@@ -25,6 +25,15 @@ class IndexCacheTest {
         assertThat(cache.getUsedNativeBytes()).isEqualTo(100);
     }
 
+    @Test
+    void largestWorkspaceEvictsTheSmallestEssentialOnes() {
+        assertThat(reserveMemory("medium", true, 1, 25)).isTrue();
+        assertThat(reserveMemory("small", true, 1, 10)).isTrue();
+        assertThat(reserveMemory("large", true, 1, 70)).isTrue();
+        assertThat(evictedNames).containsExactly("small");
+        assertThat(reserveMemory("small", true, 1, 10)).isFalse();
+    }
+
     private boolean reserveMemory(String name, boolean essential, long heapBytes, long nativeBytes) {
         return cache.reserveMemory(
                 new IndexCache.Reservation(() -> evictedNames.add(name)),

@@ -18,11 +18,13 @@ import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.AttributeValue;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.DocumentFilter;
+import com.worthwise.runtime.settings.Settings;
 import com.worthwise.testkit.workload.Corpus;
 import com.worthwise.testkit.workload.CorpusShape;
 import com.worthwise.testkit.workload.FilterShape;
 import com.worthwise.testkit.workload.Page;
 import com.worthwise.testkit.workload.PageFilter;
+import com.worthwise.vector.VectorSettings;
 import com.worthwise.vector.rows.DocumentRow;
 import com.worthwise.vector.rows.VectorRows;
 import java.lang.foreign.MemorySegment;
@@ -49,6 +51,8 @@ public final class LargeWorkspaceBenchmark {
     private static final int DIMENSIONS = 768;
     private static final int QUERY_COUNT = 200;
     private static final int MAX_TOP_K = 50;
+    private static final int PLAIN_CODE_COUNT = Integer.getInteger(
+            VectorSettings.REFINEMENT_THRESHOLD.key(), Settings.DEFAULTS.get(VectorSettings.REFINEMENT_THRESHOLD));
     private static final int BATCH_PAGE_COUNT = 4096;
     private static final ByteString WORKSPACE_KEY = Keys.createWorkspaceKey("large");
 
@@ -106,7 +110,7 @@ public final class LargeWorkspaceBenchmark {
         firstChunkNumbers = new int[pageCount];
         chunkCounts = new int[pageCount];
         codes = Objects.requireNonNull(
-                NativeMemory.allocateBytes((chunkCount * 5 / 4 + 10_000) * codec.getCodeBytes()));
+                NativeMemory.allocateBytes((chunkCount * 5 / 4 + 10_000) * codec.getRefinedCodeBytes()));
         filters = new PageFilter[shapes.size()][QUERY_COUNT];
         expectedResults = new TopChunks[shapes.size()][QUERY_COUNT];
         SplittableRandom random = new SplittableRandom(1);
@@ -166,7 +170,11 @@ public final class LargeWorkspaceBenchmark {
             float[] vector = FakeEmbedding.embedText(
                     new String(text, chunks.getStartByte(chunk), chunks.getLengthBytes(chunk), StandardCharsets.UTF_8),
                     DIMENSIONS);
-            sliceCode(number).copyFrom(MemorySegment.ofArray(codec.encodeVector(vector)));
+            sliceCode(number)
+                    .copyFrom(MemorySegment.ofArray(
+                            number < PLAIN_CODE_COUNT
+                                    ? codec.encodeVector(vector)
+                                    : codec.encodeRefinedVector(vector)));
             for (int query = 0; query < QUERY_COUNT; query++) {
                 float score = computeInnerProduct(queries[query], vector);
                 for (int shape = 0; shape < corpora.size(); shape++) {
@@ -255,7 +263,7 @@ public final class LargeWorkspaceBenchmark {
                     rank < shortlist.chunkTags().length && shortlist.isWorthScoring(rank, results.minScore);
                     rank++) {
                 int number = shortlist.chunkTags()[rank];
-                results.offerChunk(vector.scoreCode(readCode(number), 0, codec.getCodeBytes()), number);
+                results.offerChunk(vector.scoreCode(readCode(number), 0, codec.getRefinedCodeBytes()), number);
                 rerankedCount++;
             }
             cpuNanos += ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos;
@@ -278,7 +286,7 @@ public final class LargeWorkspaceBenchmark {
     }
 
     private MemorySegment sliceCode(int number) {
-        return codes.asSlice((long) number * codec.getCodeBytes(), codec.getCodeBytes());
+        return codes.asSlice((long) number * codec.getRefinedCodeBytes(), codec.getRefinedCodeBytes());
     }
 
     private byte[] readCode(int number) {
