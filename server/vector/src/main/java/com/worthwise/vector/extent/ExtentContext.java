@@ -24,8 +24,8 @@ public final class ExtentContext {
     private static final int LOAD_PART_BYTES = 448 << 10;
     private static final long MIN_LONG_MERGE_BYTES = 256 << 20;
 
-    /** A load costs a read that no search needs, so it requires twice the rate that caching a section just read does. */
-    private static final double LOAD_MARGIN = 1;
+    /** A load costs a read that no search needs, so it requires four times the search rate of a section just read. */
+    private static final double LOAD_MARGIN = 2;
 
     final Disk disk;
     final VectorCodec codec;
