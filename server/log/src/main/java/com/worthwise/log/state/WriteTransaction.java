@@ -149,10 +149,11 @@ final class WriteTransaction {
     }
 
     private Workspace loadWorkspace(ByteString key, RowHint hint) {
-        ByteString value = hint.hasWorkspace() && versionMap.isUnchangedSince(key, hintVersion)
-                ? hint.getWorkspace()
-                : readRow(key);
-        return new Workspace(key, LogTables.parseMessage(WorkspaceRow.parser(), value));
+        if (hint.hasWorkspace() && versionMap.isUnchangedSince(key, hintVersion)) {
+            return new Workspace(key, LogTables.parseMessage(WorkspaceRow.parser(), hint.getWorkspace()));
+        }
+        WorkspaceRow row = versionMap.findWorkspace(key);
+        return new Workspace(key, row != null ? row : LogTables.parseMessage(WorkspaceRow.parser(), readRow(key)));
     }
 
     private Document loadDocument(ByteString key, Workspace workspace, RowHint hint) {

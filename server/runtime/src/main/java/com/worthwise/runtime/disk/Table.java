@@ -6,6 +6,8 @@ public record Table(String name, Layout layout) {
     public enum Layout {
         /** Small values that are read by key or scanned. */
         SMALL_VALUES,
+        /** Like {@link #SMALL_VALUES}, but written more often than read, so they are not cached and are compacted less often. */
+        WRITE_MOSTLY_VALUES,
         /** Values of kilobytes that are already compressed and read by key. They are stored in blob files. */
         LARGE_VALUES,
         /** Like {@link #LARGE_VALUES}, but seldom read, so their rows would only displace others from the cache. */
