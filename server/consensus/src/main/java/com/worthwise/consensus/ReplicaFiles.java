@@ -7,6 +7,7 @@ import com.worthwise.runtime.disk.Disk;
 import com.worthwise.runtime.disk.DiskException;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,15 +35,14 @@ final class ReplicaFiles {
     ReplicaFiles(Disk disk, ConsensusMetrics metrics) {
         this.disk = disk;
         for (long groupId : listGroupIds(RECORD_DIRECTORY)) {
-            try {
-                disk.readRecord(getRecordPath(groupId))
-                        .ifPresent(bytes -> recordsByGroupId.put(groupId, parseRecord(groupId, bytes)));
-            } catch (DiskException e) {
-                if (e.getKind() != DiskException.Kind.CORRUPT) {
-                    throw e;
+            ReplicaRecord record = readIntactRecord(getRecordPath(groupId), groupId, metrics);
+            ReplicaRecord spare = readIntactRecord(getSparePath(groupId), groupId, metrics);
+            ReplicaRecord intact = record != null ? record : spare;
+            if (intact != null) {
+                recordsByGroupId.put(groupId, intact);
+                if (!Objects.equals(record, spare)) {
+                    writeRecord(groupId, intact);
                 }
-                LOGGER.error("the record of a replica is corrupt; it will be recovered: group={}", groupId, e);
-                metrics.corruptions.increment();
             }
         }
         disk.deletePath(STAGING_PATH);
@@ -78,6 +78,8 @@ final class ReplicaFiles {
     }
 
     void writeRecord(long groupId, ReplicaRecord record) {
+        // Without its record, a replica cannot find its entries in the WAL. The spare goes first, so it is never older.
+        disk.writeRecord(getSparePath(groupId), record.toByteArray());
         disk.writeRecord(getRecordPath(groupId), record.toByteArray());
         recordsByGroupId.put(groupId, record);
     }
@@ -131,6 +133,25 @@ final class ReplicaFiles {
                 .filter(name -> name.matches("\\d+"))
                 .map(Long::parseUnsignedLong)
                 .toList();
+    }
+
+    private @Nullable ReplicaRecord readIntactRecord(String path, long groupId, ConsensusMetrics metrics) {
+        try {
+            return disk.readRecord(path)
+                    .map(bytes -> parseRecord(groupId, bytes))
+                    .orElse(null);
+        } catch (DiskException e) {
+            if (e.getKind() != DiskException.Kind.CORRUPT) {
+                throw e;
+            }
+            LOGGER.error("the record of a replica is corrupt; it will be recovered: path={}", path, e);
+            metrics.corruptions.increment();
+            return null;
+        }
+    }
+
+    private static String getSparePath(long groupId) {
+        return getRecordPath(groupId) + ".spare";
     }
 
     private static String getRecordPath(long groupId) {

@@ -110,9 +110,21 @@ final class DiskFaultTest {
     }
 
     @Test
+    void keepsEveryEntryWhenTheRecordOfEveryReplicaIsCorrupt() {
+        for (String address : FOUNDERS) {
+            cluster.getNode(address).kill();
+            cluster.simulation.getDisk(address).corruptPath("raft/replicas/1", cluster.simulation.getRandom());
+        }
+        FOUNDERS.forEach(cluster::startNode);
+
+        assertThat(cluster.awaitConvergence(GROUP)).hasSize(100);
+    }
+
+    @Test
     void recreatesAReplicaWhoseRecordIsCorrupt() {
         cluster.getNode(B).kill();
         cluster.simulation.getDisk(B).corruptPath("raft/replicas/1", cluster.simulation.getRandom());
+        cluster.simulation.getDisk(B).corruptPath("raft/replicas/1.spare", cluster.simulation.getRandom());
         cluster.startNode(B);
         cluster.getReplicas(B).recoverReplica(GROUP, RaftCluster.createMembers(FOUNDERS));
 
