@@ -6,7 +6,7 @@ public record Table(String name, Layout layout) {
     public enum Layout {
         /** Small values that are read by key or scanned. */
         SMALL_VALUES,
-        /** Like {@link #SMALL_VALUES}, but written more often than read, so they are not cached and are compacted less often. */
+        /** Like {@link #SMALL_VALUES}, but written more often than read, so they are not cached. */
         WRITE_MOSTLY_VALUES,
         /** Values of kilobytes that are already compressed and read by key. They are stored in blob files. */
         LARGE_VALUES,

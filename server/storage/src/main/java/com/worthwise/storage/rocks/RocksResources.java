@@ -130,13 +130,7 @@ final class RocksResources {
                 // Small memtables make level 0 small, so the next level must be small too.
                 .setMaxBytesForLevelBase(memoryBytes < 1024 * MIB ? memoryBytes / 2 : 1024 * MIB);
         switch (layout) {
-            case SMALL_VALUES, LARGE_VALUES -> tuneForPointReads(options, format);
-            case WRITE_MOSTLY_VALUES, ARCHIVED_VALUES -> {
-                tuneForPointReads(options, format);
-                options.setLevel0FileNumCompactionTrigger(16)
-                        .setLevel0SlowdownWritesTrigger(40)
-                        .setLevel0StopWritesTrigger(60);
-            }
+            case SMALL_VALUES, WRITE_MOSTLY_VALUES, LARGE_VALUES, ARCHIVED_VALUES -> tuneForPointReads(options, format);
             case QUEUE -> format.setBlockSize(4096);
             case SCANNED_VALUES -> {
                 // A search without cached full codes reads hundreds of these rows by key.
