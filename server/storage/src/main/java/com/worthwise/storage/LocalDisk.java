@@ -11,8 +11,11 @@ public final class LocalDisk extends StorageEngine {
     /** The row caches save CPU, but memtables and cached blocks save disk I/O, so those come first. */
     private static final long PREFERRED_ROCKS_BYTES = 256 << 20;
 
+    private static final int CACHE_LINE_BYTES = 64;
     private static final long WRITE_BACK_BYTES = 4 << 20;
     private static final long MIN_BLOB_FILE_BYTES = 4 << 20;
+    /** Relative to the memory of the engine, which is about the size of the page cache. */
+    private static final int MAX_CACHED_BLOB_RATIO = 4;
 
     private final LocalVolume volume;
 
@@ -32,9 +35,10 @@ public final class LocalDisk extends StorageEngine {
                 new RowMemory(
                         rowCacheBytes,
                         memoryBytes / 16,
-                        size -> Arena.global().allocate(size).asByteBuffer()),
+                        size -> Arena.global().allocate(size, CACHE_LINE_BYTES).asByteBuffer()),
                 WRITE_BACK_BYTES,
-                MIN_BLOB_FILE_BYTES);
+                MIN_BLOB_FILE_BYTES,
+                MAX_CACHED_BLOB_RATIO * memoryBytes);
         this.volume = volume;
     }
 

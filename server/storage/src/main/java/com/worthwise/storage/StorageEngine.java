@@ -36,6 +36,7 @@ public class StorageEngine implements Disk {
     /**
      * @param writeBackBytes the size at which the write-back buffer of a database is drained
      * @param minBlobFileBytes the size at which a blob file of a small database is full
+     * @param maxCachedBlobBytes the size of all blob files above which they bypass the page cache
      */
     public StorageEngine(
             Volume volume,
@@ -43,13 +44,14 @@ public class StorageEngine implements Disk {
             TaskRunner tasks,
             RowMemory rowMemory,
             long writeBackBytes,
-            long minBlobFileBytes) {
+            long minBlobFileBytes,
+            long maxCachedBlobBytes) {
         this.volume = volume;
         this.rowStore = rowStore;
         this.tasks = tasks;
         this.rowMemory = rowMemory;
         this.writeBackBytes = writeBackBytes;
-        blobContext = new BlobContext(volume, tasks, minBlobFileBytes);
+        blobContext = new BlobContext(volume, tasks, minBlobFileBytes, maxCachedBlobBytes);
     }
 
     /**

@@ -44,7 +44,8 @@ final class SimulatedStorage extends StorageEngine {
                     return ByteBuffer.wrap(cacheSlabs.getLast());
                 }),
                 WRITE_BACK_BYTES,
-                MIN_BLOB_FILE_BYTES);
+                MIN_BLOB_FILE_BYTES,
+                4 * CACHE_BYTES);
         this.cacheSlabs = cacheSlabs;
     }
 

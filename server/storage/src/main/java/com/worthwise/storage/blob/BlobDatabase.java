@@ -60,8 +60,7 @@ public final class BlobDatabase implements Database {
     /** {@code rowOpener} gets the hook that each flush of the rows must run. */
     public static Database openDatabase(
             BlobContext context, String path, List<Table> tables, Function<Runnable, Database> rowOpener) {
-        BlobDatabase database =
-                createDatabase(context, new BlobDirectory(context.volume, path, false), tables, rowOpener);
+        BlobDatabase database = createDatabase(context, new BlobDirectory(context, path, false), tables, rowOpener);
         // The previous process can have ended before it collected its garbage.
         database.requestMeasurement();
         return database;
@@ -70,7 +69,7 @@ public final class BlobDatabase implements Database {
     /** Opens the files that are readable, for a caller that never writes. */
     public static Database openDamagedDatabase(
             BlobContext context, String path, List<Table> tables, Supplier<Database> rowOpener) {
-        return createDatabase(context, new BlobDirectory(context.volume, path, true), tables, _ -> rowOpener.get());
+        return createDatabase(context, new BlobDirectory(context, path, true), tables, _ -> rowOpener.get());
     }
 
     @Override

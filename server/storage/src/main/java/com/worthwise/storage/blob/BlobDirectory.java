@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class BlobDirectory {
     static final String NAME = "blobs";
 
+    final BlobContext context;
     final Volume volume;
     final String path;
 
@@ -29,6 +30,7 @@ final class BlobDirectory {
 
     private volatile FileSet currentSet = new FileSet(List.of());
     private boolean replacementIncomplete;
+    private long reportedBytes;
     private boolean closed;
 
     /** The files at one time, in address order. */
@@ -72,7 +74,7 @@ final class BlobDirectory {
                     values.add(reads.getLast().target().array());
                 }
             }
-            volume.readCached(reads);
+            context.readBatch(reads);
             for (int index = 0; index < reads.size(); index++) {
                 BlobReference reference = references.get(index);
                 if (BlobReference.computeChecksum(reads.get(index).target().array()) != reference.checksum()) {
@@ -106,8 +108,9 @@ final class BlobDirectory {
      * Opens the files of the database at {@code databasePath}, and deletes what a crash left of a replacement. If {@code
      * damaged}, it changes nothing and skips the files with a corrupt header.
      */
-    BlobDirectory(Volume volume, String databasePath, boolean damaged) {
-        this.volume = volume;
+    BlobDirectory(BlobContext context, String databasePath, boolean damaged) {
+        this.context = context;
+        volume = context.volume;
         path = Volume.joinPath(databasePath, NAME);
         List<BlobFile> files = new ArrayList<>();
         try {
@@ -200,6 +203,7 @@ final class BlobDirectory {
     /** Closes all files, also the pinned ones. */
     synchronized void close() {
         closed = true;
+        reportSize(0);
         List<BlobFile> files = List.copyOf(setCounts.keySet());
         setCounts.clear();
         files.forEach(file -> file.file.close());
@@ -237,6 +241,11 @@ final class BlobDirectory {
                 .toList();
     }
 
+    private void reportSize(long sizeBytes) {
+        context.addFileBytes(sizeBytes - reportedBytes);
+        reportedBytes = sizeBytes;
+    }
+
     private void publishFiles(List<BlobFile> removedFiles, List<BlobFile> addedFiles) {
         FileSet previousSet;
         synchronized (this) {
@@ -250,6 +259,7 @@ final class BlobDirectory {
             files.addAll(addedFiles);
             files.sort(Comparator.comparingLong(file -> file.startAddress));
             currentSet = new FileSet(files);
+            reportSize(getSizeBytes());
         }
         previousSet.close();
     }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class BlobLog {
     static final int BUFFER_BYTES = 128 << 10;
 
-    private static final int FILE_COUNT = 32;
+    private static final int FILE_COUNT = 16;
     private static final long MAX_FILE_BYTES = 128 << 20;
     /** A large fsync would delay those of the write-ahead log. */
     static final long MAX_UNSYNCED_BYTES = 2 << 20;
@@ -88,7 +88,7 @@ final class BlobLog {
             }
             for (BlobFile file : files) {
                 try {
-                    file.file.sync();
+                    directory.context.syncFile(file.file);
                     if (syncsDirectory) {
                         directory.volume.syncDirectory(directory.path);
                         syncsDirectory = false;

@@ -2,6 +2,7 @@ package com.worthwise.storage.blob;
 
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.DiskFile;
+import com.worthwise.runtime.disk.FileRead;
 import com.worthwise.storage.file.Volume;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -42,12 +43,12 @@ final class BlobPacker {
                     unsyncedBytes += length;
                     if (unsyncedBytes >= BlobLog.MAX_UNSYNCED_BYTES) {
                         unsyncedBytes = 0;
-                        target.sync();
+                        directory.context.syncFile(target);
                     }
                 });
             }
             writer.flushBuffer();
-            target.sync();
+            directory.context.syncFile(target);
         } catch (DiskException e) {
             directory.volume.deleteTree(path);
             throw e;
@@ -77,7 +78,8 @@ final class BlobPacker {
         while (offset < endOffset) {
             if (offset >= readOffset + readBuffer.limit()) {
                 readOffset = offset;
-                if (source.file.read(offset, readBuffer.clear()) == 0) {
+                directory.context.readBatch(List.of(new FileRead(source.file, offset, readBuffer.clear())));
+                if (readBuffer.position() == 0) {
                     throw source.createCorruption("is truncated", address);
                 }
                 readBuffer.flip();

@@ -41,10 +41,11 @@ final class RowCache {
     @SuppressWarnings("unused") // Written only, see prefetchRows.
     private int prefetchSink;
 
-    /** The index takes 8 bytes of heap for each {@code minMeanRecordBytes} of {@code capacityBytes}. */
+    /** {@code capacityBytes} includes the index, which has 8 bytes for each {@code minMeanRecordBytes}. */
     RowCache(long capacityBytes, int minMeanRecordBytes, IntFunction<ByteBuffer> slabAllocator) {
         shards = new Shard[Math.clamp(capacityBytes / MIN_SHARD_BYTES, 1, MAX_SHARD_COUNT)];
-        Arrays.setAll(shards, _ -> new Shard(capacityBytes / shards.length, minMeanRecordBytes, slabAllocator));
+        long recordBytes = capacityBytes / (minMeanRecordBytes + Long.BYTES) * minMeanRecordBytes;
+        Arrays.setAll(shards, _ -> new Shard(recordBytes / shards.length, minMeanRecordBytes, slabAllocator));
     }
 
     @SuppressWarnings("ReferenceEquality") // ABSENT is a sentinel.

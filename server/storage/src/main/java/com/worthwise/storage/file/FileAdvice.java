@@ -28,7 +28,11 @@ final class FileAdvice {
     private volatile boolean readAheadDisabled;
 
     FileAdvice(FileChannel channel) {
-        descriptor = readField(channel, "fd") instanceof FileDescriptor file
+        descriptor = findDescriptor(channel);
+    }
+
+    static int findDescriptor(FileChannel channel) {
+        return readField(channel, "fd") instanceof FileDescriptor file
                         && readField(file, "fd") instanceof Integer number
                 ? number
                 : -1;

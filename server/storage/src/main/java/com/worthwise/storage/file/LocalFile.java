@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import org.jspecify.annotations.Nullable;
 
 /** A file of a {@link LocalVolume}. */
 final class LocalFile implements DiskFile {
@@ -13,6 +14,8 @@ final class LocalFile implements DiskFile {
 
     private final Path path;
     private final FileChannel channel;
+    private @Nullable DirectDescriptor directDescriptor;
+    private volatile boolean directDescriptorResolved;
 
     private LocalFile(Path path, FileChannel channel) {
         this.path = path;
@@ -30,6 +33,20 @@ final class LocalFile implements DiskFile {
         } catch (IOException e) {
             throw LocalVolume.createFailure("open", path, e);
         }
+    }
+
+    /** Opens the descriptor on the first call. Returns null if the file cannot be read directly. */
+    @Nullable
+    DirectDescriptor findDirectDescriptor(AioContext context) {
+        if (!directDescriptorResolved) {
+            synchronized (this) {
+                if (!directDescriptorResolved && channel.isOpen()) {
+                    directDescriptor = DirectDescriptor.tryOpen(channel, context);
+                }
+                directDescriptorResolved = true;
+            }
+        }
+        return directDescriptor;
     }
 
     @Override
@@ -93,7 +110,11 @@ final class LocalFile implements DiskFile {
     }
 
     @Override
-    public void close() {
+    public synchronized void close() {
+        if (directDescriptor != null) {
+            directDescriptor.release();
+            directDescriptor = null;
+        }
         try {
             channel.close();
         } catch (IOException e) {

@@ -13,6 +13,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -42,7 +43,22 @@ public final class LocalVolume implements Volume {
 
     @Override
     public void readUncached(List<FileRead> reads) {
-        readCached(reads);
+        if (reads.isEmpty()) {
+            return;
+        }
+        int[] startPositions = new int[reads.size()];
+        Arrays.setAll(startPositions, index -> reads.get(index).target().position());
+        DirectReads.tryReads(reads);
+        // An ordinary read completes what is left, and reports the end of the file or the cause of a failure.
+        List<FileRead> remainingReads = new ArrayList<>();
+        for (int index = 0; index < startPositions.length; index++) {
+            FileRead read = reads.get(index);
+            if (read.target().hasRemaining()) {
+                long offset = read.offset() + read.target().position() - startPositions[index];
+                remainingReads.add(new FileRead(read.file(), offset, read.target()));
+            }
+        }
+        readCached(remainingReads);
     }
 
     @Override

@@ -209,14 +209,15 @@ class BlobDatabaseTest {
 
     private Database openDatabase(String path, TaskRunner tasks) {
         LocalVolume volume = new LocalVolume(root);
-        return BlobDatabase.openDatabase(new BlobContext(volume, tasks, FILE_BYTES), path, TABLES, flushHook -> {
-            Database rows = new RocksRowStore(volume, executor, 16 << 20).openRows(path, TABLES, () -> {
-                flushHook.run();
-                syncCount.incrementAndGet();
-            });
-            return new CachingDatabase(
-                    rows, TABLES, new RowMemory(1 << 16, 1 << 20, ByteBuffer::allocate), 4096, executor);
-        });
+        return BlobDatabase.openDatabase(
+                new BlobContext(volume, tasks, FILE_BYTES, 8 * FILE_BYTES), path, TABLES, flushHook -> {
+                    Database rows = new RocksRowStore(volume, executor, 16 << 20).openRows(path, TABLES, () -> {
+                        flushHook.run();
+                        syncCount.incrementAndGet();
+                    });
+                    return new CachingDatabase(
+                            rows, TABLES, new RowMemory(1 << 16, 1 << 20, ByteBuffer::allocate), 4096, executor);
+                });
     }
 
     private Map<Path, byte[]> readFiles() throws IOException {
