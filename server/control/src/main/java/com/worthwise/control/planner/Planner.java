@@ -22,7 +22,7 @@ public final class Planner {
         SplitRules.planPendingSplits(round);
         for (Role store : ShardTables.STORE_ROLES) {
             NodePool pool = round.getPool(store);
-            SplitRules.startSplits(round, pool, new ShardSplitPolicy(pool, limits)::proposeSplit);
+            SplitRules.startSplits(round, pool, new ShardSplitPolicy(round, pool)::proposeSplit);
         }
         SplitRules.startSplits(round, round.getPool(Role.LOG), set -> PartitionSplitPolicy.proposeSplit(round, set));
         // In the order in which the roles of a placement group follow each other.

@@ -35,6 +35,7 @@ final class Round {
     private final Set<Subject> splitSubjects = new HashSet<>();
     private final Map<Long, ReplicaLoad> loadsByGroupId = new HashMap<>();
     private final NodePool controllerPool;
+    private final Map<String, Long> busyMicrosByAddress = new HashMap<>();
     private long visitCount;
 
     Round(ClusterView view, PlannerLimits limits) {
@@ -62,6 +63,11 @@ final class Round {
 
     Collection<NodePool> getPools() {
         return pools.values();
+    }
+
+    /** Returns the measured time of all store replicas at {@code address}. */
+    long getBusyMicrosPerSecond(String address) {
+        return busyMicrosByAddress.getOrDefault(address, 0L);
     }
 
     ReplicaLoad getGroupLoad(GroupView group) {
@@ -145,6 +151,15 @@ final class Round {
             pool.addedChunksPerSecond +=
                     addresses.size() * partition.measureShard(shard, ReplicaView::getAddedChunksPerSecond);
             pool.pendingCount += addresses.size() * partition.measureShard(shard, ReplicaView::pendingCount);
+            for (Replica replica : shard.getReplicasList()) {
+                ReplicaView report = partition.replicas().get(replica.getReplicaId());
+                if (report != null) {
+                    busyMicrosByAddress.merge(
+                            replica.getAddress(),
+                            report.getLoopMicrosPerSecond() + report.getReadMicrosPerSecond(),
+                            Long::sum);
+                }
+            }
             ShardTransition transition = transitions.get(shard.getShardId());
             if (transition != null) {
                 int targetCount = transition.getTargetsCount();

@@ -18,6 +18,9 @@ final class ShardSplitPolicy {
     private static final long MIN_IMPORT_CHUNKS_PER_SECOND = 4000;
 
     private static final double MIN_EARLY_SPLIT_FILL = 0.125;
+
+    /** New parts are busy with cold caches and indexing, and each further part adds work to every search. */
+    private static final int RESPLIT_WINDOW_COUNT = 12;
     /** Below 1, so that the idle workspaces of a shard are divided too. */
     private static final double LOAD_SPLIT_WORK_SHARE = 0.9;
 
@@ -25,14 +28,16 @@ final class ShardSplitPolicy {
     private final PlannerLimits limits;
     private final long medianAddedChunksPerSecond;
     private final long medianLoopMicrosPerSecond;
+
+    /** Of all stores of a node, since they share its cores. */
     private final double meanNodeMicrosPerSecond;
 
-    ShardSplitPolicy(NodePool pool, PlannerLimits limits) {
+    ShardSplitPolicy(Round round, NodePool pool) {
         this.pool = pool;
-        this.limits = limits;
+        limits = round.limits;
         medianAddedChunksPerSecond = computeMedian(pool, ReplicaView::getAddedChunksPerSecond);
         medianLoopMicrosPerSecond = computeMedian(pool, ReplicaView::getLoopMicrosPerSecond);
-        meanNodeMicrosPerSecond = pool.computeMean(node -> node.busyMicrosPerSecond);
+        meanNodeMicrosPerSecond = pool.computeMean(node -> round.getBusyMicrosPerSecond(node.getAddress()));
     }
 
     Optional<Step.StartSplit> proposeSplit(ReplicaSet set) {
@@ -84,7 +89,9 @@ final class ShardSplitPolicy {
             partCount = SplitRules.countParts((double) loopMicrosPerSecond, partMicrosPerSecond);
             reason = "applying changes for " + loopMicrosPerSecond / 10_000
                     + "% of the time exceeds shard.max_busy_percent";
-        } else if (!importing && busyMicrosPerSecond > Math.max(2 * partMicrosPerSecond, 2 * meanNodeMicrosPerSecond)) {
+        } else if (!importing
+                && (!set.load().hasSiblings() || set.hasServedFor(RESPLIT_WINDOW_COUNT * limits.loadWindowMillis()))
+                && busyMicrosPerSecond > Math.max(2 * partMicrosPerSecond, 2 * meanNodeMicrosPerSecond)) {
             partCount = SplitRules.countParts(
                     busyMicrosPerSecond, Math.max(partMicrosPerSecond / 2, meanNodeMicrosPerSecond));
             reason = "a replica is busy for " + Math.round(busyMicrosPerSecond / 1000)

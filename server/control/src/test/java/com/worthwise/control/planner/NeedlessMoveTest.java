@@ -3,6 +3,7 @@ package com.worthwise.control.planner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.worthwise.control.planner.ClusterView.Health;
+import com.worthwise.protocol.message.Role;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -24,6 +25,15 @@ class NeedlessMoveTest {
         harness.setReadTimes((_, replica) -> Set.of("n0", "n7").contains(replica.getAddress()) ? 3_000_000 : 1_000_000);
 
         assertThat(harness.planSteps()).isEmpty();
+    }
+
+    @Test
+    void splitsNoShardWhoseLoadIsSmallBesideTheOtherStoresOfItsNodes() {
+        harness.setReadTimes((shard, _) -> shard.getStore() == Role.VECTOR
+                ? 400_000
+                : shard.getRange().getStartKey().isEmpty() ? 1_200_000 : 50_000);
+
+        assertThat(harness.planSteps()).noneMatch(Step.StartSplit.class::isInstance);
     }
 
     @Test

@@ -11,12 +11,12 @@ import java.util.concurrent.ConcurrentHashMap;
 /**
  * The latencies of one kind of read, over all nodes and for each. Thread-safe.
  *
- * <p>A node that is over twice as slow as the other replica hands it a share of its workspaces, which grows with the
+ * <p>A node that is over 1.5 times as slow as the other replica hands it a share of its workspaces, which grows with the
  * ratio. The share is selected by hash, so that the other replica has to cache those workspaces only.
  */
 final class ReadLatencies {
     private static final double SAMPLE_WEIGHT = 1.0 / 32;
-    private static final double TOLERATED_RATIO = 2;
+    private static final double TOLERATED_RATIO = 1.5;
 
     /** The remaining reads show when the node has recovered. */
     private static final double MAX_DIVERTED_SHARE = 0.9;

@@ -71,13 +71,14 @@ class SearchSimulationTest {
         for (int count = 0; count < 40; count++) {
             workspace.searchDocuments("{'query': 'apple7'}").requireSuccess();
         }
-        long scanCount = api.cluster.sumCounter("worthwise.vector.searches.scan");
+        long readCount = api.cluster.sumCounter("worthwise.vector.extents.reads");
+        assertThat(readCount).isPositive();
 
         api.cluster.pauseNode(pausedNode);
 
         assertThat(workspace.searchDocuments("{'query': 'apple7'}").listHitValues("document_id"))
                 .contains("a7", "b7");
-        assertThat(api.cluster.sumCounter("worthwise.vector.searches.scan")).isEqualTo(scanCount);
+        assertThat(api.cluster.sumCounter("worthwise.vector.extents.reads")).isEqualTo(readCount);
     }
 
     @Test
