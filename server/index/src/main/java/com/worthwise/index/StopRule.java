@@ -13,7 +13,7 @@ final class StopRule {
     private static final double MAX_RECENT_SHARE = 0.09;
 
     /** Refined full codes lose about 0.013 less recall than plain ones, which the scan may lose instead. */
-    private static final float REFINEMENT_DISCOUNT = 0.45f;
+    private static final float REFINEMENT_DISCOUNT = 0.3f;
 
     /** The first budget for {@link #REFERENCE_LIST_COUNT} lists. More lists divide a topic further, and get more. */
     private static final float REFERENCE_BUDGET = 150;
