@@ -24,6 +24,8 @@ By its intervals, the old code would make about 840 and up to 5,000 calls with 3
 sent 1.6 feed frames and 16 report frames a second from one node; the feed was otherwise local. Idle, their threads woke 1,105 times a second
 in all with 561 replicas, and 727 times before the splits, with the initial few.
 
+On 16 machines at 25,000 edits/s, with 12 or 13 store replicas each, the feed and reports sent 523 frames a second in all: 0.02 for an edit. The feed's transport and the ticks took under 1% of the CPU samples.
+
 Waits and ticks end at multiples of the clock. Otherwise the replicas of an idle node would fall into as many groups as a second has lingers.
 
 ## Writes without reads

@@ -52,6 +52,8 @@ final class RowCopier {
     private int sourceIndex;
     private int failureCount;
     private long lastProgressMillis;
+    private final long startMillis;
+    private long copiedBytes;
     private float progress;
 
     /** The keys from {@code startKey} up to the next part. */
@@ -81,6 +83,7 @@ final class RowCopier {
         this.onFinished = onFinished;
         batchBytes = StoreSettings.getBatchBytes(context.environment().getSettings());
         lastProgressMillis = context.getNowMillis();
+        startMillis = lastProgressMillis;
         budget = context.resources().copyBudget();
         budget.addCopy();
         ReplicaCheckpoint checkpoint = database.getCheckpoint();
@@ -189,6 +192,7 @@ final class RowCopier {
         while (!parts.isEmpty() && (response = parts.getFirst().response) != null) {
             progress = Math.max(progress, response.getProgress());
             context.metrics().copiedBytes.increment(response.getSerializedSize());
+            copiedBytes += response.getSerializedSize();
             if (response.hasNextKey()) {
                 parts.removeFirst();
             }
@@ -240,6 +244,13 @@ final class RowCopier {
         }
         database.commitBatch(mutations, next.build(), () -> {});
         if (next.getCopyFinished()) {
+            if (copiedBytes > 0) {
+                LOGGER.info(
+                        "copy finished: replicaId={} copiedBytes={} elapsedMillis={}",
+                        tracker.getManifest().getReplicaId(),
+                        copiedBytes,
+                        context.getNowMillis() - startMillis);
+            }
             close();
             onFinished.run();
         }
