@@ -24,7 +24,7 @@ public final class LocalDisk extends StorageEngine {
         this(
                 new LocalVolume(root),
                 memoryBytes,
-                Math.clamp((memoryBytes - PREFERRED_ROCKS_BYTES) / 2, memoryBytes / 8, memoryBytes / 3));
+                Math.clamp((memoryBytes - PREFERRED_ROCKS_BYTES) / 2, memoryBytes / 32, memoryBytes / 3));
     }
 
     private LocalDisk(LocalVolume volume, long memoryBytes, long rowCacheBytes) {

@@ -8,6 +8,8 @@ public record Table(String name, Layout layout) {
         SMALL_VALUES,
         /** Like {@link #SMALL_VALUES}, but written more often than read, so they are not cached. */
         WRITE_MOSTLY_VALUES,
+        /** Like {@link #SMALL_VALUES}, but a request reads several rows that are near each other. */
+        CLUSTERED_VALUES,
         /** Values of kilobytes that are already compressed and read by key. They are stored in blob files. */
         LARGE_VALUES,
         /** Like {@link #LARGE_VALUES}, but seldom read, so their rows would only displace others from the cache. */

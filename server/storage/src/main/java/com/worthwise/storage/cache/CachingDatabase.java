@@ -1,6 +1,7 @@
 package com.worthwise.storage.cache;
 
 import com.worthwise.runtime.disk.Database;
+import com.worthwise.runtime.disk.DatabaseReader.Cursor;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.Table;
 import com.worthwise.runtime.disk.WriteBatch;
@@ -49,7 +50,9 @@ public final class CachingDatabase implements Database {
 
         TableState(Table table, int index, RowMemory memory) {
             this.index = index;
-            cache = table.layout() == Table.Layout.SMALL_VALUES || table.layout() == Table.Layout.LARGE_VALUES
+            cache = table.layout() == Table.Layout.SMALL_VALUES
+                            || table.layout() == Table.Layout.CLUSTERED_VALUES
+                            || table.layout() == Table.Layout.LARGE_VALUES
                     ? memory.getRowCache()
                     : null;
             namespace = memory.createNamespace();

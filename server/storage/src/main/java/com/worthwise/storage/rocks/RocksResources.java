@@ -34,8 +34,7 @@ final class RocksResources {
     private static final long MIB = 1 << 20;
     private static final long MAX_BACKGROUND_BYTES_PER_SECOND = 2560 * MIB;
     private static final long RATE_LIMITER_REFILL_MICROS = 4000;
-    /** The Bloom filter of a memtable, as a share of its size. Each memtable allocates it, so it is kept small. */
-    private static final double FILTER_RATIO = 0.002;
+    private static final long MAX_MEMTABLE_BYTES = 64 * MIB;
 
     static {
         loadNativeLibrary();
@@ -49,9 +48,9 @@ final class RocksResources {
 
     RocksResources(long memoryBytes) {
         // Write buffers are charged to the cache and take about half of it at most.
-        Cache cache = new LRUCache(memoryBytes - memoryBytes / 32);
-        // Scanned blocks are rarely read again, and in one cache they would evict those of the small rows.
-        Cache scanCache = new LRUCache(memoryBytes / 32);
+        Cache cache = new LRUCache(memoryBytes - memoryBytes / 5);
+        // The references of large values are so small that most fit here, whereas other blocks would evict them.
+        Cache referenceCache = new LRUCache(memoryBytes / 5);
         int threadCount =
                 Math.clamp(Math.min(Runtime.getRuntime().availableProcessors() / 2, memoryBytes / (128 * MIB)), 2, 6);
         Env.getDefault()
@@ -81,7 +80,8 @@ final class RocksResources {
         for (Table.Layout layout : Table.Layout.values()) {
             tableOptions.put(
                     layout,
-                    createTableOptions(layout, layout == Table.Layout.SCANNED_VALUES ? scanCache : cache, memoryBytes));
+                    createTableOptions(
+                            layout, layout == Table.Layout.LARGE_VALUES ? referenceCache : cache, memoryBytes));
         }
     }
 
@@ -114,12 +114,15 @@ final class RocksResources {
     }
 
     private static ColumnFamilyOptions createTableOptions(Table.Layout layout, Cache cache, long memoryBytes) {
-        BlockBasedTableConfig format =
-                new BlockBasedTableConfig().setBlockCache(cache).setFilterPolicy(new BloomFilter(10));
+        // An unaligned block costs one more page in each read from the disk.
+        BlockBasedTableConfig format = new BlockBasedTableConfig()
+                .setBlockAlign(true)
+                .setBlockCache(cache)
+                .setFilterPolicy(new BloomFilter(10));
         // Keys and values are mostly hashes, quantized vectors and compressed text, so compression gains little.
         ColumnFamilyOptions options = new ColumnFamilyOptions()
                 .setCompressionType(CompressionType.NO_COMPRESSION)
-                .setWriteBufferSize(64 * MIB)
+                .setWriteBufferSize(MAX_MEMTABLE_BYTES)
                 // Each table of each replica has a partly used block.
                 .setArenaBlockSize(Math.clamp(Long.highestOneBit(memoryBytes / 2048), 16 << 10, MIB / 4))
                 .setMaxWriteBufferNumber(4)
@@ -130,22 +133,33 @@ final class RocksResources {
                 // Small memtables make level 0 small, so the next level must be small too.
                 .setMaxBytesForLevelBase(memoryBytes < 1024 * MIB ? memoryBytes / 2 : 1024 * MIB);
         switch (layout) {
-            case SMALL_VALUES, WRITE_MOSTLY_VALUES, LARGE_VALUES, ARCHIVED_VALUES -> tuneForPointReads(options, format);
+            case CLUSTERED_VALUES -> {
+                tuneForPointReads(options, format, memoryBytes);
+                format.setBlockSize(8192);
+            }
+            case LARGE_VALUES -> {
+                tuneForPointReads(options, format, memoryBytes);
+                format.setBlockSize(8192).setBlockRestartInterval(16);
+            }
+            case SMALL_VALUES, WRITE_MOSTLY_VALUES, ARCHIVED_VALUES -> tuneForPointReads(options, format, memoryBytes);
             case QUEUE -> format.setBlockSize(4096);
             case SCANNED_VALUES -> {
                 // A search without cached full codes reads hundreds of these rows by key.
-                tuneForPointReads(options, format);
+                tuneForPointReads(options, format, memoryBytes);
                 format.setBlockSize(16_384).setBlockRestartInterval(8);
             }
         }
         return options.setTableFormatConfig(format);
     }
 
-    private static void tuneForPointReads(ColumnFamilyOptions options, BlockBasedTableConfig format) {
+    private static void tuneForPointReads(ColumnFamilyOptions options, BlockBasedTableConfig format, long memoryBytes) {
         format.setBlockSize(4096)
                 .setBlockRestartInterval(4)
                 .setDataBlockIndexType(DataBlockIndexType.kDataBlockBinaryAndHash);
-        options.setMemtableWholeKeyFiltering(true).setMemtablePrefixBloomSizeRatio(FILTER_RATIO);
+        // Each table of each replica allocates the Bloom filter of its memtable.
+        long filterBytes = Math.clamp(memoryBytes / 8192, 8 << 10, 128 << 10);
+        options.setMemtableWholeKeyFiltering(true)
+                .setMemtablePrefixBloomSizeRatio((double) filterBytes / MAX_MEMTABLE_BYTES);
     }
 
     /** Deletes the extracted library once it is mapped, so that a killed process leaves no copy behind. */
