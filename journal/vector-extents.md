@@ -12,7 +12,7 @@ A workspace gets four edits between two searches, so new vectors have to be clus
 | An append-only file with offsets in the rows | A cold search needs the rows and one read for each edit |
 | Packed extents in blob files, new vectors in RocksDB | Every search still opens cursors on two tables, and three collectors rewrite each vector |
 | Planes stored apart, without a full record | A rerank needs two or three reads unless the planes are cached |
-| Tiered segments whose extents repeat each document's version and access, with a copy of two planes | No row is read. Cached sections are immutable, so edits take no lock and maintain no cache. The planes cost 196 bytes a vector in extents of 640 or more |
+| Tiered segments whose extents repeat each document's version and access, with a copy of two planes | No row is read. Cached sections are immutable, so edits take no lock and maintain no cache. The planes cost 196 bytes a vector in large extents |
 
 Vectors were keyed by a slot, which only the previous row could tell. Keying them by chunk hash lets a change apply without a read.
 The price is that a chunk that returns to its page can have two live vectors until a merge, so searches remove duplicates.
@@ -35,7 +35,7 @@ Margins of 1.75 and 1 saved 24 to 31% at 0.969 to 0.979. The margins are 2.25 an
 ## Cache and merge policy
 
 `TrafficBenchmark DIRECTORY 600000 BYTES 6`: one replica that gets every search, means over 0.6 edits for each chunk. 134 bytes is what
-nodes of 1,700 MiB have in the scale model.
+nodes of 1,700 MiB have in the scale model. Extents had planes from 640 vectors.
 
 | Cache bytes for a chunk | Change | Reads for an edit | KB read |
 |---|---|---|---|
@@ -51,6 +51,9 @@ nodes of 1,700 MiB have in the scale model.
 - Merging ten segments instead of six wrote 1.7 KB instead of 2.3 between collections, with about the same reads. Eight are merged.
 - Collecting at 28% dead vectors let a replica reach 940 bytes a chunk, and dead vectors also fill the cache. At 20% the mean is 777, and all
   writes of a replica come to 4.1 KB for an edit.
+- On 16 machines all replicas approached that 20% together, and both copies took 1,730 bytes a chunk, which broke the disk target. A node now
+  collects its worst replica at 7.5% of all its vectors, and planes start at 1,024 vectors. The benchmark's one replica then takes 712
+  bytes a chunk and reads 1.8 times and 33 KB for an edit, but writes 8.2 KB. Several replicas take turns, and should write less.
 
 ## What went wrong
 

@@ -11,9 +11,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.slf4j.LoggerFactory;
@@ -37,7 +37,7 @@ public final class ExtentContext {
     /** The heap bytes of all {@link EntryBuffer}s. */
     final AtomicLong bufferBytes = new AtomicLong();
 
-    final AtomicInteger replicaCount = new AtomicInteger();
+    final List<LayerSet> replicaLayers = new CopyOnWriteArrayList<>();
 
     /** One replica at a time rewrites all its segments, which bounds the temporary disk space and the write rate. */
     final Semaphore collectionPermit = new Semaphore(1);

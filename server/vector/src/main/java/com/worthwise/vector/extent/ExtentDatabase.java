@@ -64,7 +64,7 @@ public final class ExtentDatabase implements Database, ChunkReader {
         scope = new TaskScope(context.backgroundExecutor);
         store = new SegmentStore(context, rows, path, layers, scope);
         merges = new MergeScheduler(context, layers, store, scope);
-        context.replicaCount.incrementAndGet();
+        context.replicaLayers.add(layers);
         try {
             store.openSegments();
             journal.replayRecords(rows, this::applyRecord);
@@ -252,7 +252,7 @@ public final class ExtentDatabase implements Database, ChunkReader {
             rows.close();
             scope.close();
             context.bufferBytes.addAndGet(-layers.closeLayers());
-            context.replicaCount.decrementAndGet();
+            context.replicaLayers.remove(layers);
         }
     }
 
@@ -275,7 +275,8 @@ public final class ExtentDatabase implements Database, ChunkReader {
     private boolean isBufferFull(double budgetShare) {
         long nodeBytes = context.bufferBytes.get();
         return nodeBytes > budgetShare * (double) context.maxBufferBytes
-                && layers.getActiveBytes() * context.replicaCount.get() >= Math.min(nodeBytes, context.maxBufferBytes);
+                && layers.getActiveBytes() * context.replicaLayers.size()
+                        >= Math.min(nodeBytes, context.maxBufferBytes);
     }
 
     private long getSegmentBytes() {

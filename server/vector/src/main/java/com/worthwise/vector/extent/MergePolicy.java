@@ -13,6 +13,8 @@ final class MergePolicy {
 
     private static final long MIN_EFFECTIVE_BYTES = 64 << 10;
     private static final double MAX_GARBAGE_SHARE = 0.2;
+    private static final double MAX_NODE_GARBAGE_SHARE = 0.075;
+    private static final double NEAR_MAX_RATIO = 0.9;
     private static final int MIN_GARBAGE_COUNT = 256;
 
     private MergePolicy() {}
@@ -39,12 +41,31 @@ final class MergePolicy {
 
     /** Returns true if merging all {@code segments} is due, given {@code bufferedRemovalCount} more ended vectors. */
     static boolean isCollectionDue(List<Segment> segments, long bufferedRemovalCount) {
-        long vectorCount = 0;
+        return computeGarbageShare(segments, bufferedRemovalCount) >= MAX_GARBAGE_SHARE;
+    }
+
+    /**
+     * Returns true if the replicas of a node have too much garbage together, and {@code segments} have nearly the largest
+     * share. Replicas that are edited alike then take turns, instead of all reaching their own limit at once.
+     */
+    static boolean isNextToCollect(List<Segment> segments, List<List<Segment>> segmentsByReplica) {
+        double maxShare = segmentsByReplica.stream()
+                .mapToDouble(replica -> computeGarbageShare(replica, 0))
+                .max()
+                .orElse(0);
+        return computeGarbageShare(
+                                segmentsByReplica.stream().flatMap(List::stream).toList(), 0)
+                        >= MAX_NODE_GARBAGE_SHARE
+                && computeGarbageShare(segments, 0) > NEAR_MAX_RATIO * maxShare;
+    }
+
+    private static double computeGarbageShare(List<Segment> segments, long bufferedRemovalCount) {
+        long vectorCount = 1;
         long garbageCount = bufferedRemovalCount;
         for (Segment segment : segments) {
             vectorCount += segment.getVectorCount();
             garbageCount += segment.descriptor.getRemovedCount();
         }
-        return garbageCount >= Math.max(MIN_GARBAGE_COUNT, MAX_GARBAGE_SHARE * (double) vectorCount);
+        return garbageCount < MIN_GARBAGE_COUNT ? 0 : (double) garbageCount / (double) vectorCount;
     }
 }

@@ -36,9 +36,13 @@ final class MergeScheduler {
     /** Blocks during one merge, if one is due. Call it in a task of the scope. */
     void runDueMerge() {
         List<Segment> segments = layers.getSegments();
-        if (MergePolicy.isCollectionDue(segments, 0)
-                && hasSpaceToMerge(segments)
-                && context.collectionPermit.tryAcquire()) {
+        boolean collectionDue = MergePolicy.isCollectionDue(segments, 0)
+                || MergePolicy.isNextToCollect(
+                        segments,
+                        context.replicaLayers.stream()
+                                .map(LayerSet::getSegments)
+                                .toList());
+        if (collectionDue && hasSpaceToMerge(segments) && context.collectionPermit.tryAcquire()) {
             try {
                 if (tryReserveSegments(segments)) {
                     mergeReservedSegments(segments);

@@ -18,7 +18,7 @@ import java.util.List;
 /** Writes one part of a {@link Segment} from entries in key order. Documents with equal hashes share an extent. */
 final class SegmentWriter {
     /** Below this many vectors, reading planes and then single records costs as much as reading all records. */
-    private static final int MIN_PLANE_VECTOR_COUNT = 640;
+    private static final int MIN_PLANE_VECTOR_COUNT = 1024;
 
     private static final int MAX_EXTENT_VECTOR_BYTES = 2 << 20;
     private static final int MAX_EXTENT_DOCUMENT_BYTES = 256 << 10;

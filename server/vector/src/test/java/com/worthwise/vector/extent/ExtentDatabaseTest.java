@@ -41,6 +41,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ExtentDatabaseTest {
@@ -95,6 +96,26 @@ class ExtentDatabaseTest {
         replica.assertWorkspace("halved", "*");
     }
 
+    @ParameterizedTest
+    @CsvSource({"50, 10, false", "50, 40, true", "40, 60, false"})
+    void nodeCollectsTheReplicaWithTheMostGarbageOnceTheirSumIsTooLarge(
+            int ownDeletedCount, int otherDeletedCount, boolean collected) {
+        startReplica(0, 8 << 20);
+        ModeledDatabase other = new ModeledDatabase(replica.context, "other");
+        replica.importDocuments("w", 500);
+        other.importDocuments("w", 500);
+        other.database.compactRange(VectorTables.VECTORS, new byte[0], new byte[0]);
+        long importedBytes = settleAndMeasureBytes() / 2;
+
+        IntStream.range(0, ownDeletedCount).forEach(index -> replica.deleteDocument(createKey("w", index)));
+        IntStream.range(0, otherDeletedCount).forEach(index -> other.deleteDocument(createKey("w", index)));
+        List.of(replica, other, replica, other).forEach(modeled -> modeled.database.flush());
+        simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(replica.database.estimateRangeBytes(VectorTables.VECTORS, new byte[0], new byte[0]) < importedBytes)
+                .isEqualTo(collected);
+    }
+
     @Test
     void rowsInKeyOrderAreWrittenOnce() {
         startReplica(0, 20_000);
@@ -135,7 +156,7 @@ class ExtentDatabaseTest {
     @Test
     void everyFlippedByteOfASegmentIsDetected() {
         startReplica(0, 1 << 20);
-        replica.importDocuments("w", 100);
+        replica.importDocuments("w", 130);
         replica.importDocuments("small", 2);
         long sizeBytes = settleAndMeasureBytes();
         for (long distance = 1; distance <= sizeBytes; distance += Math.min(distance, 997)) {

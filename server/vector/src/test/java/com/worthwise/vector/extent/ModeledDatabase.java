@@ -57,17 +57,30 @@ final class ModeledDatabase {
 
     record Hit(ByteString documentKey, int chunkSeed, long version) {}
 
-    final VectorMetrics metrics = new VectorMetrics(new SimpleMeterRegistry());
+    final ExtentContext context;
+    final VectorMetrics metrics;
     final NavigableMap<ByteString, Document> documents = new TreeMap<>(Keys::compareKeys);
     final ExtentDatabase database;
     private long version;
 
     ModeledDatabase(Disk disk, Executor executor, long cacheBytes, long bufferBytes) {
-        RowFormat format = new RowFormat(StoredFormat.VECTOR_ROWS, Map.of(1, new ExtentMigration(CODEC, 20_000)));
-        database = new ExtentDatabase(
-                new ExtentContext(disk, executor, executor, CODEC, () -> cacheBytes, bufferBytes, metrics),
-                format.openDatabase(disk, PATH, ROW_TABLES),
+        this(
+                new ExtentContext(
+                        disk,
+                        executor,
+                        executor,
+                        CODEC,
+                        () -> cacheBytes,
+                        bufferBytes,
+                        new VectorMetrics(new SimpleMeterRegistry())),
                 PATH);
+    }
+
+    ModeledDatabase(ExtentContext context, String path) {
+        this.context = context;
+        metrics = context.metrics;
+        RowFormat format = new RowFormat(StoredFormat.VECTOR_ROWS, Map.of(1, new ExtentMigration(CODEC, 20_000)));
+        database = new ExtentDatabase(context, format.openDatabase(context.disk, path, ROW_TABLES), path);
     }
 
     /** The first 20 documents have equal hashes in pairs. */
