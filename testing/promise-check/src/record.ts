@@ -62,6 +62,7 @@ export interface Freshness {
   committed_version: number;
   searchable_version: number;
   lag_ms: number;
+  rejected_chunk_count?: number;
 }
 
 export interface Problem {
@@ -79,7 +80,7 @@ export interface Shard {
   start_key: string;
   end_key: string;
   leader: string | null;
-  replicas: { node: string; state: string; applied_version: number }[];
+  replicas: { node: string; state: string; applied_version: number; fenced?: boolean }[];
 }
 
 export interface OperationStatus {
@@ -136,6 +137,8 @@ export interface Exchange<K extends Kind = Kind> {
 
 export type Answered<K extends Kind> = Exchange<K> & { body: Endpoints[K]["body"] };
 
+export type ProbeName = "ordered-writes" | "reopening" | "workspace-listing" | "backup" | "erasure" | "rejected-chunks";
+
 /** Events other than client requests. */
 export interface Notes {
   run: { seed: number; nodes: string; settings: string[] };
@@ -147,6 +150,9 @@ export interface Notes {
   backlogProbe: { workspaceId: string; bound: number };
   split: { store: string; workspaceId: string; status: OperationStatus; before: Shard[]; after: Shard[] };
   verification: { status: OperationStatus };
+  /** One attempt of a probe's request, for diagnosis. It has no `response` after a timeout or a transient error. */
+  probeRequest: { method: string; path: string; body?: object; response?: object; endMs: number };
+  comparison: { probe: ProbeName; subject: string; expected: unknown; actual: unknown };
 }
 
 export type Note<T extends keyof Notes = keyof Notes> = { type: T; line: number } & Notes[T];

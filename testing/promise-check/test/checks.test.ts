@@ -46,6 +46,14 @@ function getFailedChecks(editRecord: Edit): CheckName[] {
 
 /** For each check, edits of the valid record that it must reject. The type makes a check without an entry an error. */
 const VIOLATIONS: Record<CheckName, Record<string, Edit>> = {
+  "ordered-writes": {
+    "outdated readers": (record) => assign(record.ordered, { actual: { title: "new", readers: ["*"] } }),
+  },
+  reopening: { "a second effect": (record) => assign(record.reopening, { actual: true }) },
+  "workspace-listing": { "a duplicate": (record) => assign(record.workspaceListing, { actual: ["probe", "w", "w"] }) },
+  backup: { "a lost tombstone": (record) => assign(record.backup, { actual: { status: 200, fields: {} } }) },
+  erasure: { "a file with removed text": (record) => assign(record.erasure, { actual: ["file"] }) },
+  "rejected-chunks": { "a missing count": (record) => assign(record.rejected, { actual: {} }) },
   durability: {
     "a lost edit": (record) => assign(record.finalPage, { body: FIRST }),
     "a lost document": (record) => setStatus(record.finalPage, 404),

@@ -10,6 +10,7 @@ import type {
   Notes,
   Operation,
   Phase,
+  ProbeName,
   SearchRequest,
   Shard,
 } from "../src/record.js";
@@ -127,6 +128,8 @@ export function createValidRecord() {
     }),
   };
   phase = "final";
+  const createComparison = (probe: ProbeName, expected: unknown) =>
+    createNote("comparison", { probe, subject: "page", expected, actual: expected });
   const getFreshness = (version: number) => ({ committed_version: version, searchable_version: version, lag_ms: 0 });
   return {
     ...traffic,
@@ -152,6 +155,12 @@ export function createValidRecord() {
         result: { checked_document_count: 1, missing_count: 0, orphaned_count: 0, mismatched_count: 0 },
       },
     }),
+    ordered: createComparison("ordered-writes", { title: "new", readers: ["ann"] }),
+    reopening: createComparison("reopening", false),
+    workspaceListing: createComparison("workspace-listing", ["probe", "w"]),
+    backup: createComparison("backup", { status: 409, fields: 404 }),
+    erasure: createComparison("erasure", []),
+    rejected: createComparison("rejected-chunks", { rejectedCount: 1 }),
     alpha: createNote("embedding", { text: "alpha", vector: [1, 0] }),
     beta: createNote("embedding", { text: "beta", vector: [0.6, 0.8] }),
     gamma: createNote("embedding", { text: "gamma", vector: [0, 1] }),

@@ -2,6 +2,7 @@ import { History } from "../history.js";
 import type { RecordEvent } from "../record.js";
 import { type Check, Report } from "./check.js";
 import * as cluster from "./cluster.js";
+import { createComparisonCheck } from "./comparisons.js";
 import * as completeness from "./completeness.js";
 import * as hits from "./hits.js";
 import * as reads from "./reads.js";
@@ -41,6 +42,12 @@ const CHECKS = {
   "embedding-reuse": cluster.checkEmbeddingReuse,
   splits: cluster.checkSplits,
   errors: cluster.checkErrors,
+  "ordered-writes": createComparisonCheck("ordered-writes"),
+  reopening: createComparisonCheck("reopening"),
+  "workspace-listing": createComparisonCheck("workspace-listing"),
+  backup: createComparisonCheck("backup"),
+  erasure: createComparisonCheck("erasure"),
+  "rejected-chunks": createComparisonCheck("rejected-chunks"),
 } satisfies Record<string, Check>;
 
 /** Promises that hold only on a machine with spare capacity. */

@@ -6,7 +6,7 @@ import { join } from "node:path";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 import type { OperationStatus, Shard } from "../record.js";
-import { waitUntil } from "./wait.js";
+import { HANG_TIMEOUT_MS, waitUntil } from "./wait.js";
 
 const WORTHWISE = fileURLToPath(new URL("../../../../../bin/worthwise", import.meta.url));
 const CLUSTER_PORT_COUNT = 200;
@@ -74,6 +74,14 @@ export class Cluster {
     await promisify(execFile)(WORTHWISE, ["cluster", ...words, "--data-dir", this.dataDirectory]);
   }
 
+  /** Runs a client or operator command with `input` as its standard input, and returns its standard output. */
+  async runClientCommand(words: string[], input = ""): Promise<string> {
+    const options = { maxBuffer: Infinity, timeout: HANG_TIMEOUT_MS };
+    const result = promisify(execFile)(WORTHWISE, [...words, "--data-dir", this.dataDirectory], options);
+    result.child.stdin?.end(input);
+    return (await result).stdout;
+  }
+
   async killNode(node: ClusterNode): Promise<void> {
     process.kill(node.pid, "SIGKILL");
     await waitUntil(`${node.name} releases its port`, () => isPortFree(Number(new URL(node.url).port)));
@@ -93,20 +101,31 @@ export class Cluster {
     return (await response.json()) as T;
   }
 
+  /** Sends a request for `/v1/{path}` to the next gateway. Returns undefined after a timeout or a transient error. */
+  async callGateway(
+    method: string,
+    path: string,
+    body: object | undefined,
+    { ifMatch, timeoutMs }: { ifMatch?: number; timeoutMs: number },
+  ): Promise<{ status: number; text: string } | undefined> {
+    const { gateways } = this.readClusterFile();
+    const response = await fetch(`${gateways[this.requestCount++ % gateways.length]}/v1/${path}`, {
+      method,
+      headers: { authorization: `Bearer ${this.readApiKey()}`, ...(ifMatch ? { "if-match": `"${ifMatch}"` } : {}) },
+      body: JSON.stringify(body),
+      signal: AbortSignal.timeout(timeoutMs),
+    }).catch(() => undefined);
+    const text = await response?.text().catch(() => undefined);
+    if (!response || text === undefined || [429, 503, 504].includes(response.status)) return undefined;
+    return { status: response.status, text };
+  }
+
   /** Sends an administration request to each gateway in turn until one succeeds. */
   callAdministration<T>(path: string, body?: object): Promise<T> {
-    const { gateways } = this.readClusterFile();
     return waitUntil(`/v1/admin/${path} succeeds`, async () => {
-      const response = await fetch(`${gateways[this.requestCount++ % gateways.length]}/v1/admin/${path}`, {
-        method: body ? "POST" : "GET",
-        headers: { authorization: `Bearer ${this.readApiKey()}` },
-        body: JSON.stringify(body),
-        signal: AbortSignal.timeout(15_000),
-      }).catch(() => undefined);
-      const text = await response?.text().catch(() => undefined);
-      if (!response || text === undefined || [429, 503, 504].includes(response.status)) return undefined;
-      if (!response.ok) throw new Error(`/v1/admin/${path} returned ${text}`);
-      return JSON.parse(text) as T;
+      const response = await this.callGateway(body ? "POST" : "GET", `admin/${path}`, body, { timeoutMs: 15_000 });
+      if (response && response.status >= 300) throw new Error(`/v1/admin/${path} returned ${response.text}`);
+      return response && (JSON.parse(response.text) as T);
     });
   }
 

@@ -5,10 +5,15 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 import type { Recorder } from "../record.js";
 import type { Cluster, ClusterNode } from "./cluster.js";
+import { flipBits } from "./files.js";
 import type { Random } from "./random.js";
+import { waitUntil } from "./wait.js";
 import { WORKSPACE_IDS } from "./workload.js";
 
 const OUTAGE_MS = 1500;
+const DAMAGED_FILE_COUNT = 12;
+/** With fewer log nodes, a restarted one may wait for the lost one. */
+const MIN_LOG_NODES_FOR_LOST_MACHINE = 5;
 
 export class FaultInjector {
   private splitCount = 0;
@@ -63,6 +68,39 @@ export class FaultInjector {
     }
   }
 
+  /** Restarts a log node and then a store node with flipped bits in their files, and verifies the stores after each. */
+  async restartWithFlippedBits(): Promise<void> {
+    for (const role of ["log", this.random.pickElement(["text", "metadata", "vector"])]) {
+      const node = await this.pickNode(role);
+      await this.restartNode(node, async () => {
+        for (const location of await flipBits(node.data_dir, DAMAGED_FILE_COUNT, this.random)) {
+          this.logFault(`flip a bit at ${location}`);
+        }
+      });
+      // Verification reads every row, so the damage is found before the next fault. It can fail for that reason.
+      await waitUntil("a verification succeeds", async () => (await this.cluster.verifyStores()).state === "succeeded");
+      await this.cluster.waitUntilHealthy();
+    }
+  }
+
+  /** Kills a log node, restarts another once the first is fenced, and calls `waitForService` while the first is down. */
+  async restartDuringLostMachine(waitForService: () => Promise<void>): Promise<void> {
+    const logNodes = this.cluster.readClusterFile().nodes.filter((node) => node.roles.includes("log"));
+    if (logNodes.length < MIN_LOG_NODES_FOR_LOST_MACHINE) return;
+    const lostNode = await this.pickNode("log");
+    await this.restartNode(lostNode, async () => {
+      await waitUntil(`${lostNode.name} is fenced`, async () =>
+        (await this.cluster.getShards())
+          .filter((shard) => shard.store === "log")
+          .every((shard) => shard.replicas.every((replica) => replica.node !== lostNode.name || replica.fenced)),
+      );
+      await this.restartNode(this.random.pickElement(logNodes.filter((node) => node.name !== lostNode.name)));
+      await waitForService();
+      this.logFault(`service has resumed without ${lostNode.name}`);
+    });
+    await this.cluster.waitUntilHealthy();
+  }
+
   async configureEmbedder(isStalled: boolean, errorRate: number): Promise<void> {
     if (isStalled || errorRate > 0) this.logFault(isStalled ? "stall the embedder" : "fail embedder calls");
     const documents = { max_inputs_per_second: isStalled ? 0 : null, error_rate: errorRate };
@@ -106,11 +144,11 @@ export class FaultInjector {
     await this.cluster.runWhilePaused(node, () => sleep(durationMs));
   }
 
-  private async restartNode(node: ClusterNode, replaceDisk?: () => Promise<unknown>): Promise<void> {
+  private async restartNode(node: ClusterNode, beforeStart?: () => Promise<unknown>): Promise<void> {
     this.logFault(`kill ${node.name}`);
     await this.cluster.killNode(node);
     await sleep(OUTAGE_MS);
-    await replaceDisk?.();
+    await beforeStart?.();
     await this.cluster.runCommand("start-node", node.name);
   }
 

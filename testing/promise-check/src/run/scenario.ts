@@ -1,6 +1,8 @@
 /** The phases of a run, from an empty cluster to a complete record. */
 import { setTimeout as sleep } from "node:timers/promises";
 import { History } from "../history.js";
+import { Probes } from "../probes/index.js";
+import { ProbeClient } from "../probes/probe-client.js";
 import { type Operation, Recorder, readRecord } from "../record.js";
 import { AUTOSAVE_WORKSPACE_ID, AutosaveActor, createAutosavePages } from "./autosave.js";
 import { Client } from "./client.js";
@@ -16,6 +18,9 @@ const AUTOSAVE_ACTOR_COUNT = 2;
 const AUTOSAVE_INTERVAL_FACTOR = 3;
 const BACKLOG_BOUND = 40;
 const BACKLOG_WORKSPACE_ID = "backlog";
+const ALL_WORKSPACE_IDS = [...WORKSPACE_IDS, BACKLOG_WORKSPACE_ID, AUTOSAVE_WORKSPACE_ID];
+/** Multiplies `intervalMs` for the probes. */
+const PROBE_INTERVAL_FACTOR = 5;
 export const DEFAULT_SETTINGS = [`backlog.max_chunks_per_workspace=${BACKLOG_BOUND}`, "embedder.dimensions=64"];
 
 export interface ScenarioOptions {
@@ -24,6 +29,7 @@ export interface ScenarioOptions {
   settings: string[];
   roundCount: number;
   fullRestartCount: number;
+  flipsBits: boolean;
   pauseMs: number;
   healthyMs: number;
   /** Mean delay between two actions of one client. */
@@ -35,6 +41,7 @@ export class Scenario {
   private readonly client: Client;
   private readonly generator: Generator;
   private readonly faults: FaultInjector;
+  private readonly probes: Probes;
   private readonly hints = new Map<DocumentKey, DocumentHint>();
   private readonly writtenKeys = [...DOCUMENT_KEYS];
 
@@ -47,6 +54,7 @@ export class Scenario {
     this.client = this.createClient(0);
     this.generator = this.createGenerator("setup");
     this.faults = new FaultInjector(cluster, this.recorder, new Random(`${options.seed}:faults`), options.pauseMs);
+    this.probes = new Probes(new ProbeClient(cluster, this.recorder), (name) => this.createGenerator(name));
   }
 
   async run(): Promise<void> {
@@ -62,9 +70,12 @@ export class Scenario {
       await this.probeBacklog();
       for (let round = 0; round < this.options.roundCount; round++) {
         await this.faults.runRound(this.options.fullRestartCount);
+        await this.faults.restartDuringLostMachine(() => this.waitForService());
+        if (this.options.flipsBits) await this.faults.restartWithFlippedBits();
       }
       await this.faults.splitWorkspace(AUTOSAVE_WORKSPACE_ID);
     });
+    await this.probes.runFinalProbes(ALL_WORKSPACE_IDS);
     this.recorder.phase = "final";
     await this.readFinalState();
     this.recorder.phase = "reference";
@@ -87,6 +98,17 @@ export class Scenario {
       const title = operation.op === "delete" ? undefined : this.generator.createTitle();
       return (await this.client.sendRequest("write", { ...operation, title })).body;
     });
+  }
+
+  /** Waits until each workspace answers a write and a search. */
+  private async waitForService(): Promise<void> {
+    for (const key of DOCUMENT_KEYS.filter(({ document_id }) => document_id === DOCUMENT_KEYS[0]?.document_id)) {
+      await this.client.sendUntilDecided("write", { op: "delete", ...key });
+      await this.client.sendUntilAnswered("search", {
+        workspaceId: key.workspace_id,
+        search: { query: "launch", top_k: 3 },
+      });
+    }
   }
 
   private async loadDocuments(): Promise<void> {
@@ -140,11 +162,17 @@ export class Scenario {
         }
       }),
     );
+    const probeLoops = this.probes.getRepeatedActions().map(async (runProbe) => {
+      while (isRunning) {
+        await runProbe();
+        await sleep(PROBE_INTERVAL_FACTOR * this.options.intervalMs);
+      }
+    });
     const runAction = () =>
       action().finally(() => {
         isRunning = false;
       });
-    await Promise.all([...loops, ...this.startAutosaveLoops(() => isRunning), runAction()]);
+    await Promise.all([...loops, ...probeLoops, ...this.startAutosaveLoops(() => isRunning), runAction()]);
   }
 
   private startAutosaveLoops(isRunning: () => boolean): Promise<void>[] {
@@ -183,9 +211,8 @@ export class Scenario {
   }
 
   private async readFinalState(): Promise<void> {
-    const workspaceIds = [...WORKSPACE_IDS, BACKLOG_WORKSPACE_ID, AUTOSAVE_WORKSPACE_ID];
-    await this.waitUntilSearchable(workspaceIds);
-    for (const workspaceId of workspaceIds) {
+    await this.waitUntilSearchable(ALL_WORKSPACE_IDS);
+    for (const workspaceId of ALL_WORKSPACE_IDS) {
       await this.client.sendUntilDecided("getWorkspace", { workspaceId });
       await listDocuments(this.client, workspaceId, 10);
       const search = { query: "budget", top_k: 5, exact: true, min_version: 1 };

@@ -1,0 +1,39 @@
+/** Requests of the probes. Each probe is the only writer of its workspaces, so it knows the result to expect. */
+import type { ProbeName, Problem, Recorder } from "../record.js";
+import type { Cluster } from "../run/cluster.js";
+import { waitUntil } from "../run/wait.js";
+
+export interface FinalResponse<T> {
+  status: number;
+  body: T & Partial<Problem>;
+  /** Above 1, an earlier attempt can still take effect. */
+  attemptCount: number;
+}
+
+export class ProbeClient {
+  constructor(
+    readonly cluster: Cluster,
+    private readonly recorder: Recorder,
+  ) {}
+
+  /** Sends a request for `/v1/{path}` to each gateway in turn, until it gets neither a timeout nor a transient error. */
+  sendUntilDecided<T>(method: string, path: string, body?: object, ifMatch?: number): Promise<FinalResponse<T>> {
+    let attemptCount = 0;
+    return waitUntil(`${method} ${path} gets a final status`, async () => {
+      attemptCount++;
+      const response = await this.cluster.callGateway(method, path, body, { ifMatch, timeoutMs: 5000 });
+      this.recorder.appendNote("probeRequest", { method, path, body, response, endMs: performance.now() });
+      return response && { status: response.status, body: JSON.parse(response.text), attemptCount };
+    });
+  }
+
+  async sendUntilAnswered<T>(method: string, path: string, body?: object): Promise<T> {
+    const response = await this.sendUntilDecided<T>(method, path, body);
+    if (response.status !== 200) throw new Error(`${method} ${path} returned ${JSON.stringify(response.body)}`);
+    return response.body;
+  }
+
+  recordComparison(probe: ProbeName, subject: string, expected: unknown, actual: unknown): void {
+    this.recorder.appendNote("comparison", { probe, subject, expected, actual });
+  }
+}
