@@ -213,7 +213,7 @@ final class RandomFaultTest {
             HistoryMachine machine = cluster.findMachine(groupId, address);
             if (machine != null && machine.group.isLeader()) {
                 cluster.proposeCommand(groupId, address, random.nextInt(300));
-                startRead(groupId, machine);
+                startReads(groupId, machine);
             }
         }
         if (clientsRunning) {
@@ -221,21 +221,24 @@ final class RandomFaultTest {
         }
     }
 
-    /** The read begins at a random node, with or without a replica, and reaches {@code leader} later. */
-    private void startRead(long groupId, HistoryMachine leader) {
+    /** One read begins at {@code leader}. The other begins at a random node, with or without a replica, and arrives later. */
+    private void startReads(long groupId, HistoryMachine leader) {
         long expectedCount = cluster.countAcknowledgedPositions(groupId);
         HistoryMachine first = cluster.findMachine(groupId, pickElement(ADDRESSES));
         ReadConfirmation confirmation =
                 first == null ? ReadConfirmation.getDefaultInstance() : first.group.createReadConfirmation();
+        Runnable checkRead = () -> {
+            if (leader.getCommandCount() < expectedCount) {
+                staleReads.add("group " + groupId + " had " + leader.getCommandCount() + " of " + expectedCount);
+            }
+        };
+        leader.group.awaitReadBarrier().thenRun(checkRead);
         cluster.simulation.schedule(
                 Duration.ofMillis(random.nextInt(20)),
-                () -> leader.group.awaitReadBarrier(confirmation).thenRun(() -> {
-                    confirmedReadCount++;
-                    if (leader.getCommandCount() < expectedCount) {
-                        staleReads.add(
-                                "group " + groupId + " had " + leader.getCommandCount() + " of " + expectedCount);
-                    }
-                }));
+                () -> leader.group
+                        .awaitReadBarrier(confirmation)
+                        .thenRun(checkRead)
+                        .thenRun(() -> confirmedReadCount++));
     }
 
     /** Recreates lost replicas and moves replicas and leaders at random, from what each node reports. */

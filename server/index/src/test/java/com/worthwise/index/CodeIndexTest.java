@@ -155,7 +155,7 @@ class CodeIndexTest {
     @Test
     void parallelTasksTrainTheSameCodebookWhichSurvivesSerialization() {
         List<byte[]> codes = Stream.generate(() -> codec.encodeVector(generator.createTopical(0, 100)))
-                .limit(ENTRY_COUNT)
+                .limit(4 * ENTRY_COUNT)
                 .toList();
         CodebookTrainer trainer = new CodebookTrainer(codec, codes.size());
         codes.forEach(code -> trainer.offerCode(code, 0));
@@ -164,7 +164,7 @@ class CodeIndexTest {
             maxTaskCount = Math.max(maxTaskCount, tasks.size());
             tasks.parallelStream().forEach(Runnable::run);
         }
-        assertThat(maxTaskCount).isGreaterThan(1);
+        assertThat(maxTaskCount).isGreaterThan(8);
         Codebook parsed = Codebook.fromBytes(
                 codec, ByteBuffer.wrap(trainer.createCodebook().toBytes()));
         assertThat(parsed.toBytes()).isEqualTo(trainCodebook(codes).toBytes());

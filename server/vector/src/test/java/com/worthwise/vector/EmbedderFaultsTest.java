@@ -52,6 +52,21 @@ class EmbedderFaultsTest {
     }
 
     @Test
+    void refusedChunkDelaysNoEditOfAnotherWorkspace() {
+        rejectInputsStartingWith("rejected");
+        cluster.importDocuments("w", 20, 3);
+        cluster.log.putDocument("w", "page", "good neighbor", "rejected input");
+        cluster.importDocuments("other", 20, 3);
+        for (int second = 0; second < 60; second++) {
+            cluster.log.putDocument("other", "page", "edit " + second);
+            cluster.runFor(1000);
+            assertThat(cluster.readFreshness(2, "other").getVersion()).isEqualTo(cluster.log.history.size());
+        }
+        assertThat(cluster.embedder.calls.stream().filter(call -> call.contains("rejected input")))
+                .hasSizeBetween(5, 20);
+    }
+
+    @Test
     void chunkThatIsRefusedInEveryFormIsCountedAndRetriedSlowly() {
         rejectInputsStartingWith("rejected");
         cluster.importDocuments("w", 20, 3);

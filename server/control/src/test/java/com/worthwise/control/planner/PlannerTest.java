@@ -134,6 +134,12 @@ class PlannerTest {
         harness.setChunkCounts(shard -> shard.equals(large) ? 7 * PlannerHarness.MAX_SHARD_CHUNKS : 0);
         harness.runUntilQuiet();
         // After three splits, the data is on all nodes, and further parts stay in their groups.
+        assertThat(harness.listExecuted(Step.SplitShard.class).stream()
+                        .limit(3)
+                        .flatMap(step -> step.parts().stream())
+                        .flatMap(part -> part.addresses().stream())
+                        .distinct())
+                .hasSize(8);
         assertThat(harness.listExecuted(Step.SplitShard.class).subList(0, 3))
                 .allSatisfy(step -> assertThat(step.parts().getLast().addresses())
                         .doesNotContainAnyElementsOf(step.parts().getFirst().addresses()));

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 class NetworkThreadsTest {
-    /** A slower machine only lowers the count, because each task takes at least 1 ms of the quantum. */
+    /** A slower machine only lowers the count, because each task takes at least 0.35 ms of the quantum. */
     @Test
     @Timeout(30)
     void pollsItsSocketsAlthoughTasksKeepArriving() throws Exception {
@@ -33,7 +33,7 @@ class NetworkThreadsTest {
                 @Override
                 public Void call() throws Exception {
                     peer.close();
-                    Thread.sleep(1);
+                    Thread.sleep(0, 350_000);
                     if (!closing.isDone()) {
                         taskCount.incrementAndGet();
                         loop.submit(this);

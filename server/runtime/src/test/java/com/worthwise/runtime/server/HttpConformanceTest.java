@@ -10,6 +10,8 @@ import com.worthwise.runtime.http.HttpServerConnections;
 import com.worthwise.runtime.memory.FairPool;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -115,6 +117,23 @@ final class HttpConformanceTest implements HttpHandler {
         for (int second = 0; second < 300 && channel.isOpen(); second++) {
             channel.advanceTimeBy(1, TimeUnit.SECONDS);
             sendBytes("x");
+        }
+
+        assertThat(channel.isOpen()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1000, 500_000})
+    void chargesUnreadResponseAndClosesItsConnection(int bodyBytes) {
+        channel.pipeline().addFirst(new ChannelOutboundHandlerAdapter() {
+            @Override
+            public void flush(ChannelHandlerContext context) {}
+        });
+        sendBytes(formatPost("identity", "x".repeat(bodyBytes)));
+        assertThat(memory.getUsedAmount()).isGreaterThanOrEqualTo(bodyBytes);
+        for (int second = 0; second < 90; second++) {
+            channel.advanceTimeBy(1, TimeUnit.SECONDS);
+            channel.runPendingTasks();
         }
 
         assertThat(channel.isOpen()).isFalse();
