@@ -27,11 +27,11 @@ import org.slf4j.LoggerFactory;
 public final class BlobDatabase implements Database {
     private static final Logger LOGGER = LoggerFactory.getLogger(BlobDatabase.class);
     /** The garbage that a scheduled collection leaves, as a share of the live bytes. */
-    private static final double MAX_GARBAGE_RATIO = 0.15;
+    private static final double MAX_GARBAGE_RATIO = 0.08;
 
     private static final double MAX_GARBAGE_RATIO_AFTER_COMPACTION = 0.02;
     /** A collection is due after writes of this share of the files' size. */
-    private static final double COLLECTION_INTERVAL_RATIO = 0.12;
+    private static final double COLLECTION_INTERVAL_RATIO = 0.05;
 
     private final Database delegate;
     private final BlobContext context;
