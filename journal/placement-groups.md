@@ -35,7 +35,7 @@ rate they add 0.44 frames instead of 0.04.
 | Batch writes in a message of their own? | No. One stalled partition would give the writes of the others unknown outcomes. The transport combines calls, and holds a response for 15 ms at most |
 | Bind text and metadata rigidly to the vectors? | No. Once a large workspace divides its vector shard, the other stores could not be balanced |
 | A fixed limit of 32 million chunks for text shards? | Failed in the load model: a text shard grew to 17.8 million chunks and overfilled a 24 GB disk. The limit is now a third of the mean node |
-| Move leaders off slow machines? | Not built. In one run, 12 of 14 machines used 4.2 to 5.1 cores, so there was little to even out |
+| Move leaders off slow machines? | Yes, by the delay of their heartbeats. CPU time does not show it: a machine that refused 1,040 requests a second used 4.0 cores, and a healthy one 4.6 |
 
 ## Why the controller kept copying
 

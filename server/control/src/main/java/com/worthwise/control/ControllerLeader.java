@@ -218,6 +218,7 @@ final class ControllerLeader {
             return;
         }
         registry.reportLiveness();
+        registry.detectSlowNodes();
         operations.advanceOperations();
         if (bootstrap.isFinished()) {
             planSteps();

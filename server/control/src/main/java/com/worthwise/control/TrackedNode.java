@@ -21,6 +21,11 @@ final class TrackedNode {
     long heartbeatMillis;
     long returnMillis;
     long stableAtMillis;
+    long slowUntilMillis;
+
+    /** A moving average of the time between heartbeats beyond their interval: the queueing in timers and network threads. */
+    double heartbeatDelayMillis;
+
     long freeDiskBytes;
     long totalDiskBytes;
     NodeTraffic traffic = NodeTraffic.getDefaultInstance();

@@ -188,7 +188,8 @@ final class BalanceRules {
         }
         NodeLoad leader = pool.getLoad(leaderAddress);
         int siblingDifference = leader.getSiblingOwnerCount(set.load()) - successor.getSiblingOwnerCount(set.load());
-        boolean improves = siblingDifference >= 2
+        boolean improves = leader.node.health() == Health.SLOW
+                || siblingDifference >= 2
                 || (leader.leaderCount - successor.leaderCount >= 2
                         && (siblingDifference == 1 || !set.load().hasSiblings()));
         if (!improves

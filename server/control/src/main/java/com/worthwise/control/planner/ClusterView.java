@@ -36,6 +36,8 @@ public record ClusterView(
         /** Up for long enough to receive optional moves and leadership. */
         STABLE,
         UP,
+        /** Up, but its heartbeats are much later than those of most nodes. It hands over its leaderships. */
+        SLOW,
         /** Up after it was lost, and not yet stable. Its unfinished repairs are cancelled. */
         RETURNED,
         DOWN,
@@ -43,7 +45,7 @@ public record ClusterView(
         LOST;
 
         public boolean isUp() {
-            return this == STABLE || this == UP || this == RETURNED;
+            return this == STABLE || this == UP || this == SLOW || this == RETURNED;
         }
     }
 

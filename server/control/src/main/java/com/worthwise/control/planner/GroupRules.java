@@ -56,7 +56,17 @@ final class GroupRules {
         if (group.leaderAddress().isEmpty() || round.hasStep(Subject.ofGroup(group.groupId()))) {
             return;
         }
-        if (leaving != null && voters.size() > pool.replicationFactor) {
+        MemberView successor = pool.getHealth(group.leaderAddress()) != Health.SLOW
+                ? null
+                : voters.stream()
+                        .filter(voter -> voter.caughtUp()
+                                && !voter.equals(leaving)
+                                && pool.getHealth(voter.getAddress()) == Health.STABLE)
+                        .min(Comparator.comparingInt(voter -> pool.getLeaderCount(voter.getAddress())))
+                        .orElse(null);
+        if (successor != null) {
+            changeMembership(round, group, Action.TRANSFER_LEADERSHIP, successor);
+        } else if (leaving != null && voters.size() > pool.replicationFactor) {
             removeVoter(round, group, voters, leaving);
         } else if (voters.size() < group.members().size()) {
             group.members().stream()

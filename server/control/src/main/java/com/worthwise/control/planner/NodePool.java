@@ -302,8 +302,9 @@ final class NodePool {
         return preferred.stream()
                 .filter(address -> !excluded.contains(address))
                 .map(this::getLoad)
-                .filter(load ->
-                        load.replicaCount <= countLimit && canReceive(load, peers, sizeBytes, Priority.REQUIRED))
+                .filter(load -> load.replicaCount <= countLimit
+                        && load.node.health() != Health.SLOW
+                        && canReceive(load, peers, sizeBytes, Priority.REQUIRED))
                 .min(NodeLoad.FEWEST_REPLICAS_FIRST)
                 .orElse(lightest);
     }
@@ -361,9 +362,10 @@ final class NodePool {
         return load.node.freeDiskBytes() < getReservedBytes(load);
     }
 
-    /** Sums the node's replicas, chunks and busy time, each relative to the mean at the start of the round. */
+    /** Sums the node's replicas, chunks and busy time, each relative to the mean at the start of the round. A slow node weighs more. */
     private double computeWeight(NodeLoad load) {
-        return load.replicaCount / replicaUnit
+        return (load.node.health() == Health.SLOW ? 1 : 0)
+                + load.replicaCount / replicaUnit
                 + (double) load.chunkCount / chunkUnit
                 + (double) load.busyMicrosPerSecond / busyUnit;
     }

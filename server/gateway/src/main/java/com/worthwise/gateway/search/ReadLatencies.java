@@ -19,9 +19,10 @@ final class ReadLatencies {
     private static final double TOLERATED_RATIO = 1.5;
 
     /** The remaining reads show when the node has recovered. */
-    private static final double MAX_DIVERTED_SHARE = 0.9;
+    private static final double MAX_DIVERTED_SHARE = 0.97;
 
-    private static final long EXPIRY_MILLIS = 10_000;
+    /** Without samples, the average of a node returns to the usual latency during this time. */
+    private static final long EXPIRY_MILLIS = 20_000;
 
     private final Clock clock;
     private final HedgePolicy hedgePolicy;
@@ -40,6 +41,11 @@ final class ReadLatencies {
 
     long getHedgeDelayMillis() {
         return hedgePolicy.getDelayMillis();
+    }
+
+    /** Returns true if the mean latency at {@code address} exceeds the hedge delay. */
+    boolean isSlow(String address) {
+        return getLatencyMillis(address, clock.getMonotonicMillis()) > (double) getHedgeDelayMillis();
     }
 
     /** A response that a hedge has {@code overtaken} does not lengthen the hedge delay. */
@@ -68,8 +74,11 @@ final class ReadLatencies {
 
     private double getLatencyMillis(String address, long nowMillis) {
         Average average = averagesByAddress.get(address);
-        return average == null || nowMillis - average.updateMillis() > EXPIRY_MILLIS
-                ? (double) getHedgeDelayMillis() / 2
-                : average.latencyMillis();
+        double usualMillis = (double) getHedgeDelayMillis() / 2;
+        if (average == null) {
+            return usualMillis;
+        }
+        double expiredShare = Math.min(1, (double) (nowMillis - average.updateMillis()) / EXPIRY_MILLIS);
+        return average.latencyMillis() + expiredShare * expiredShare * (usualMillis - average.latencyMillis());
     }
 }

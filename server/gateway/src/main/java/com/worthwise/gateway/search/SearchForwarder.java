@@ -278,7 +278,10 @@ final class SearchForwarder {
             if (silent) {
                 selector.recordSilence(latestAddress);
             }
-            return selector.tryAcquireHedge(silent) || selector.isInOutage(host);
+            // Few searches remain on a node that is slower than its peer, so their hedges need no budget.
+            return (latencies.isSlow(latestAddress) && !latencies.isSlow(untriedAddresses.getFirst()))
+                    || selector.tryAcquireHedge(silent)
+                    || selector.isInOutage(host);
         }
 
         private Optional<Replica> findHost(String address) {

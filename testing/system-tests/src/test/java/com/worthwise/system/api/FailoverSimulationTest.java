@@ -2,6 +2,7 @@ package com.worthwise.system.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.GatewayMethods;
 import com.worthwise.protocol.LogMethods;
 import com.worthwise.protocol.StoreMethods;
@@ -169,6 +170,22 @@ class FailoverSimulationTest {
 
         assertThat(Collections.frequency(scanningAddresses, scanningAddresses.getFirst()))
                 .isBetween(SEARCHES_PER_SECOND / 3, 2 * SEARCHES_PER_SECOND / 3);
+    }
+
+    @Test
+    void slowNodeHandsOverItsLeadership() {
+        startGroupedCluster();
+        api.simulation.runFor(Duration.ofSeconds(30));
+        String leaderName = api.findLogLeader();
+        delayResponses(
+                150,
+                message -> message.receiver().startsWith(leaderName)
+                        && message.method().equals(ControlMethods.HEARTBEAT));
+
+        assertThat(measureLatencies(3)).allMatch(millis -> millis <= 200);
+        assertThat(api.findLogLeader()).isNotEqualTo(leaderName);
+        api.simulation.runFor(Duration.ofSeconds(20));
+        assertThat(api.findLogLeader()).isNotEqualTo(leaderName);
     }
 
     @Test
