@@ -83,3 +83,18 @@ Sizes were sampled about twice a second, so the losses are lower bounds.
 - The machines were saturated: 16% of the writes got 429.
 - The run cannot detect a missing fsync of a directory, because on these machines any fsync makes all creations and renames durable.
   They also never tear a 4 KiB block.
+
+## Less garbage, for the disk target
+
+On 16 machines, ten minutes of edits took the log to 1,700 bytes a chunk and the text store to 990, and the cluster above its
+target. After an import all replicas reach their peak together. One log replica of 1 million chunks, 305 MB of blobs at the start,
+one run each:
+
+| Garbage left; interval | Edits | Peak of the blob files | Copied for an edit |
+|---|---|---|---|
+| 15%; 12% | 284,000 | 420 MB | 0.8 KB |
+| 8%; 5% (chosen) | 223,000 | 354 MB | 2.2 KB |
+
+The second run had fewer edits, because its machine was overloaded, so the gain is somewhat overstated. Over five copies the
+price is about 7 KB written and read for an edit. Disk size decides the machine count, and those bytes do not yet. Runs with
+10% and 6% applied too few edits to compare.
