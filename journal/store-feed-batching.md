@@ -39,4 +39,5 @@ the description replaces the read. `worthwise_store_applied_row_reads_total` cou
   document, so it passed although the row existed. `RandomFaultsTest` failed on 4 of 20 seeds. The description now has the tombstone's version.
 - After a pause, the time that a poll had waited was charged to the recovery's budget, which stalled the catch-up.
 - In one upgrade test, 48 chunks were embedded instead of 45. The log showed an owner at work half a second before its replica served, so we
-  infer that it embedded pending chunks which had been replaced. An owner now waits for its first batch.
+  infer that it embedded pending chunks which had been replaced. Waiting for the first batch was not enough, and the test
+  failed again: a log replica that is still replaying answers with an old state. An owner now waits for a batch from a source that has reached the leader's version.

@@ -1,6 +1,5 @@
 package com.worthwise.store;
 
-import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.FetchChangesRequest;
 import com.worthwise.protocol.message.FetchChangesResponse;
 import com.worthwise.protocol.message.ReplicaCheckpoint;
@@ -11,7 +10,6 @@ import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import com.worthwise.runtime.settings.Settings;
 import com.worthwise.runtime.timing.RetryPolicy;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,7 +57,7 @@ final class FeedFollower implements FeedFetch.Listener {
 
     /** The replica's side of the feed. */
     interface Listener {
-        void handleBatchApplied(List<Change> changes, long elapsedNanos);
+        void handleBatchApplied(FetchChangesResponse batch, long elapsedNanos);
 
         /** Returns true if a read waits for a version or epoch that the replica does not have. */
         boolean hasReadWaitingForFeed();
@@ -197,7 +195,7 @@ final class FeedFollower implements FeedFetch.Listener {
         Clock clock = context.environment().getClock();
         long startNanos = clock.getMonotonicNanos();
         applier.applyBatch(response);
-        listener.handleBatchApplied(response.getChangesList(), clock.getMonotonicNanos() - startNanos);
+        listener.handleBatchApplied(response, clock.getMonotonicNanos() - startNanos);
         if (idle && response.hasPartition() && tracker.getDescriptor().getEpoch() == 0) {
             // A source with an outdated descriptor answers at once, every time.
             loop.schedule(RetryPolicy.BACKGROUND.firstDelay(), this::fetchChanges);

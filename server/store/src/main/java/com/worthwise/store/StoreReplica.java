@@ -3,6 +3,7 @@ package com.worthwise.store;
 import com.google.protobuf.ByteString;
 import com.worthwise.protocol.ShardTables;
 import com.worthwise.protocol.message.Change;
+import com.worthwise.protocol.message.FetchChangesResponse;
 import com.worthwise.protocol.message.Freshness;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.ReplicaCheckpoint;
@@ -60,7 +61,9 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
 
     private volatile State state;
     private volatile boolean caughtUp;
-    private volatile boolean feedStarted;
+    /** The highest applied version of the source of any batch that the replica has applied since it was opened. */
+    private volatile long sourceVersion = -1;
+
     private volatile @Nullable Store store;
     private volatile @Nullable FeedFollower feed;
     private volatile StoreReplicaStatus status;
@@ -282,8 +285,8 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
 
     @Override
     public boolean isOwner() {
-        // Before the first batch, the owner would work on pending rows that the log has since replaced.
-        return feedStarted
+        // Before a batch from a current source, the owner would work on pending rows that the log has since replaced.
+        return sourceVersion >= tracker.getStartVersion()
                 && tracker.getStartVersion() >= 0
                 && !tracker.isRetired()
                 && !isTransitionTarget()
@@ -311,15 +314,17 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
     }
 
     @Override
-    public void handleBatchApplied(List<Change> changes, long elapsedNanos) {
+    public void handleBatchApplied(FetchChangesResponse batch, long elapsedNanos) {
+        List<Change> changes = batch.getChangesList();
         changes.forEach(change -> workSampler.recordWork(change.getKey(), elapsedNanos / changes.size()));
         if (idle && getAppliedVersion() != status.getAppliedVersion()) {
             scheduleTick(false);
         }
-        boolean firstBatch = !feedStarted;
-        feedStarted = true;
-        if (state != State.SERVING || firstBatch) {
-            updateState(firstBatch);
+        boolean wasOwner = isOwner();
+        sourceVersion = Math.max(sourceVersion, batch.getSourceAppliedVersion());
+        boolean becameOwner = isOwner() != wasOwner;
+        if (state != State.SERVING || becameOwner) {
+            updateState(becameOwner);
         }
         waitingReads.resumeReads();
     }

@@ -18,6 +18,7 @@ import com.worthwise.protocol.message.FetchChangesResponse;
 import com.worthwise.protocol.message.GetMetadataResponse;
 import com.worthwise.protocol.message.PollChangesResponse;
 import com.worthwise.protocol.message.Role;
+import com.worthwise.protocol.message.StoreReplicaStatus.State;
 import com.worthwise.runtime.settings.Settings;
 import com.worthwise.simulator.SimulatedNode;
 import java.time.Duration;
@@ -83,6 +84,33 @@ class FeedTest {
         }
 
         assertThat(cluster.getCounter(1, "applied.row.reads")).isZero();
+    }
+
+    @Test
+    void restartedOwnerWaitsForASourceThatIsCurrent() {
+        for (String currentAddress : FakeLog.ADDRESSES) {
+            StoreCluster cluster = new StoreCluster(
+                    1,
+                    Settings.DEFAULTS,
+                    createShard(Role.METADATA, ALL_KEYS, 1).toBuilder()
+                            .setOwnerReplicaId(1)
+                            .build());
+            cluster.simulation.runFor(Duration.ofMinutes(1));
+            cluster.getNode(1).crash();
+            FakeLog.ADDRESSES.stream()
+                    .filter(address -> !address.equals(currentAddress))
+                    .forEach(cluster.log::freezeMember);
+            long version = cluster.log.putDocument(X, "text");
+
+            cluster.startNode(1);
+
+            cluster.simulation.runUntil(
+                    "the replica is the owner",
+                    TIMEOUT,
+                    () -> (cluster.hasState(1, State.CATCHING_UP) || cluster.hasState(1, State.SERVING))
+                            && cluster.getHandle(1).isOwner());
+            assertThat(cluster.getHandle(1).getAppliedVersion()).isEqualTo(version);
+        }
     }
 
     @Test
