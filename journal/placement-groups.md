@@ -51,6 +51,8 @@ some of its workspaces to the other replica, which copies nothing.
 - **Splits by load cascaded.** The least busy replica also lowered the mean against which a shard was compared. A workspace without
   its index was split into seven parts, its metadata into three, and moves followed. The mean is now that of all measured time on a node,
   and a part must serve for two minutes before it is split again for load.
+- **Waiting for load was too late.** A workspace of 1.3 million chunks saturated the disks of its two nodes, and the split then took
+  minutes. A vector shard that is far larger than its peers is now split when the import ends. That is checked in the load model only.
 - **Parts avoided the nodes of their log**, which with groups are the source's nodes. That emptied them, and in the model 12 moves refilled them.
 - **Exchanges for data broke groups** on nodes with 125,000 chunks, and remote store reads rose to 0.56 frames. They now start at
   250,000 chunks, and prefer replicas that are outside their group.

@@ -1,6 +1,7 @@
 package com.worthwise.control.planner;
 
 import com.worthwise.control.planner.ClusterView.ReplicaView;
+import com.worthwise.protocol.StoreTrait;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
@@ -18,6 +19,7 @@ final class ShardSplitPolicy {
     private static final long MIN_IMPORT_CHUNKS_PER_SECOND = 4000;
 
     private static final double MIN_EARLY_SPLIT_FILL = 0.125;
+    private static final long MIN_LARGE_WORKSPACE_CHUNKS = 1_000_000;
 
     /** New parts are busy with cold caches and indexing, and each further part adds work to every search. */
     private static final int RESPLIT_WINDOW_COUNT = 12;
@@ -28,6 +30,7 @@ final class ShardSplitPolicy {
     private final PlannerLimits limits;
     private final long medianAddedChunksPerSecond;
     private final long medianLoopMicrosPerSecond;
+    private final long medianChunkCount;
 
     /** Of all stores of a node, since they share its cores. */
     private final double meanNodeMicrosPerSecond;
@@ -36,6 +39,7 @@ final class ShardSplitPolicy {
         this.pool = pool;
         limits = round.limits;
         medianAddedChunksPerSecond = computeMedian(pool, ReplicaView::getAddedChunksPerSecond);
+        medianChunkCount = computeMedian(pool, ReplicaView::chunkCount);
         medianLoopMicrosPerSecond = computeMedian(pool, ReplicaView::getLoopMicrosPerSecond);
         meanNodeMicrosPerSecond = pool.computeMean(node -> round.getBusyMicrosPerSecond(node.getAddress()));
     }
@@ -67,7 +71,36 @@ final class ShardSplitPolicy {
         }
         boolean importing = measureSet(set, ReplicaView::getPeakAddedChunksPerSecond) > MIN_IMPORT_CHUNKS_PER_SECOND
                 || measureSet(set, ReplicaView::pendingCount) > SplitRules.MIN_IMPORT_BACKLOG_CHUNKS;
+        if (measured && hasLargeWorkspace(set)) {
+            return Optional.of(set.createSplit(
+                    SplitRules.countParts((double) chunkCount, (double) (chunkCount - medianChunkCount) / 2),
+                    0,
+                    chunkCount + " chunks, against a median of " + medianChunkCount + ", indicate a large workspace"));
+        }
         return measured ? proposeSplitByLoad(set, partCount, importing) : Optional.empty();
+    }
+
+    /**
+     * Hashing evens out small workspaces, so the excess of a shard over many equal ones is a large workspace. It is spread
+     * before its searches begin, because a copy from two saturated nodes takes minutes.
+     */
+    private boolean hasLargeWorkspace(ReplicaSet set) {
+        return StoreTrait.SCANS.appliesTo(pool.role)
+                && !set.load().hasSiblings()
+                && set.load().chunkCount() - medianChunkCount
+                        >= Math.max(MIN_LARGE_WORKSPACE_CHUNKS, medianChunkCount / 2)
+                && pool.getRetainedNodeCount() >= 4 * pool.replicationFactor
+                && !pool.isImporting()
+                && 4
+                                * pool.movableSets.stream()
+                                        .filter(other -> other.getRange()
+                                                        .equals(other.partition()
+                                                                .descriptor()
+                                                                .getRange())
+                                                && Math.abs(other.load().chunkCount() - medianChunkCount)
+                                                        <= medianChunkCount / 4)
+                                        .count()
+                        >= 3L * pool.movableSets.size();
     }
 
     /** An early split is a guess, made only if it can use other nodes and those are not growing just as fast. */

@@ -64,7 +64,7 @@ class PlannerLoadTest {
     }
 
     @Test
-    void copiesOnlyTheHotShardOn16NodesWith56MillionChunks() {
+    void spreadsTheLargeWorkspaceOf56MillionChunksBeforeThePeak() {
         LoadSimulation simulation = new LoadSimulation(16);
         simulation.diskBytes = 24_000_000_000L;
         simulation.workload.large.importChunksPerSecond = 0.024 * 56e6 / 180;
@@ -72,9 +72,11 @@ class PlannerLoadTest {
         assertThat(simulation.runSeconds(180)).isEmpty();
         simulation.workload.large.importChunksPerSecond = 0;
         simulation.workload.small.importChunksPerSecond = 0;
+        assertThat(simulation.runSeconds(60)).hasSizeBetween(1, 3).first().isInstanceOf(Step.SplitShard.class);
+        assertThat(simulation.listLargeShards(Role.VECTOR)).hasSizeBetween(3, 4);
         startReferenceTraffic(simulation, 25_000);
 
-        assertThat(simulation.runSeconds(1200)).hasSizeBetween(1, 2).hasOnlyElementsOfType(Step.SplitShard.class);
+        assertThat(simulation.runSeconds(1200)).isEmpty();
     }
 
     @Test
