@@ -114,7 +114,7 @@ final class ChunkLookup {
                 extentsBySegment.get(index).add(extent);
                 lastCoveredHashes[index] = extentIndex + 1 == range.endIndex()
                         ? -1
-                        : range.segment().getExtent(extentIndex + 1).firstDocumentHash() - 1;
+                        : range.segment().getFirstDocumentHash(extentIndex + 1) - 1;
                 if (!view.context.cache.containsSection(new SectionCache.Key(extent, Extent.Section.HEAD))) {
                     uncachedBytes += extent.getSizeBytes(Extent.Section.HEAD);
                 }

@@ -9,7 +9,7 @@ import java.util.concurrent.ConcurrentHashMap;
 final class ReadBuffers {
     private static final int MIN_POOLED_BYTES = 8 << 10;
     private static final int MAX_POOLED_BYTES = 480 << 10;
-    private static final int MAX_IDLE_COUNT = 4;
+    private static final int MAX_IDLE_BYTES_PER_SIZE = 2 << 20;
 
     private final Map<Integer, Queue<byte[]>> idleBuffersBySize = new ConcurrentHashMap<>();
 
@@ -34,6 +34,7 @@ final class ReadBuffers {
     }
 
     private Queue<byte[]> getIdleBuffers(int sizeBytes) {
-        return idleBuffersBySize.computeIfAbsent(sizeBytes, _ -> new ArrayBlockingQueue<>(MAX_IDLE_COUNT));
+        return idleBuffersBySize.computeIfAbsent(
+                sizeBytes, _ -> new ArrayBlockingQueue<>(MAX_IDLE_BYTES_PER_SIZE / Math.max(sizeBytes, 64 << 10)));
     }
 }

@@ -7,7 +7,10 @@ import com.worthwise.runtime.disk.FileRead;
 import com.worthwise.runtime.format.StoredFormat;
 import com.worthwise.vector.message.SegmentDescriptor;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -26,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 final class Segment implements Layer {
     static final int FOOTER_BYTES = 2 * Integer.BYTES + Long.BYTES + Checksums.BYTES;
 
+    private static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+    private static final VarHandle CHAR_VIEW = MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.BIG_ENDIAN);
+
     final SegmentFile file;
     final SegmentDescriptor descriptor;
 
@@ -42,9 +48,7 @@ final class Segment implements Layer {
                     + DocumentList.findFirstIndex(
                             endIndex - startIndex - 1,
                             index -> Long.compareUnsigned(
-                                            segment.getExtent(startIndex + index + 1)
-                                                    .firstDocumentHash(),
-                                            documentHash)
+                                            segment.getFirstDocumentHash(startIndex + index + 1), documentHash)
                                     > 0);
         }
 
@@ -116,6 +120,11 @@ final class Segment implements Layer {
                 file, ByteBuffer.wrap(directory, getKeyEnd(entryOffsets[extentIndex]), Extent.ENCODED_BYTES));
     }
 
+    /** Reads the second field of the encoded extent, which a binary search needs without the others. */
+    long getFirstDocumentHash(int extentIndex) {
+        return (long) LONG_VIEW.get(directory, getKeyEnd(entryOffsets[extentIndex]) + Long.BYTES);
+    }
+
     List<Extent> listExtents(int startIndex, int endIndex) {
         List<Extent> extents = new ArrayList<>(endIndex - startIndex);
         for (int index = startIndex; index < endIndex; index++) {
@@ -164,7 +173,7 @@ final class Segment implements Layer {
     }
 
     private int getKeyEnd(int entryOffset) {
-        return entryOffset + Character.BYTES + ByteBuffer.wrap(directory).getChar(entryOffset);
+        return entryOffset + Character.BYTES + (char) CHAR_VIEW.get(directory, entryOffset);
     }
 
     private ByteString readBlock(long endOffset, int blockBytes) {
