@@ -60,5 +60,7 @@ nodes of 1,700 MiB have in the scale model. Extents had planes from 640 vectors.
 - A follower's pull often arrives just after the owner has stored the vector. Reading it by key loaded the document sections of every
   segment, although it was in the buffer: 3.8% of all CPU time on 16 machines. The buffer is now asked first.
 - A new array for each read and each scored record was 23% of a node's allocation. Both are now reused.
+- A workspace with an index does not use the second plane. At 1.3 million chunks its searches made about 250 reads each and saturated the
+  disks of its two nodes. The indexes left 194 MB of cache on one of them, and both planes would need 263.
 - The journal still passes each vector through a RocksDB memtable once, which makes vector replicas flush often. Avoiding that needs a
   file that every flush of the rows fsyncs first. Blob files do that, but their collector would copy the live journal rows. Not measured.
