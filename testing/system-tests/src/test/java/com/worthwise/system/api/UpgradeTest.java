@@ -8,7 +8,10 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.worthwise.launcher.FakeEmbedderControl;
 import com.worthwise.launcher.LocalCluster;
 import com.worthwise.launcher.TemporaryCluster;
+import com.worthwise.runtime.http.HttpRequest;
 import com.worthwise.system.cli.CommandResult;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -78,13 +81,16 @@ class UpgradeTest {
 
                 embedder.setDocumentRate(null);
                 documents.forEach(document -> checkChunksAreHits(api, document, false));
-                assertThat(embedder.getDocumentInputCount())
-                        .isPositive()
-                        .isEqualTo(documents.stream()
-                                .mapToLong(
-                                        document -> document.listChunks(false).size())
-                                .sum());
                 verifyStores(api);
+                long backlogCount = documents.stream()
+                        .mapToLong(document -> document.listChunks(false).size())
+                        .sum();
+                assertThat(sumCounter(cluster, "worthwise_vector_chunks_embedded_total"))
+                        .isPositive()
+                        .isEqualTo(backlogCount);
+                // A replica that replays the writes before the kill can submit a new chunk that a later write replaces.
+                long replacedCount = embedder.getDocumentInputCount() - backlogCount;
+                assertThat(replacedCount).isEqualTo(sumCounter(cluster, "worthwise_vector_results_discarded_total"));
                 checkNoReplicaWasRebuilt(cluster);
 
                 documents.forEach(document -> editDocument(api, document));
@@ -107,6 +113,17 @@ class UpgradeTest {
                 }
             }
         }
+    }
+
+    private static long sumCounter(LocalCluster cluster, String name) {
+        HttpRequest request = new HttpRequest("GET", "/metrics", new DefaultHttpHeaders(), new byte[0]);
+        return cluster.readClusterFile().nodes().stream()
+                .map(node ->
+                        ApiClient.sendOverNetwork(node.url(), request).join().body())
+                .flatMap(body -> new String(body, StandardCharsets.UTF_8).lines())
+                .filter(line -> line.startsWith(name))
+                .mapToLong(line -> (long) Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+                .sum();
     }
 
     private static List<Document> readDocuments(ApiClient api, JsonNode expected) {
