@@ -114,6 +114,25 @@ class DatabaseErasureTest {
         assertThat(findMarkedFiles()).isEmpty();
     }
 
+    /** A crash just before the renaming of {@code CURRENT} leaves a manifest and a temporary file with one number. */
+    @Test
+    void deletesManifestThatCrashLeftBehind() throws Exception {
+        database.close();
+        String name = Files.readString(directory.resolve("db/CURRENT")).strip();
+        long number = Long.parseLong(name.substring("MANIFEST-".length()));
+        for (int offset = 1; offset <= 8; offset++) {
+            Files.copy(
+                    directory.resolve("db/" + name), directory.resolve("db/MANIFEST-%06d".formatted(number + offset)));
+            Files.createFile(directory.resolve("db/%06d.dbtmp".formatted(number + offset)));
+        }
+        reopenDatabase();
+        removeMarkedRows();
+
+        database.eraseObsoleteData().get(30, TimeUnit.SECONDS);
+
+        assertThat(findMarkedFiles()).isEmpty();
+    }
+
     @Test
     void rewritesNothingWithoutNewWrites() throws IOException {
         removeMarkedRows();

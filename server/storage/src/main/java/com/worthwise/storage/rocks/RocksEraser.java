@@ -16,6 +16,7 @@ final class RocksEraser {
     private static final byte[] ERASED_SEQUENCE_KEY = "erased_sequence".getBytes(StandardCharsets.UTF_8);
 
     private static final byte[] NO_KEY = {};
+    private static final String MANIFEST_PREFIX = "MANIFEST-";
 
     private final RocksDatabase database;
     private final RocksHandle handle;
@@ -49,13 +50,35 @@ final class RocksEraser {
         batch.put(RocksDatabase.FORMAT_TABLE, ERASED_SEQUENCE_KEY, encodeLong(sequenceNumber + 1));
         database.write(batch);
         database.flush();
+        handle.runGuarded(rocks -> deleteOldManifests(rocks.getLiveFiles(false).files));
         awaitObsoleteFileDeletion();
+    }
+
+    /**
+     * RocksDB queues deletions by file number. After a crash that leaves a manifest and a temporary file with the same
+     * number, it deletes only one of them.
+     */
+    private void deleteOldManifests(List<String> liveNames) {
+        long liveNumber = liveNames.stream()
+                .filter(name -> name.contains(MANIFEST_PREFIX))
+                .mapToLong(RocksEraser::parseManifestNumber)
+                .min()
+                .orElseThrow();
+        for (String name : volume.listDirectory(path)) {
+            if (name.matches(MANIFEST_PREFIX + "\\d+") && parseManifestNumber(name) < liveNumber) {
+                volume.deleteTree(Volume.joinPath(path, name));
+            }
+        }
+    }
+
+    private static long parseManifestNumber(String name) {
+        return Long.parseLong(name.substring(name.indexOf('-') + 1));
     }
 
     /** RocksDB deletes a file in the background, after the last cursor that reads it is closed. */
     private void awaitObsoleteFileDeletion() {
         List<String> names = volume.listDirectory(path).stream()
-                .filter(name -> name.endsWith(".sst") || name.startsWith("MANIFEST-"))
+                .filter(name -> name.endsWith(".sst") || name.startsWith(MANIFEST_PREFIX))
                 .map(name -> "/" + name)
                 .toList();
         handle.waitUntil(rocks -> {
