@@ -29,7 +29,7 @@ final class MemoryPlanTest {
                 .mapToLong(plan::getBytes)
                 .sum();
         assertThat(servingBytes).isLessThanOrEqualTo(plan.heapBytes() * 7 / 10);
-        assertThat(plan.heapBytes() + sumOffHeapBytes(plan)).isBetween(totalMib * MIB / 2, (totalMib - 300) * MIB);
+        assertThat(plan.heapBytes() + sumOffHeapBytes(plan)).isBetween(totalMib * MIB / 2, (totalMib - 440) * MIB);
         plan.resolveSettings().validateAgainst(NodeSettings.ALL);
     }
 

@@ -27,8 +27,8 @@ public record MemoryPlan(Settings settings, long totalBytes, long heapBytes, Set
 
     private static final double MAX_HEAP_SHARE = 0.45;
     private static final long MIN_HEAP_BYTES = 256 * MIB;
-    /** Compiled code, class metadata, stacks and network buffers. */
-    private static final long FIXED_OVERHEAD_BYTES = 280 * MIB;
+    /** Compiled code, class metadata, stacks, buffers and table indexes, with slack for peaks such as the compiler's. */
+    private static final long FIXED_OVERHEAD_BYTES = 420 * MIB;
     /** The collector's tables and the free memory of malloc. */
     private static final double OVERHEAD_SHARE = 0.02;
     /** Of what the heap and the overhead leave. The page cache gets the rest. */
