@@ -2,8 +2,11 @@ package com.worthwise.index;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.List;
 
 /**
  * Estimates the scores of one query from one or two bit planes of stored codes, on one thread.
@@ -20,6 +23,8 @@ public final class PlaneEstimator {
     private static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
     private static final ValueLayout.OfFloat FLOAT =
             ValueLayout.JAVA_FLOAT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+    private static final VarHandle ARRAY_LONG =
+            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final int BLOCK_SIZE = 4 * Kernels.GROUP_SIZE;
 
     // The variances of estimates, times the dimension count: for orthogonal vectors, and for equal ones.
@@ -108,6 +113,20 @@ public final class PlaneEstimator {
         }
     }
 
+    /** The same for the full codes that start at {@code offset} of each of {@code records}. */
+    public void computeSignDistances(List<byte[]> records, int offset, int[] distances) {
+        for (int start = 0; start < distances.length; start += BLOCK_SIZE) {
+            int count = Math.min(BLOCK_SIZE, distances.length - start);
+            for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
+                for (int index = 0; index < count; index++) {
+                    blockWords[Kernels.getWordOffset(index, wordCount) + wordIndex * Kernels.GROUP_SIZE] =
+                            (long) ARRAY_LONG.get(records.get(start + index), offset + wordIndex * Long.BYTES);
+                }
+            }
+            computeBlockDistances(distances, start, count);
+        }
+    }
+
     private void computeBlockDistances(int[] distances, int start, int count) {
         KernelSelection.getQueryKernels().computeQueryDistances(blockWords, count, queryWords, blockDistances);
         for (int index = 0; index < count; index++) {
@@ -116,7 +135,7 @@ public final class PlaneEstimator {
     }
 
     /** Returns the distance of the plane of one vector at {@code offset}. A full code starts with its signs. */
-    public int computeDistance(MemorySegment bytes, long offset) {
+    int computeDistance(MemorySegment bytes, long offset) {
         MemorySegment.copy(bytes, LONG, offset, blockWords, 0, wordCount);
         int distance = 0;
         for (int index = 0; index < wordCount; index++) {

@@ -26,8 +26,8 @@ final class BufferedDocuments implements DocumentList {
         }
     }
 
-    byte[] getVector(int vectorIndex) {
-        return vectors.get(vectorIndex);
+    List<byte[]> getVectors() {
+        return vectors;
     }
 
     @Override

@@ -3,7 +3,6 @@ package com.worthwise.vector.extent;
 import com.worthwise.index.PlaneEstimator;
 import com.worthwise.vector.rows.VectorRows;
 import java.lang.foreign.MemorySegment;
-import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +43,7 @@ final class VectorSource {
 
     /** Returns a value of {@link VectorRows}. The source must be the buffer. */
     byte[] getBufferedVector(int vectorIndex) {
-        return ((BufferedDocuments) documents).getVector(vectorIndex);
+        return ((BufferedDocuments) documents).getVectors().get(vectorIndex);
     }
 
     int[] computeSignDistances(PlaneEstimator estimator) {
@@ -54,11 +53,8 @@ final class VectorSource {
         } else if (records != null && vectorCount > 0) {
             estimator.computeSignDistances(
                     records.asSlice(VectorRows.CODE_OFFSET), getExtent().recordBytes(), distances);
-        } else {
-            Arrays.setAll(
-                    distances,
-                    index -> estimator.computeDistance(
-                            MemorySegment.ofArray(getBufferedVector(index)), VectorRows.CODE_OFFSET));
+        } else if (documents instanceof BufferedDocuments buffered) {
+            estimator.computeSignDistances(buffered.getVectors(), VectorRows.CODE_OFFSET, distances);
         }
         return distances;
     }
