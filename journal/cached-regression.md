@@ -31,7 +31,8 @@ The two largest increases are vector searches and blob collection. The search co
 documents of its workspace from a tree on the heap, and finds each candidate's newest header with a binary search in every layer.
 
 The profile does not support the other suspects. Blob values were read through the page cache, text reads did not grow, and the callers of
-RocksDB flushes took 0.1%. These shares explain an increase of about a fifth, not the 60% seen at 20,000 edits/s. That rate was not
+RocksDB flushes took 0.1%. If the other parts cost the same as before, searches, collection, segments and admission explain an increase
+of about a quarter, not the 60% seen at 20,000 edits/s. That rate was not
 profiled, and the release was not rerun at it.
 
 ## Changes tried
@@ -54,10 +55,10 @@ The lower index threshold moves the cost to reranks (7.3%) and index maintenance
 
 ## What remains
 
-| Option | Share that it addresses | Cost |
+| Option | Estimated share that it addresses | Cost |
 |---|---|---|
-| Collect blobs after writes of 12% instead of 5%, as the release did | About 3% | [More disk space](storage-blob-files.md#less-garbage-for-the-disk-target) |
+| Collect blobs after writes of 16% instead of 5%, as the release did | About 3% | [More disk space](storage-blob-files.md#less-garbage-for-the-disk-target) |
 | Keep each workspace's buffered hashes and sign codes in contiguous arrays | 5 to 6% | A new `EntryBuffer` |
-| Cache the liveness of each extent's vectors | About 3% | Invalidation by every write |
+| Cache the liveness of each extent's vectors | About 2% | Invalidation by every write |
 | Let an index hold full codes when memory is ample | 3 to 5% | A second rerank path |
 | Profile both builds at 20,000 edits/s on an idle machine | Unknown | Monitors, checkpoints and collections may cost more at that rate |
