@@ -241,6 +241,7 @@ class SearchTest {
         assertThat(replica.getMeter("searches.read_vectors")).isGreaterThan(2 * 64_000);
         assertThat(replica.getMeter("searches.cached_vectors")).isGreaterThan(2 * 64_000);
         assertThat(replica.getMeter("cache.evictions")).isLessThan(20);
+        assertThat(replica.getMeter("index.evictions")).isZero();
     }
 
     @Test
