@@ -76,6 +76,7 @@ public final class RocksRowStore implements RowStore {
     private Database openDatabase(String path, List<Table> tables, @Nullable Runnable flushHook, boolean damaged) {
         RocksResources shared = getResources();
         Path directory = volume.resolvePath(path);
+        RocksManifest.checkRecordTypes(directory);
         List<Table> allTables = new ArrayList<>(tables);
         allTables.remove(RocksDatabase.FORMAT_TABLE);
         allTables.addFirst(RocksDatabase.FORMAT_TABLE);

@@ -1,0 +1,58 @@
+package com.worthwise.storage.rocks;
+
+import com.worthwise.runtime.disk.DiskException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/**
+ * Checks the record types of a manifest. RocksDB 11.8 interprets a record's type before it verifies the checksum, and
+ * loops forever on a type that only a recycled write-ahead log can have.
+ *
+ * <pre>
+ * record: checksum (4) | payload length (2, little-endian) | type (1) | payload
+ * </pre>
+ */
+final class RocksManifest {
+    /** No record crosses a multiple of this offset. A remainder below {@link #HEADER_BYTES} is padding. */
+    private static final int BLOCK_BYTES = 32 << 10;
+
+    private static final int LENGTH_OFFSET = 4;
+    private static final int TYPE_OFFSET = 6;
+    private static final int HEADER_BYTES = 7;
+    private static final int MAX_RECORD_TYPE = 4;
+
+    private RocksManifest() {}
+
+    /** Throws {@code CORRUPT} if the current manifest of the database in {@code directory} has an invalid record type. */
+    static void checkRecordTypes(Path directory) {
+        ByteBuffer manifest = ByteBuffer.wrap(readManifest(directory)).order(ByteOrder.LITTLE_ENDIAN);
+        for (int blockOffset = 0; blockOffset < manifest.limit(); blockOffset += BLOCK_BYTES) {
+            int endOffset = Math.min(blockOffset + BLOCK_BYTES, manifest.limit());
+            for (int offset = blockOffset; offset + HEADER_BYTES <= endOffset; ) {
+                int type = Byte.toUnsignedInt(manifest.get(offset + TYPE_OFFSET));
+                if (type > MAX_RECORD_TYPE) {
+                    throw new DiskException(
+                            DiskException.Kind.CORRUPT,
+                            "database " + directory + ": invalid manifest record: offset=" + offset + " type=" + type,
+                            null);
+                }
+                offset += HEADER_BYTES + Short.toUnsignedInt(manifest.getShort(offset + LENGTH_OFFSET));
+            }
+        }
+    }
+
+    private static byte[] readManifest(Path directory) {
+        try {
+            String name = Files.readString(directory.resolve("CURRENT"), StandardCharsets.ISO_8859_1)
+                    .strip();
+            return name.matches("MANIFEST-\\d+") ? Files.readAllBytes(directory.resolve(name)) : new byte[0];
+        } catch (IOException _) {
+            // The database is new, or RocksDB reports the same failure when it opens it.
+            return new byte[0];
+        }
+    }
+}
