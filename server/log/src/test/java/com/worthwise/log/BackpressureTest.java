@@ -77,6 +77,34 @@ final class BackpressureTest {
     }
 
     @Test
+    void fullBacklogIgnoresAPutThatAnUnappliedOperationMakesFail() {
+        startCluster(LogSettings.MAX_CHUNKS_PER_WORKSPACE, "3");
+        WriteOperation unchanged = createPut(createKey(0, "page"), "a b c");
+        WriteOperation shortened = createPut(unchanged.getKey(), "a");
+        long version = cluster.write(PARTITION_ID, unchanged).getVersion();
+
+        assertThat(write(
+                        createPatch(unchanged.getKey(), "title").toBuilder()
+                                .setIfVersion(version)
+                                .build(),
+                        shortened.toBuilder().setIfVersion(version).build(),
+                        unchanged))
+                .containsExactly(APPLIED, Outcome.VERSION_MISMATCH, APPLIED);
+        assertThat(write(
+                        unchanged.toBuilder().setSourceVersion(2).build(),
+                        shortened.toBuilder().setSourceVersion(1).build(),
+                        unchanged))
+                .doesNotContain(BACKLOG_FULL);
+        long latestVersion = cluster.write(PARTITION_ID, unchanged).getVersion();
+        assertThat(write(
+                        unchanged.toBuilder().setIfVersion(version).build(),
+                        createPut(unchanged.getKey(), "d").toBuilder()
+                                .setIfVersion(latestVersion)
+                                .build()))
+                .containsExactly(Outcome.VERSION_MISMATCH, BACKLOG_FULL);
+    }
+
+    @Test
     void backlogIsTheBestReportPlusTheChunksAcceptedAboveIt() {
         startCluster(LogSettings.MAX_CHUNKS_PER_WORKSPACE, "20");
         assertThat(countAcceptedPages(0, 30)).isEqualTo(20);

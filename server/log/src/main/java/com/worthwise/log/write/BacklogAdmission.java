@@ -79,6 +79,25 @@ final class BacklogAdmission {
                 UNUSED_CAPACITY_FACTOR * (limits.maxPartitionChunkCount() - partitionChunkCount));
     }
 
+    /** Returns true if {@code put} cannot change the text after {@code earlier}, an unapplied operation on its document. */
+    private static boolean preventsPut(
+            WriteOperation earlier, WriteOperation put, long storedVersion, long deletedVersion) {
+        if (earlier.hasRestore()
+                || (earlier.hasIfDeletedVersion() && earlier.getIfDeletedVersion() != deletedVersion)
+                || (earlier.hasMaxDeletedVersion() && earlier.getMaxDeletedVersion() < deletedVersion)) {
+            return false;
+        }
+        if (earlier.hasSourceVersion()) {
+            return !earlier.hasPatch()
+                    && !earlier.hasIfVersion()
+                    && put.hasSourceVersion()
+                    && put.getSourceVersion() <= earlier.getSourceVersion();
+        }
+        return put.hasIfVersion()
+                && put.getIfVersion() == storedVersion
+                && (!earlier.hasIfVersion() || earlier.getIfVersion() == storedVersion);
+    }
+
     /** The chunks that the admitted puts of one unapplied entry can add. */
     final class Reservation {
         private final long earlierChunkCount;
@@ -89,6 +108,7 @@ final class BacklogAdmission {
         private final List<ShardBacklog> congestedShards;
         private final Map<ByteString, Long> chunkCountsByWorkspace = new HashMap<>();
         private final Map<ByteString, ByteString> chunkListsByDocument = new HashMap<>();
+        private final Map<ByteString, WriteOperation> lastOperationsByDocument = new HashMap<>();
         private long chunkCount;
         private int operationCount;
 
@@ -142,7 +162,7 @@ final class BacklogAdmission {
 
         /** Returns false if {@code operation} is a put that adds a chunk to a full backlog. */
         private boolean reserveChunks(WriteOperation operation, RowHint hint) {
-            if (!operation.hasPut() && !operation.hasDelete()) {
+            if (!operation.hasPut() && !operation.hasDelete() && !operation.hasPatch()) {
                 return true;
             }
             ByteString chunkList = operation.getPut().getHeader().getChunkList();
@@ -153,6 +173,10 @@ final class BacklogAdmission {
                 return true;
             }
             ByteString key = operation.getKey();
+            if (operation.hasPatch()) {
+                lastOperationsByDocument.put(key, operation);
+                return true;
+            }
             ByteString workspaceKey = Keys.getWorkspaceKey(key);
             long headroom = isLagging(key) ? 0 : workspaceLimit - countWorkspaceChunks(workspaceKey);
             long addedCount = ChunkList.countChunks(chunkList);
@@ -168,6 +192,7 @@ final class BacklogAdmission {
             chunkCount += addedCount;
             chunkCountsByWorkspace.merge(workspaceKey, addedCount, Long::sum);
             chunkListsByDocument.put(key, chunkList);
+            lastOperationsByDocument.put(key, operation);
             return true;
         }
 
@@ -202,6 +227,10 @@ final class BacklogAdmission {
                 return -1;
             }
             for (Reservation reservation : reservations.reversed()) {
+                WriteOperation earlier = reservation.lastOperationsByDocument.get(put.getKey());
+                if (earlier != null && preventsPut(earlier, put, stored.getVersion(), workspace.getDeletedVersion())) {
+                    return -1;
+                }
                 ByteString unapplied = reservation.chunkListsByDocument.get(put.getKey());
                 if (unapplied != null) {
                     return BacklogTracker.countAddedChunks(unapplied, chunkList);
