@@ -80,3 +80,34 @@ reopening and scoped keys. No response was unsafe or a 500.
 ## After deltas
 
 The full form (`--seed 7 --rounds 3 --pause-ms 40000 --timing`, eleven nodes) passed all 33 checks at `ebbd260`, over 63,558 requests.
+
+## After release 0.1.0
+
+The history model keeps one source version for a document, so ordered patches did not fit it. They and the other new promises got
+probes instead: a probe is the only writer of its workspace, retries until it knows each outcome, and records the expected result.
+
+The first erasure probe searched files for the bytes of high-entropy text. It found no removed value, but also only 9 of 28 live
+ones, because Zstandard codes literals. After decoding frames it found 28 of 28 and still none of 603 removed ones. It now must find
+every live value. It does not look for vectors.
+
+| Seed | Violation | Cause | Test |
+|---|---|---|---|
+| 25 | `compact` never ended | A `kill -9` left a RocksDB manifest and a temporary file with the same number. RocksDB deleted only the latter, and the eraser waited for the former. An orphaned manifest alone did not reproduce it | `DatabaseErasureTest.deletesManifestThatCrashLeftBehind` |
+| 25 | A node with flipped bits never became ready | One flip changed a manifest record's type from 1 to 5, on which RocksDB 11.8.1 loops forever | `RocksManifestTest` |
+| 26 | Unchanged text got `backlog_full` | Admission compared it with an unapplied put that an earlier patch in the batch made fail | `BackpressureTest.fullBacklogIgnoresAPutThatAnUnappliedOperationMakesFail` |
+
+Admission still predicts from a document's last unapplied operation in each entry, so a longer chain of conditional writes can get a
+429 that a retry does not.
+
+### Tests that had become less strict
+
+| Test | Change since the release | Now |
+|---|---|---|
+| `HaltDuringFlushTest` | Lost in a move between modules | Restored |
+| `UnsentResponsesTest` | Deleted with its class, and the successor's deadline had no unit test | `HttpConformanceTest.chargesUnreadResponseAndClosesItsConnection` |
+| `RandomFaultTest` | Every read was compared with an expectation up to 20 ms old | Immediate reads as well |
+| `NetworkThreadsTest` | Allowed 192 ms of tasks instead of 50 ms | 67 ms, the least that three of Netty's checks of the quantum allow |
+| `EmbedderFaultsTest` | No longer edited another workspace beside a refused chunk | Restored |
+| `CodeIndexTest`, `PlannerLoadTest` | More than 1 task instead of 8; 6 or 12 shards instead of 15 | Restored |
+| `PlannerTest` | Checks three splits instead of all, by design | Also requires that they use all nodes |
+| `SearchTest` | Under 20 evictions instead of none | No index is evicted. The bound stays for sections, of which 9 are |
