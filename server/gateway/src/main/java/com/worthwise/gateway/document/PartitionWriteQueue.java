@@ -336,13 +336,24 @@ final class PartitionWriteQueue {
         probeLeader().thenAccept(partition -> {
             if (!originalLeaderAddress.isEmpty()
                     && !partition.getLeaderAddress().equals(originalLeaderAddress)) {
-                Futures.failAfterTimeout(
-                        call,
-                        timer,
-                        REPLACED_LEADER_TIMEOUT,
-                        () -> new RpcException(RpcStatus.TIMEOUT, "the partition's leader changed before it answered"));
+                abandonUnlessResponsive(call, originalLeaderAddress);
             }
         });
+    }
+
+    /** A node that answers another request is only slow, and will report the outcome of {@code call} itself. */
+    private void abandonUnlessResponsive(CompletableFuture<WriteResponse> call, String address) {
+        EventLoop.ScheduledTask abandonment = timer.schedule(
+                REPLACED_LEADER_TIMEOUT,
+                () -> call.completeExceptionally(
+                        new RpcException(RpcStatus.TIMEOUT, "the partition's leader changed before it answered")));
+        GetPartitionRequest request = GetPartitionRequest.newBuilder()
+                .setPartitionId(route.getPartitionId())
+                .build();
+        context.environment()
+                .getTransport()
+                .call(address, LogMethods.GET_PARTITION, request, REPLACED_LEADER_TIMEOUT)
+                .thenRun(abandonment::cancel);
     }
 
     /** Returns a future that succeeds when a leader has answered. Concurrent callers share one probe. */
