@@ -41,3 +41,9 @@ Before any of this, at 5,800 edits/s, RocksDB's reads were 50% of the CPU: 31% b
   those options had 1 to 4 of them, and none of the other seven.
 - Disk reads were first counted in a version 1 `blkio` cgroup, which reports 0 unless the device is throttled.
 - A start time fixed 45 s ahead was missed by a generator that was still touching its heap. They now wait for each other.
+
+## Power loss on the new storage
+
+Three nodes on one machine lost power together five times, which dropped their unsynced writes, during `scenario random-faults
+--external-faults --write-rate 500 --duration 5m --dimensions 64` from another machine. They had two partitions, `store.flush_interval=10s` and
+`vector.write_buffer_size=1MiB`. Of 233,993 operations, 120,849 were acknowledged writes. There was no violation, and `verify` found no difference.
