@@ -58,7 +58,7 @@ final class PacedIoHandler implements IoHandler {
 
     @Override
     public IoRegistration register(IoHandle handle) throws Exception {
-        return delegate.register(handle);
+        return new RetainedRegistration(delegate.register(handle));
     }
 
     @Override

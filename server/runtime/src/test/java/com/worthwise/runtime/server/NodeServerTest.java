@@ -34,6 +34,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -222,13 +223,15 @@ class NodeServerTest {
         }
     }
 
-    @Test
-    void answersClientThatHasClosedItsSide() throws IOException {
+    @RepeatedTest(10)
+    void answersClientThatHasClosedItsSide() throws IOException, InterruptedException {
         try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort())) {
             String body = "x".repeat(8 << 20);
             socket.getOutputStream()
                     .write(("POST / HTTP/1.1\r\ncontent-length: " + body.length() + "\r\n\r\n" + body).getBytes(UTF_8));
             socket.shutdownOutput();
+            // Lets the response fill the send buffer.
+            Thread.sleep(100);
 
             assertThat(socket.getInputStream().readAllBytes().length).isGreaterThan(body.length());
         }
