@@ -95,6 +95,12 @@ final class BackpressureTest {
                         shortened.toBuilder().setSourceVersion(1).build(),
                         unchanged))
                 .doesNotContain(BACKLOG_FULL);
+        assertThat(write(
+                        createDelete(unchanged.getKey()).toBuilder()
+                                .setIfVersion(version)
+                                .build(),
+                        unchanged))
+                .containsExactly(Outcome.VERSION_MISMATCH, APPLIED);
         long latestVersion = cluster.write(PARTITION_ID, unchanged).getVersion();
         assertThat(write(
                         unchanged.toBuilder().setIfVersion(version).build(),

@@ -180,7 +180,8 @@ final class BacklogAdmission {
             ByteString workspaceKey = Keys.getWorkspaceKey(key);
             long headroom = isLagging(key) ? 0 : workspaceLimit - countWorkspaceChunks(workspaceKey);
             long addedCount = ChunkList.countChunks(chunkList);
-            if (addedCount > 0 && headroom <= EXACT_HEADROOM_CHUNK_COUNT) {
+            boolean conditional = operation.hasIfVersion() || operation.hasSourceVersion();
+            if ((addedCount > 0 || conditional) && headroom <= EXACT_HEADROOM_CHUNK_COUNT) {
                 addedCount = countAddedChunks(operation, hint, workspaceKey);
                 if (addedCount < 0) {
                     return true;
