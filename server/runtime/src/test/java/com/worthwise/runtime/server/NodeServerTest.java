@@ -223,15 +223,14 @@ class NodeServerTest {
         }
     }
 
-    @RepeatedTest(10)
-    void answersClientThatHasClosedItsSide() throws IOException, InterruptedException {
+    /** About 2% of the attempts see the end of the input before the send buffer fills. */
+    @RepeatedTest(100)
+    void answersClientThatHasClosedItsSide() throws IOException {
         try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort())) {
             String body = "x".repeat(8 << 20);
             socket.getOutputStream()
                     .write(("POST / HTTP/1.1\r\ncontent-length: " + body.length() + "\r\n\r\n" + body).getBytes(UTF_8));
             socket.shutdownOutput();
-            // Lets the response fill the send buffer.
-            Thread.sleep(100);
 
             assertThat(socket.getInputStream().readAllBytes().length).isGreaterThan(body.length());
         }
