@@ -55,3 +55,6 @@ An import of 700,000 chunks with 48 batches in flight, on three such nodes. One 
 | 4 MiB | 1 | 16 | 29 |
 
 Larger regions were expected to help, because log entries of 1 MiB are humongous arrays. They did not, so the default stays.
+
+Both relaxations of `RequestLimitsTest`, `min_version` and accepting `partial` with lag, were undone. The strict test passed once on 32 idle cores.
+The lag that failed it on busy cores is not fixed.

@@ -33,7 +33,6 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -54,6 +53,7 @@ final class RequestLimitsTest {
             ApiCall.ofJson("PUT", SMALL + "/documents/a", Map.of("text", "apple ".repeat(500))),
             ApiCall.ofEmpty("GET", SMALL + "/documents/a"),
             ApiCall.ofBatch("put", "small", 3, index -> Map.of("text", "pear " + index)),
+            ApiCall.ofJson("POST", SMALL + "/search", Map.of("query", "apple", "timeout_ms", 60_000)),
             ApiCall.ofEmpty("DELETE", SMALL + "/documents/a"));
 
     /** The small workspace shares its partition and its shards with the heavy ones. No timeout depends on the machine. */
@@ -75,7 +75,6 @@ final class RequestLimitsTest {
     private final String authorization = "Bearer " + clusterFile.readApiKey();
     private final HttpClient http =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-    private final AtomicLong smallVersion = new AtomicLong();
     private final Set<String> violations = ConcurrentHashMap.newKeySet();
 
     @AfterEach
@@ -181,12 +180,6 @@ final class RequestLimitsTest {
             for (ApiCall call : SMALL_CALLS) {
                 sendCall(call, round).forEach(problem -> violations.add(call + ": " + problem));
             }
-            // Without min_version, a shared store that trails these writes by a second would make the result partial.
-            ApiCall search = ApiCall.ofJson(
-                    "POST",
-                    SMALL + "/search",
-                    Map.of("query", "apple", "min_version", smallVersion.get(), "timeout_ms", 60_000));
-            sendCall(search, round).forEach(problem -> violations.add(search + ": " + problem));
             round++;
         } while (clients.stream().anyMatch(Thread::isAlive) && listErrorLines().isEmpty());
         assertThat(listErrorLines()).isEmpty();
@@ -205,8 +198,6 @@ final class RequestLimitsTest {
     private Set<String> sendHeavyCall(ApiCall call, int gatewayIndex) {
         Set<String> problems = sendCall(call, gatewayIndex);
         problems.remove("404 the document does not exist");
-        // A store that trails the workspace's own writes cannot confirm their candidates.
-        problems.remove("partial with lag");
         problems.stream()
                 .filter(problem -> !problem.startsWith("429"))
                 .forEach(problem -> violations.add(call + ": " + problem));
@@ -240,9 +231,6 @@ final class RequestLimitsTest {
                     case "status" -> status = parser.getIntValue();
                     case "detail" ->
                         problems.add(status + " " + parser.getText().replaceAll("\\d+", "N"));
-                    case "version" ->
-                        smallVersion.accumulateAndGet(
-                                SMALL_CALLS.contains(call) ? parser.getLongValue() : 0, Math::max);
                     case "lag_ms" -> lagMillis = parser.getLongValue();
                     case "partial" -> {
                         if (parser.getBooleanValue()) {
