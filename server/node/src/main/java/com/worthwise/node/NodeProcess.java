@@ -74,6 +74,7 @@ public final class NodeProcess {
         Node node = new Node(environment, descriptor, options.seedAddresses(), secret.deriveAdministratorKey(settings));
         ProcessMetrics.registerMeters(environment, disk, node);
         node.addHeartbeatParticipant(new TrafficReporter(environment.getMeterRegistry(), environment.getClock()));
+        disk.registerMeters(environment.getMeterRegistry());
         DiskIoMetrics.registerMeters(environment.getMeterRegistry(), options.dataDirectory());
         NodeServer server = environment.startServer(
                 Addresses.resolveAddress(options.listenAddress()), new NodeEndpoints(environment, node));

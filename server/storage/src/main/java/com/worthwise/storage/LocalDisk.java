@@ -3,6 +3,7 @@ package com.worthwise.storage;
 import com.worthwise.storage.cache.RowMemory;
 import com.worthwise.storage.file.LocalVolume;
 import com.worthwise.storage.rocks.RocksRowStore;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.lang.foreign.Arena;
 import java.nio.file.Path;
 
@@ -40,6 +41,10 @@ public final class LocalDisk extends StorageEngine {
                 MIN_BLOB_FILE_BYTES,
                 MAX_CACHED_BLOB_RATIO * memoryBytes);
         this.volume = volume;
+    }
+
+    public void registerMeters(MeterRegistry registry) {
+        volume.getStatistics().registerMeters(registry);
     }
 
     /** Returns the sum of the sizes of all files in the directory. It reads every subdirectory. */

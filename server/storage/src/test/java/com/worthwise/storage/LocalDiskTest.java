@@ -9,6 +9,7 @@ import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.Table;
 import com.worthwise.runtime.disk.WriteBatch;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -39,6 +40,34 @@ class LocalDiskTest {
     @BeforeEach
     void createDisk() {
         disk = new LocalDisk(directory, 64 << 20);
+    }
+
+    @Test
+    void attributesReadsAndWritesToTablesAndFiles() {
+        SimpleMeterRegistry registry = new SimpleMeterRegistry();
+        disk.registerMeters(registry);
+        try (Database database = disk.openDatabase("store/7", TABLES)) {
+            putRows(database, "a", "b");
+            database.flush();
+        }
+        try (Database database = disk.openDatabase("store/7", TABLES)) {
+            database.getValue(PAGES, toBytes("a"));
+            listKeys(database, "", "");
+        }
+        assertThat(readCounter(registry, "written.bytes", "store/blobs", "access"))
+                .isEqualTo(8000);
+        assertThat(readCounter(registry, "read.bytes", "store/blobs", "access")).isEqualTo(4000);
+        assertThat(readCounter(registry, "written.bytes", "store/rows", "flush"))
+                .isPositive();
+        assertThat(readCounter(registry, "reads", "store/pages", "access")).isPositive();
+        assertThat(readCounter(registry, "reads", "store/rows", "scan")).isOne();
+    }
+
+    private static double readCounter(SimpleMeterRegistry registry, String name, String source, String activity) {
+        return registry.get("worthwise.storage." + name)
+                .tags("source", source, "activity", activity)
+                .counter()
+                .count();
     }
 
     @Test

@@ -1,7 +1,15 @@
 package com.worthwise.runtime.disk;
 
-/** A named key space of a {@link Database} (a RocksDB column family), with keys in unsigned byte order. */
-public record Table(String name, Layout layout) {
+/**
+ * A named key space of a {@link Database} (a RocksDB column family), with keys in unsigned byte order.
+ *
+ * @param metricLabel distinguishes it from the tables with the same name in other kinds of database
+ */
+public record Table(String name, Layout layout, String metricLabel) {
+    public Table(String name, Layout layout) {
+        this(name, layout, name);
+    }
+
     /** The access pattern that a table is tuned for. */
     public enum Layout {
         /** Small values that are read by key or scanned. */

@@ -4,6 +4,7 @@ import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.Table;
 import com.worthwise.runtime.disk.WriteBatch;
+import com.worthwise.storage.file.IoStatistics;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
@@ -208,7 +209,7 @@ public final class BlobDatabase implements Database {
 
     void runScheduledCollection() {
         try {
-            collectGarbage(MAX_GARBAGE_RATIO);
+            IoStatistics.runActivity(IoStatistics.Activity.COLLECTION, () -> collectGarbage(MAX_GARBAGE_RATIO));
         } catch (DiskException e) {
             handleBackgroundFailure(e);
         }

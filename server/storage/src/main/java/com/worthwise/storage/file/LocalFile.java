@@ -13,26 +13,33 @@ final class LocalFile implements DiskFile {
     final FileAdvice advice;
 
     private final Path path;
+    private final IoStatistics.Source ioSource;
     private final FileChannel channel;
     private @Nullable DirectDescriptor directDescriptor;
     private volatile boolean directDescriptorResolved;
 
-    private LocalFile(Path path, FileChannel channel) {
+    private LocalFile(Path path, FileChannel channel, IoStatistics.Source ioSource) {
+        this.ioSource = ioSource;
         this.path = path;
         this.channel = channel;
         advice = new FileAdvice(channel);
     }
 
     /** Opens or creates a file, without making its directory entry durable. */
-    static LocalFile openFile(Path path) {
+    static LocalFile openFile(Path path, IoStatistics.Source ioSource) {
         try {
             return new LocalFile(
                     path,
                     FileChannel.open(
-                            path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE));
+                            path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE),
+                    ioSource);
         } catch (IOException e) {
             throw LocalVolume.createFailure("open", path, e);
         }
+    }
+
+    IoStatistics.Counters getCounters() {
+        return ioSource.getCounters(IoStatistics.Activity.ACCESS);
     }
 
     /** Opens the descriptor on the first call. Returns null if the file cannot be read directly. */
@@ -51,6 +58,7 @@ final class LocalFile implements DiskFile {
 
     @Override
     public void write(long offset, ByteBuffer source) {
+        getCounters().writtenBytes().increment(source.remaining());
         try {
             for (long position = offset; source.hasRemaining(); ) {
                 position += channel.write(source, position);
@@ -62,6 +70,12 @@ final class LocalFile implements DiskFile {
 
     @Override
     public int read(long offset, ByteBuffer target) {
+        int byteCount = readUncounted(offset, target);
+        getCounters().recordReads(1, byteCount);
+        return byteCount;
+    }
+
+    int readUncounted(long offset, ByteBuffer target) {
         try {
             int totalBytes = 0;
             while (target.hasRemaining()) {
@@ -97,6 +111,7 @@ final class LocalFile implements DiskFile {
 
     @Override
     public void sync() {
+        getCounters().syncs().increment();
         try {
             channel.force(false);
         } catch (IOException e) {

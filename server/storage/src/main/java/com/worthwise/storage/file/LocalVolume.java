@@ -21,6 +21,7 @@ import java.util.stream.Stream;
 /** A directory of the local file system. */
 public final class LocalVolume implements Volume {
     private final Path root;
+    private final IoStatistics statistics = new IoStatistics();
 
     private interface Operation {
         void run(Path path) throws IOException;
@@ -32,13 +33,17 @@ public final class LocalVolume implements Volume {
         runOperation("create", "", DurableFiles::createDirectories);
     }
 
+    public IoStatistics getStatistics() {
+        return statistics;
+    }
+
     public Path resolvePath(String path) {
         return root.resolve(path);
     }
 
     @Override
     public DiskFile openFile(String path) {
-        return LocalFile.openFile(resolvePath(path));
+        return LocalFile.openFile(resolvePath(path), statistics.getFileSource(path));
     }
 
     @Override
@@ -46,6 +51,7 @@ public final class LocalVolume implements Volume {
         if (reads.isEmpty()) {
             return;
         }
+        countReads(reads);
         int[] startPositions = new int[reads.size()];
         Arrays.setAll(startPositions, index -> reads.get(index).target().position());
         DirectReads.tryReads(reads);
@@ -58,11 +64,22 @@ public final class LocalVolume implements Volume {
                 remainingReads.add(new FileRead(read.file(), offset, read.target()));
             }
         }
-        readCached(remainingReads);
+        readThroughPageCache(remainingReads);
     }
 
     @Override
     public void readCached(List<FileRead> reads) {
+        countReads(reads);
+        readThroughPageCache(reads);
+    }
+
+    private static void countReads(List<FileRead> reads) {
+        for (FileRead read : reads) {
+            ((LocalFile) read.file()).getCounters().recordReads(1, read.target().remaining());
+        }
+    }
+
+    private static void readThroughPageCache(List<FileRead> reads) {
         for (FileRead read : reads) {
             FileAdvice advice = ((LocalFile) read.file()).advice;
             advice.disableReadAhead();
@@ -70,7 +87,7 @@ public final class LocalVolume implements Volume {
                 advice.prefetchRange(read.offset(), read.target().remaining());
             }
         }
-        reads.forEach(read -> read.file().read(read.offset(), read.target()));
+        reads.forEach(read -> ((LocalFile) read.file()).readUncounted(read.offset(), read.target()));
     }
 
     @Override

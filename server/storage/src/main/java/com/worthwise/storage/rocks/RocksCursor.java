@@ -3,6 +3,7 @@ package com.worthwise.storage.rocks;
 import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.Table;
+import com.worthwise.storage.file.IoStatistics;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
@@ -16,6 +17,7 @@ final class RocksCursor implements DatabaseReader.Cursor, RocksHandle.Dependent 
     private static final long SCAN_READ_BYTES = 256 << 10;
 
     private final RocksHandle handle;
+    private final Table table;
     private final ReadOptions options;
     private final @Nullable Slice upperBound;
     private final RocksIterator iterator;
@@ -28,6 +30,7 @@ final class RocksCursor implements DatabaseReader.Cursor, RocksHandle.Dependent 
     RocksCursor(
             RocksHandle handle, RocksDB database, Table table, ReadOptions options, byte[] startKey, byte[] endKey) {
         this.handle = handle;
+        this.table = table;
         this.options = options;
         this.startKey = startKey;
         seekKey = startKey;
@@ -53,6 +56,7 @@ final class RocksCursor implements DatabaseReader.Cursor, RocksHandle.Dependent 
             } else if (onRow) {
                 iterator.next();
             }
+            handle.recordReads(table, IoStatistics.Activity.SCAN);
             onRow = iterator.isValid();
             if (!onRow) {
                 iterator.status();

@@ -2,9 +2,11 @@ package com.worthwise.storage.rocks;
 
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.Table;
+import com.worthwise.storage.file.IoStatistics;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -12,7 +14,6 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.AbstractEventListener;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -25,7 +26,8 @@ final class RocksHandle {
     private final Path directory;
     private final RocksDB database;
     private final Map<String, ColumnFamilyHandle> families;
-    private final List<AbstractEventListener> listeners;
+    private final Map<String, IoStatistics.Source> ioSources;
+    private final TableFileListener listener;
     private final StampedLock lock = new StampedLock();
     private final Lock sharedLock = lock.asReadLock();
     private final AtomicBoolean closed = new AtomicBoolean();
@@ -48,8 +50,10 @@ final class RocksHandle {
             Path directory,
             RocksDB database,
             Map<String, ColumnFamilyHandle> families,
-            List<AbstractEventListener> listeners) {
-        this.listeners = listeners;
+            Map<String, IoStatistics.Source> ioSources,
+            TableFileListener listener) {
+        this.ioSources = ioSources;
+        this.listener = listener;
         this.directory = directory;
         this.database = database;
         this.families = families;
@@ -75,6 +79,11 @@ final class RocksHandle {
             throw new IllegalArgumentException("database " + directory + " has no table " + table.name());
         }
         return family;
+    }
+
+    /** Attributes the calling thread's latest reads to {@code table}. Call it inside a guarded operation. */
+    void recordReads(Table table, IoStatistics.Activity activity) {
+        BlockReadCounter.recordReads(database, Objects.requireNonNull(ioSources.get(table.name())), activity);
     }
 
     List<ColumnFamilyHandle> getFamilies() {
@@ -143,7 +152,7 @@ final class RocksHandle {
             dependents.forEach(dependent -> dependent.freeNativeObjects(database));
             dependents.clear();
             database.close();
-            listeners.forEach(AbstractEventListener::close);
+            listener.close();
         } finally {
             lock.unlockWrite(stamp);
         }

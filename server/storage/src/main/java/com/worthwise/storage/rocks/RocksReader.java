@@ -3,6 +3,7 @@ package com.worthwise.storage.rocks;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.Table;
+import com.worthwise.storage.file.IoStatistics;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,8 +25,7 @@ final class RocksReader implements Database.Snapshot, RocksHandle.Dependent {
 
     @Override
     public byte @Nullable [] getValue(Table table, byte[] key) {
-        return handle.<byte @Nullable []>callGuarded(
-                database -> database.get(handle.getFamily(table), getOptions(), key));
+        return getValues(table, List.of(key)).getFirst();
     }
 
     @Override
@@ -37,6 +37,7 @@ final class RocksReader implements Database.Snapshot, RocksHandle.Dependent {
             for (byte[] key : keys) {
                 values.add(database.get(family, getOptions(), key));
             }
+            handle.recordReads(table, IoStatistics.Activity.ACCESS);
         });
         return values;
     }

@@ -1,9 +1,9 @@
 package com.worthwise.storage.rocks;
 
 import com.worthwise.runtime.disk.Database;
-import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.Table;
 import com.worthwise.storage.RowStore;
+import com.worthwise.storage.file.IoStatistics;
 import com.worthwise.storage.file.LocalVolume;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -11,51 +11,20 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.AbstractEventListener;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.DBOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.TableFileCreationBriefInfo;
-import org.rocksdb.TableFileCreationReason;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Opens RocksDB databases that share one memory budget. It loads RocksDB on first use, which a gateway never needs. */
 public final class RocksRowStore implements RowStore {
-    private static final Logger LOGGER = LoggerFactory.getLogger(RocksRowStore.class);
-
     private final LocalVolume volume;
     private final Executor executor;
     private final long memoryBytes;
     private @Nullable RocksResources resources;
-
-    private static final class FlushListener extends AbstractEventListener {
-        private final Runnable flushHook;
-        private volatile @Nullable RocksDB database;
-
-        FlushListener(Runnable flushHook) {
-            super(EnabledEventCallback.ON_TABLE_FILE_CREATION_STARTED);
-            this.flushHook = flushHook;
-        }
-
-        @Override
-        public void onTableFileCreationStarted(TableFileCreationBriefInfo file) {
-            if (file.getReason() != TableFileCreationReason.COMPACTION) {
-                try {
-                    flushHook.run();
-                } catch (DiskException e) {
-                    LOGGER.warn("aborting a flush: path={} error={}", file.getFilePath(), e.getMessage());
-                    // A listener cannot return an error, but RocksDB discards the result of a cancelled flush.
-                    Objects.requireNonNull(database).cancelAllBackgroundWork(false);
-                }
-            }
-        }
-    }
 
     public RocksRowStore(LocalVolume volume, Executor executor, long memoryBytes) {
         this.volume = volume;
@@ -86,17 +55,19 @@ public final class RocksRowStore implements RowStore {
                 .toList();
         List<ColumnFamilyHandle> handles = new ArrayList<>();
         RocksDB rocks;
-        List<FlushListener> listeners = flushHook == null ? List.of() : List.of(new FlushListener(flushHook));
+        Map<String, IoStatistics.Source> sources = new HashMap<>();
+        allTables.forEach(
+                table -> sources.put(table.name(), volume.getStatistics().getSource(path, table.metricLabel())));
+        TableFileListener listener = new TableFileListener(flushHook, sources);
         try (DBOptions options = new DBOptions(shared.databaseOptions)) {
             rocks = damaged
                     ? RocksDB.openReadOnly(options.setParanoidChecks(false), directory.toString(), descriptors, handles)
-                    : RocksDB.open(
-                            options.setListeners(List.copyOf(listeners)), directory.toString(), descriptors, handles);
+                    : RocksDB.open(options.setListeners(List.of(listener)), directory.toString(), descriptors, handles);
         } catch (RocksDBException e) {
-            listeners.forEach(AbstractEventListener::close);
+            listener.close();
             throw RocksHandle.translateFailure(directory, e);
         }
-        listeners.forEach(listener -> listener.database = rocks);
+        listener.setDatabase(rocks);
         Map<String, ColumnFamilyHandle> families = new HashMap<>();
         for (int index = 0; index < allTables.size(); index++) {
             families.put(allTables.get(index).name(), handles.get(index));
@@ -106,7 +77,7 @@ public final class RocksRowStore implements RowStore {
                 path,
                 List.copyOf(tables),
                 shared,
-                new RocksHandle(directory, rocks, families, List.copyOf(listeners)),
+                new RocksHandle(directory, rocks, families, sources, listener),
                 executor);
     }
 

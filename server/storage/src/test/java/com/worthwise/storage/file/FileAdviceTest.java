@@ -24,7 +24,7 @@ class FileAdviceTest {
     void prefetchesOnlyTheGivenRange(@TempDir Path directory) throws IOException, InterruptedException {
         assumeFalse(Files.getFileStore(directory).type().equals("tmpfs"), "tmpfs ignores posix_fadvise");
         Path path = directory.resolve("sparse");
-        try (LocalFile file = LocalFile.openFile(path);
+        try (LocalFile file = LocalFile.openFile(path, new IoStatistics().getFileSource("file"));
                 FileChannel channel = FileChannel.open(path);
                 Arena arena = Arena.ofConfined()) {
             file.write(32 << 20, ByteBuffer.allocate(1));

@@ -33,7 +33,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  * <pre>documents: document key -> row prefix | MetadataRow</pre>
  */
 final class MetadataStore implements Store {
-    static final Table DOCUMENTS = new Table("documents", Table.Layout.CLUSTERED_VALUES);
+    static final Table DOCUMENTS = new Table("documents", Table.Layout.CLUSTERED_VALUES, "metadata");
 
     /** Bounds the stored rows that one read holds at a time. */
     private static final int MAX_SLICE_BYTES = 4 << 20;

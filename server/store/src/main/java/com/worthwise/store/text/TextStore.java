@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class TextStore implements Store {
-    static final Table DOCUMENTS = new Table("documents", Table.Layout.WRITE_MOSTLY_VALUES);
+    static final Table DOCUMENTS = new Table("documents", Table.Layout.WRITE_MOSTLY_VALUES, "text_documents");
     static final Table TEXTS = new Table("pages", Table.Layout.LARGE_VALUES);
 
     private final Supplier<CompletableFuture<?>> baseRowEraser;

@@ -12,7 +12,6 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +19,8 @@ import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -31,6 +32,7 @@ final class ClusterMetrics implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
     private static final int ROLE_COUNT = ClusterSpec.parseRoles("all").size();
     private static final String ALL_ROLES = "all";
+    private static final Pattern SOURCE_LABELS = Pattern.compile("activity=\"(.*?)\",source=\"(.*?)\"");
     private static final String CPU_SECONDS = "process_cpu_seconds_total";
     private static final String RESIDENT_BYTES = "process_resident_memory_bytes";
     private static final String DISK_BYTES = "worthwise_disk_used_bytes";
@@ -78,13 +80,13 @@ final class ClusterMetrics implements AutoCloseable {
     }
 
     /** Nodes on one machine that report the reads of the same device or cgroup count them once. */
-    private static Map<IoCounter, Double> sumIoCounts(List<ProcessMetrics> nodes) {
-        Map<IoCounter, Double> counts = new EnumMap<>(IoCounter.class);
+    private static Map<String, Double> sumIoCounts(List<ProcessMetrics> nodes) {
+        Map<String, Double> counts = new TreeMap<>();
         Set<String> readSources = new HashSet<>();
         for (ProcessMetrics node : nodes) {
-            node.ioCounters.forEach((counter, value) -> {
-                if (counter != IoCounter.DISK_READS || readSources.add(node.readSource)) {
-                    counts.merge(counter, value.total, Double::sum);
+            node.ioCounters.forEach((figureName, value) -> {
+                if (!figureName.equals(IoCounter.DISK_READS.figureName) || readSources.add(node.readSource)) {
+                    counts.merge(figureName, value.total, Double::sum);
                 }
             });
         }
@@ -134,7 +136,7 @@ final class ClusterMetrics implements AutoCloseable {
         private final HttpClient client;
         private final RestartingCounter cpuSeconds = new RestartingCounter();
         private final RestartingCounter embeddedChunks = new RestartingCounter();
-        private final Map<IoCounter, RestartingCounter> ioCounters = new EnumMap<>(IoCounter.class);
+        private final Map<String, RestartingCounter> ioCounters = new TreeMap<>();
         private String readSource = "";
         private long residentBytes;
         private long diskBytes;
@@ -171,21 +173,25 @@ final class ClusterMetrics implements AutoCloseable {
         }
 
         private void parseIoCounters(String text) {
+            Map<String, Double> sums = new TreeMap<>();
             for (IoCounter counter : IoCounter.values()) {
-                double sum = 0;
                 for (String line : text.lines()
                         .filter(line -> line.startsWith(counter.metricName))
                         .toList()) {
                     int valueIndex = line.lastIndexOf(' ');
-                    sum += Double.parseDouble(line.substring(valueIndex));
+                    Matcher labels = SOURCE_LABELS.matcher(line);
+                    sums.merge(
+                            counter.figureName + (labels.find() ? "." + labels.group(2) + "." + labels.group(1) : ""),
+                            Double.parseDouble(line.substring(valueIndex)) / counter.figureDivisor,
+                            Double::sum);
                     if (counter == IoCounter.DISK_READS) {
                         readSource = origin.getHost() + line.substring(0, valueIndex);
                     }
                 }
-                ioCounters
-                        .computeIfAbsent(counter, _ -> new RestartingCounter())
-                        .updateValue(sum);
             }
+            sums.forEach((figureName, sum) -> ioCounters
+                    .computeIfAbsent(figureName, _ -> new RestartingCounter())
+                    .updateValue(sum));
         }
 
         private double requireValue(String text, String name) {

@@ -7,7 +7,11 @@ public enum IoCounter {
     DISK_WRITE_BYTES("worthwise_disk_write_bytes_total", "disk_kb_written_per_edit", 1000),
     RPC_FRAMES("worthwise_rpc_sent_frames_total", "rpc_frames_per_edit", 1),
     RPC_BYTES("worthwise_rpc_sent_bytes_total", "rpc_kb_per_edit", 1000),
-    SOCKET_WRITES("worthwise_rpc_socket_writes_total", "socket_writes_per_edit", 1);
+    SOCKET_WRITES("worthwise_rpc_socket_writes_total", "socket_writes_per_edit", 1),
+    STORAGE_READS("worthwise_storage_reads_total", "reads_per_edit", 1),
+    STORAGE_READ_BYTES("worthwise_storage_read_bytes_total", "kb_read_per_edit", 1000),
+    STORAGE_WRITTEN_BYTES("worthwise_storage_written_bytes_total", "kb_written_per_edit", 1000),
+    STORAGE_SYNCS("worthwise_storage_syncs_total", "fsyncs_per_edit", 1);
 
     final String metricName;
     final String figureName;

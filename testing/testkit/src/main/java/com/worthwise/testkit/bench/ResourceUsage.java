@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param cpuSecondsByRole by the roles of a process, joined by {@code +}, or {@code all}
  * @param embedderCpuSeconds null if the embedder's address is unknown
  * @param unreachableNodeCount the nodes that did not answer, whose last known values are included
+ * @param ioCounts by the name of their figure, and in its unit
  */
 public record ResourceUsage(
         Map<String, Double> cpuSecondsByRole,
@@ -18,7 +19,7 @@ public record ResourceUsage(
         long residentBytes,
         long diskBytes,
         int unreachableNodeCount,
-        Map<IoCounter, Double> ioCounts) {
+        Map<String, Double> ioCounts) {
     double sumCpuSeconds() {
         return cpuSecondsByRole.values().stream()
                 .mapToDouble(Double::doubleValue)
@@ -29,8 +30,8 @@ public record ResourceUsage(
     ResourceUsage subtractUsage(ResourceUsage earlier) {
         Map<String, Double> cpuSeconds = new TreeMap<>(cpuSecondsByRole);
         earlier.cpuSecondsByRole.forEach((role, seconds) -> cpuSeconds.merge(role, -seconds, Double::sum));
-        Map<IoCounter, Double> counts = new TreeMap<>(ioCounts);
-        earlier.ioCounts.forEach((counter, count) -> counts.merge(counter, -count, Double::sum));
+        Map<String, Double> counts = new TreeMap<>(ioCounts);
+        earlier.ioCounts.forEach((name, count) -> counts.merge(name, -count, Double::sum));
         return new ResourceUsage(
                 cpuSeconds,
                 embedderCpuSeconds == null || earlier.embedderCpuSeconds == null

@@ -25,6 +25,9 @@ public record RunReport(
         List<DegradedInterval> degradedSearches,
         List<DegradedInterval> degradedWrites,
         List<FaultReport> faults) {
+    /** The sources of less I/O for an edit are too many to list. */
+    private static final double MIN_REPORTED_SOURCE_VALUE = 0.1;
+
     static final String DURATION_RULE = "duration_seconds";
 
     public record Latency(
@@ -97,10 +100,11 @@ public record RunReport(
                             (double) server.measured().residentBytes() / chunkCount)
                     .addCount("live_chunk_count", chunkCount);
             double editCount = editRate * server.measuredSeconds();
-            server.measured()
-                    .ioCounts()
-                    .forEach((counter, count) ->
-                            figures.addValue(counter.figureName, count / counter.figureDivisor / editCount));
+            server.measured().ioCounts().forEach((figureName, count) -> {
+                if (!figureName.contains(".") || count / editCount >= MIN_REPORTED_SOURCE_VALUE) {
+                    figures.addValue(figureName, count / editCount);
+                }
+            });
         }
         figures.addValue("server_cores", cores);
         server.measured()
