@@ -94,8 +94,14 @@ type Scalar = string | number | boolean;
 
 export type Condition = Scalar | Scalar[] | Partial<Record<"gt" | "gte" | "lt" | "lte", string | number>>;
 
-export type SearchRequest = ({ query: string; vector?: never } | { vector: number[]; query?: never }) & {
+export type SearchMode = "vector" | "keyword" | "hybrid";
+
+export type SearchRequest = (
+  | { query: string; vector?: never; mode?: SearchMode }
+  | { vector: number[]; query?: never; mode?: "vector" }
+) & {
   top_k?: number;
+  max_hits_per_document?: number;
   principals?: string[];
   filter?: Record<string, Condition>;
   min_version?: number;

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.util.ByteArrayBuilder;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.worthwise.client.Json;
+import com.worthwise.client.model.SearchMode;
 import com.worthwise.testkit.workload.Edit;
 import com.worthwise.testkit.workload.PageFilter;
 import com.worthwise.testkit.workload.Search;
@@ -64,6 +65,9 @@ final class ApiCodec {
                 json.writeObject(
                         range.min() == range.max() ? range.min() : Map.of("gte", range.min(), "lte", range.max()));
                 json.writeEndObject();
+            }
+            if (search.getMode() != SearchMode.VECTOR) {
+                json.writeObjectField("mode", search.getMode());
             }
             if (search.isExact()) {
                 json.writeBooleanField("exact", true);

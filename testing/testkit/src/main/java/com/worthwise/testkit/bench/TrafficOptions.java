@@ -2,6 +2,7 @@ package com.worthwise.testkit.bench;
 
 import static com.worthwise.testkit.workload.TrafficShape.REFERENCE;
 
+import com.worthwise.client.model.SearchMode;
 import com.worthwise.testkit.workload.TrafficShape;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,6 +51,9 @@ final class TrafficOptions {
     @Option(names = "--max-query-words", paramLabel = "N", description = "Maximum length of a query.")
     private int maxQueryWords = REFERENCE.maxQueryWords();
 
+    @Option(names = "--search-mode", paramLabel = "MODE", description = "vector, keyword or hybrid.")
+    private SearchMode searchMode = REFERENCE.searchMode();
+
     TrafficShape createShape() {
         return new TrafficShape(
                 largeWorkspaceShare,
@@ -61,6 +65,7 @@ final class TrafficOptions {
                 principalShare,
                 principalCount,
                 minQueryWords,
-                maxQueryWords);
+                maxQueryWords,
+                searchMode);
     }
 }

@@ -1,5 +1,6 @@
 package com.worthwise.testkit.workload;
 
+import com.worthwise.client.model.SearchMode;
 import com.worthwise.embedder.fake.FakeEmbedding;
 import com.worthwise.testkit.check.Promise;
 import com.worthwise.testkit.check.SearchRules;
@@ -38,13 +39,13 @@ final class ResponseChecker {
                 reportHit(violation, search, hit);
             }
         }
-        if (!hits.isEmpty()) {
+        if (!hits.isEmpty() && search.getMode() == SearchMode.VECTOR) {
             checkScore(rules, search, hits.get(Math.floorMod(search.getQuery().hashCode(), hits.size())));
         }
         if (result.freshness() instanceof Freshness(long committedVersion, long searchableVersion, long lagMillis)) {
             rules.checkFreshness(committedVersion, searchableVersion, lagMillis, search.ackedWorkspaceVersion);
         }
-        if (hits.size() < search.getTopK() && result.claimsToBeCurrent()) {
+        if (hits.size() < search.getTopK() && result.claimsToBeCurrent() && search.getMode() != SearchMode.KEYWORD) {
             checkCompleteness(search, rules);
         }
     }

@@ -1,5 +1,6 @@
 package com.worthwise.testkit.workload;
 
+import com.worthwise.client.model.SearchMode;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,7 @@ public final class Search {
     final long ackedWorkspaceVersion;
     private final String workspaceId;
     private final String query;
+    private final SearchMode mode;
     private final int topK;
     private final boolean exact;
     private final @Nullable UserRange users;
@@ -21,6 +23,7 @@ public final class Search {
             PageStates pages,
             int workspace,
             String query,
+            SearchMode mode,
             int topK,
             @Nullable UserRange users,
             @Nullable PageFilter filter,
@@ -28,6 +31,7 @@ public final class Search {
         this.workspace = workspace;
         this.workspaceId = pages.getCorpus().getWorkspaceId(workspace);
         this.query = query;
+        this.mode = mode;
         this.topK = topK;
         this.users = users;
         this.filter = filter;
@@ -46,6 +50,10 @@ public final class Search {
 
     public String getQuery() {
         return query;
+    }
+
+    public SearchMode getMode() {
+        return mode;
     }
 
     public int getTopK() {

@@ -2,6 +2,7 @@ package com.worthwise.testkit.workload;
 
 import static com.worthwise.testkit.workload.CorpusShape.requireRange;
 
+import com.worthwise.client.model.SearchMode;
 import java.util.List;
 
 /**
@@ -24,7 +25,8 @@ public record TrafficShape(
         double principalShare,
         int principalCount,
         int minQueryWords,
-        int maxQueryWords) {
+        int maxQueryWords,
+        SearchMode searchMode) {
     public static final TrafficShape REFERENCE = new TrafficShape(
             0.08,
             0.5,
@@ -35,7 +37,8 @@ public record TrafficShape(
             0.5,
             5,
             4,
-            30);
+            30,
+            SearchMode.VECTOR);
 
     public TrafficShape {
         requireRange("largeWorkspaceShare", largeWorkspaceShare, 0, 1);

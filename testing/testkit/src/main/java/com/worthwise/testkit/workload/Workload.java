@@ -1,5 +1,6 @@
 package com.worthwise.testkit.workload;
 
+import com.worthwise.client.model.SearchMode;
 import com.worthwise.protocol.ChunkHash;
 import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.Chunker;
@@ -115,10 +116,10 @@ public final class Workload {
     }
 
     public Search createSearch(RandomGenerator random) {
-        return createSearch(workspaces.drawWorkspace(random), random);
+        return createSearch(workspaces.drawWorkspace(random), traffic.searchMode(), random);
     }
 
-    /** Returns {@code count} searches in workspaces of {@code sizeClass}, or none if this worker has no traffic there. */
+    /** Returns {@code count} vector searches in workspaces of {@code sizeClass}, or none if this worker has no traffic there. */
     public List<Search> createSearches(SizeClass sizeClass, int count, RandomGenerator random) {
         Corpus corpus = pages.getCorpus();
         WorkspaceSampler sampler = new WorkspaceSampler(
@@ -127,7 +128,7 @@ public final class Workload {
                 workspace -> worker.ownsWorkspace(workspace) && corpus.getSizeClass(workspace) == sizeClass);
         List<Search> searches = new ArrayList<>();
         while (searches.size() < count && sampler.getTrafficShare() > 0) {
-            searches.add(createSearch(sampler.drawWorkspace(random), random));
+            searches.add(createSearch(sampler.drawWorkspace(random), SearchMode.VECTOR, random));
         }
         return searches;
     }
@@ -156,14 +157,15 @@ public final class Workload {
         PageFilter filter = shape.filterShape() == FilterShape.REFERENCE
                 ? null
                 : PageFilter.ofPrincipals(Objects.requireNonNullElse(page.listReaders(), PageFilter.EVERYONE));
-        return new Search(pages, page.getId().workspace(), query, topK, page.getReaders(), filter, exact);
+        return new Search(
+                pages, page.getId().workspace(), query, SearchMode.VECTOR, topK, page.getReaders(), filter, exact);
     }
 
     public void checkSearch(Search search, SearchResult result) {
         checker.checkResponse(search, result);
     }
 
-    private Search createSearch(int workspace, RandomGenerator random) {
+    private Search createSearch(int workspace, SearchMode mode, RandomGenerator random) {
         Page page = pages.readHistory(workspace, drawSlot(workspace, random))
                 .getLatest()
                 .page();
@@ -173,7 +175,8 @@ public final class Workload {
         UserRange users = random.nextDouble() < traffic.principalShare()
                 ? new UserRange(random.nextInt(shape.userCount()), traffic.principalCount(), shape.userCount())
                 : null;
-        return new Search(pages, workspace, query, traffic.topKs().get(topKs.drawIndex(random)), users, filter, false);
+        return new Search(
+                pages, workspace, query, mode, traffic.topKs().get(topKs.drawIndex(random)), users, filter, false);
     }
 
     private int drawSlot(int workspace, RandomGenerator random) {

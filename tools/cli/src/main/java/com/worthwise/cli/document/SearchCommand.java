@@ -5,6 +5,7 @@ import com.worthwise.cli.terminal.TerminalText;
 import com.worthwise.cli.terminal.WorkspaceCommand;
 import com.worthwise.client.WorthwiseClient;
 import com.worthwise.client.model.Freshness;
+import com.worthwise.client.model.SearchMode;
 import com.worthwise.client.model.SearchRequest;
 import com.worthwise.client.model.SearchResponse;
 import java.time.Duration;
@@ -24,6 +25,12 @@ public final class SearchCommand extends WorkspaceCommand {
 
     @Parameters(arity = "1..*", paramLabel = "QUERY", description = "The words to search for.")
     private List<String> queryWords = new ArrayList<>();
+
+    @Option(names = "--mode", paramLabel = "MODE", description = "vector, keyword or hybrid. Default: vector.")
+    private @Nullable SearchMode mode;
+
+    @Option(names = "--max-hits-per-document", paramLabel = "N", description = "Default: no limit.")
+    private @Nullable Integer maxHitsPerDocument;
 
     @Option(names = "--top-k", paramLabel = "N", description = "Number of hits. Default: 10.")
     private @Nullable Integer topK;
@@ -59,7 +66,9 @@ public final class SearchCommand extends WorkspaceCommand {
                         filter == null ? null : JsonObjects.parseObject("--filter", filter),
                         minVersion,
                         exact,
-                        timeout == null ? null : timeout.toMillis()));
+                        timeout == null ? null : timeout.toMillis(),
+                        mode,
+                        maxHitsPerDocument));
         printResult(response, () -> formatResponse(query, response));
         return 0;
     }
