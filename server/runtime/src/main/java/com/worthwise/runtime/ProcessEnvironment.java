@@ -50,7 +50,7 @@ public final class ProcessEnvironment implements NodeEnvironment {
     private final EventLoop timer = new ThreadEventLoop("timer", failure -> halt("a timer task failed", failure));
     // A task of an event loop can block on the disk, so this pool has no limit below the number of loops.
     private final Executor loopPool = new WorkerPool(
-            Executors.newCachedThreadPool(new DefaultThreadFactory("loop", true)), timer, Integer.MAX_VALUE);
+            Executors.newCachedThreadPool(new DefaultThreadFactory("loop", true)), timer, clock, Integer.MAX_VALUE);
     private final Executor workerThreads = Executors.newCachedThreadPool(new DefaultThreadFactory("worker", true));
     private final Executor workerPool = createWorkerPool(1);
     // Callers bound their own number of background tasks, and a limit here would let a compaction delay an fsync.
@@ -119,7 +119,7 @@ public final class ProcessEnvironment implements NodeEnvironment {
     @Override
     public Executor createWorkerPool(double coreShare) {
         int threadCount = (int) (coreShare * Runtime.getRuntime().availableProcessors());
-        Executor pool = new WorkerPool(this::wakeWorker, timer, Math.max(2, threadCount));
+        Executor pool = new WorkerPool(this::wakeWorker, timer, clock, Math.max(2, threadCount));
         return task -> pool.execute(() -> runTask(task));
     }
 

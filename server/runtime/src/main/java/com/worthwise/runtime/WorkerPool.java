@@ -8,25 +8,36 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs short tasks on as few threads as keep them from waiting. Waking a thread costs about as much as a typical task,
- * so a task joins the queue of the threads that are awake. More are woken when the queue is long or has stood still,
- * which is the case behind a long scan or a read from disk.
+ * so a task joins the queue of the threads that are awake. Another is woken when the durations of recent tasks predict a
+ * long wait, as they do when tasks read the disk, or when the queue has not advanced.
  */
 final class WorkerPool implements Executor {
     private static final int QUEUED_TASKS_PER_THREAD = 32;
+
+    /** About 20 times the CPU time of a wake-up, which bounds the share of wake-ups in the pool's time. */
+    private static final long MAX_EXPECTED_WAIT_NANOS = 750_000;
+
+    /** Limits the effect of one garbage collection on {@link #meanTaskNanos}. */
+    private static final long MAX_SAMPLE_NANOS = 5_000_000;
+
+    private static final int SAMPLE_WEIGHT_DIVISOR = 32;
     private static final Duration MAX_QUEUE_DELAY = Duration.ofMillis(3);
 
     private final Executor threads;
     private final EventLoop timer;
+    private final Clock clock;
     private final int maxThreadCount;
     private final Queue<Runnable> tasks = new ArrayDeque<>();
     private int activeThreadCount;
     private long startedCount;
+    private long meanTaskNanos;
     private boolean checkScheduled;
 
     /** {@code threads} must give each task a thread of its own. The tasks of this pool must not throw. */
-    WorkerPool(Executor threads, EventLoop timer, int maxThreadCount) {
+    WorkerPool(Executor threads, EventLoop timer, Clock clock, int maxThreadCount) {
         this.threads = threads;
         this.timer = timer;
+        this.clock = clock;
         this.maxThreadCount = maxThreadCount;
     }
 
@@ -35,7 +46,9 @@ final class WorkerPool implements Executor {
         int newThreadCount;
         synchronized (this) {
             tasks.add(task);
-            newThreadCount = tasks.size() > activeThreadCount * QUEUED_TASKS_PER_THREAD ? reserveThreads(1) : 0;
+            boolean threadNeeded = tasks.size() > activeThreadCount * QUEUED_TASKS_PER_THREAD
+                    || tasks.size() * meanTaskNanos > activeThreadCount * MAX_EXPECTED_WAIT_NANOS;
+            newThreadCount = threadNeeded ? reserveThreads(1) : 0;
             if (newThreadCount == 0 || tasks.size() > 1) {
                 scheduleCheck();
             }
@@ -77,9 +90,19 @@ final class WorkerPool implements Executor {
     }
 
     private void runTasks() {
-        for (Runnable task = takeTask(); task != null; task = takeTask()) {
+        long startNanos = clock.getMonotonicNanos();
+        Runnable task = takeTask();
+        while (task != null) {
             task.run();
+            long endNanos = clock.getMonotonicNanos();
+            task = recordAndTakeTask(endNanos - startNanos);
+            startNanos = endNanos;
         }
+    }
+
+    private synchronized @Nullable Runnable recordAndTakeTask(long finishedTaskNanos) {
+        meanTaskNanos += (Math.min(finishedTaskNanos, MAX_SAMPLE_NANOS) - meanTaskNanos) / SAMPLE_WEIGHT_DIVISOR;
+        return takeTask();
     }
 
     private synchronized @Nullable Runnable takeTask() {

@@ -2,6 +2,8 @@ package com.worthwise.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
@@ -11,11 +13,13 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class WorkerPoolTest {
     private final ExecutorService threads = Executors.newCachedThreadPool();
     private final EventLoop timer = new ThreadEventLoop("timer", Throwable::printStackTrace);
-    private final WorkerPool pool = new WorkerPool(threads, timer, 3);
+    private final WorkerPool pool = new WorkerPool(threads, timer, new SystemClock(), 3);
 
     @AfterEach
     void stopThreads() {
@@ -32,6 +36,39 @@ class WorkerPoolTest {
         pool.execute(finished::countDown);
         assertThat(finished.await(30, TimeUnit.SECONDS)).isTrue();
         release.complete(true);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"20000, 1", "2000000, 3"})
+    void wakesThreadsAtOnceOnlyIfRecentTasksWereLong(long taskNanos, int expectedWakeCount) {
+        timer.close();
+        Queue<Runnable> wokenThreads = new ArrayDeque<>();
+        ManualClock clock = new ManualClock();
+        WorkerPool manualPool = new WorkerPool(wokenThreads::add, timer, clock, 3);
+        for (int index = 0; index < 100; index++) {
+            manualPool.execute(() -> clock.nowNanos += taskNanos);
+            wokenThreads.remove().run();
+        }
+
+        for (int index = 0; index < 8; index++) {
+            manualPool.execute(() -> {});
+        }
+
+        assertThat(wokenThreads).hasSize(expectedWakeCount);
+    }
+
+    private static final class ManualClock implements Clock {
+        long nowNanos;
+
+        @Override
+        public long getMonotonicNanos() {
+            return nowNanos;
+        }
+
+        @Override
+        public long getWallClockMillis() {
+            return 0;
+        }
     }
 
     @Test

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -284,6 +285,8 @@ final class ReadScheduler implements ReadAdmission {
             long startNanos = clock.getMonotonicNanos();
             R response = operation.readRows(store, replica.getFreshness());
             long endNanos = clock.getMonotonicNanos();
+            context.metrics().readWaits.record(startNanos - queuedNanos, TimeUnit.NANOSECONDS);
+            context.metrics().reads.record(endNanos - startNanos, TimeUnit.NANOSECONDS);
             replica.recordReadTime(operation.getFirstKey(), endNanos - startNanos);
             // A scan takes long by itself, so only its wait for a thread is a delay.
             context.resources()

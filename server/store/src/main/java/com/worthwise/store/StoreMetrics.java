@@ -7,7 +7,10 @@ import com.worthwise.protocol.message.StoreReplicaStatus.State;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import java.time.Duration;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The meters of one store on a node, tagged with the store's name. */
@@ -23,6 +26,8 @@ final class StoreMetrics {
     final Counter copiedBytes;
     final Counter diskFailures;
     final Counter rebuilds;
+    final Timer readWaits;
+    final Timer reads;
 
     private final MeterRegistry registry;
     private final String storeName;
@@ -42,6 +47,8 @@ final class StoreMetrics {
         copiedBytes = registerCounter("copied.bytes", "Bytes copied from other replicas");
         diskFailures = registerCounter("disk.failures", "Times that a disk failure closed a replica");
         rebuilds = registerCounter("rebuilds", "Times that a corrupt replica was deleted to be rebuilt");
+        readWaits = registerTimer("read.waits", "Time that a read waited for a thread");
+        reads = registerTimer("reads", "Time that a read ran on its thread, disk reads included");
     }
 
     /** Registers the gauges over {@code statuses}, which returns the status of each local replica of the store. */
@@ -77,6 +84,16 @@ final class StoreMetrics {
         return Counter.builder("worthwise.store." + name)
                 .description(description)
                 .tag("store", storeName)
+                .register(registry);
+    }
+
+    private Timer registerTimer(String name, String description) {
+        return Timer.builder("worthwise.store." + name)
+                .description(description)
+                .tag("store", storeName)
+                .serviceLevelObjectives(IntStream.of(1, 2, 5, 10, 20, 50, 100)
+                        .mapToObj(Duration::ofMillis)
+                        .toArray(Duration[]::new))
                 .register(registry);
     }
 

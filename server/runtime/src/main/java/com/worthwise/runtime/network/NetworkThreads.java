@@ -2,6 +2,8 @@ package com.worthwise.runtime.network;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
@@ -36,6 +38,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The Netty event loops of a process, on epoll where it is available. */
 public final class NetworkThreads implements AutoCloseable {
+    /**
+     * Netty's default allocator does not pool buffers above 16 KiB if the heap has at most 512 MiB, so each socket read
+     * would allocate and clear native memory. This one has 1 heap arena, 4 direct arenas, chunks of 4 MiB, and caches 8
+     * buffers of each size for a thread.
+     */
+    public static final ByteBufAllocator ALLOCATOR = new PooledByteBufAllocator(true, 1, 4, 8192, 9, 8, 8, false);
+
     private static final int CONNECT_TIMEOUT_MILLIS = 2000;
     // Without it, retransmission backs off for minutes during a partition and the link stays dead after it heals.
     private static final int UNACKNOWLEDGED_DATA_TIMEOUT_MILLIS = 5000;
@@ -111,6 +120,7 @@ public final class NetworkThreads implements AutoCloseable {
                 .group(loop)
                 .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+                .option(ChannelOption.ALLOCATOR, ALLOCATOR)
                 .option(ChannelOption.RECVBUF_ALLOCATOR, createReceiveAllocator())
                 .handler(handler);
         if (Epoll.isAvailable()) {
@@ -135,6 +145,7 @@ public final class NetworkThreads implements AutoCloseable {
                                 .respectMaybeMoreData(false)
                                 .maxMessagesPerRead(ACCEPT_BACKLOG))
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
+                .childOption(ChannelOption.ALLOCATOR, ALLOCATOR)
                 .childOption(ChannelOption.RECVBUF_ALLOCATOR, createReceiveAllocator());
     }
 

@@ -6,8 +6,8 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
+import com.worthwise.runtime.network.NetworkThreads;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -155,7 +155,7 @@ public record Frame(Type type, int code, long callId, byte[] payload) {
     }
 
     private static ByteBuf encodeHeader(Type type, int code, long callId, int payloadBytes) {
-        return ByteBufAllocator.DEFAULT
+        return NetworkThreads.ALLOCATOR
                 .directBuffer(HEADER_BYTES + payloadBytes)
                 .writeInt(payloadBytes)
                 .writeByte(type.ordinal())
