@@ -18,6 +18,7 @@ import com.worthwise.runtime.timing.RetryPolicy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
@@ -37,6 +38,7 @@ final class CatchUp {
     private final ReplicaContext context;
     private final LogContent content;
     private final ReplicaState state;
+    private final StateImport stateImport;
     private final CopyPipeline pipeline;
     private final String logAddress;
     private final LogPosition target;
@@ -53,12 +55,14 @@ final class CatchUp {
     CatchUp(
             ReplicaContext context,
             ReplicaState state,
+            StateImport stateImport,
             String logAddress,
             LogPosition target,
             Consumer<Boolean> resultListener) {
         this.context = context;
         this.content = context.getContent();
         this.state = state;
+        this.stateImport = stateImport;
         this.pipeline = new CopyPipeline(context);
         this.logAddress = logAddress;
         this.target = target;
@@ -82,7 +86,9 @@ final class CatchUp {
     }
 
     String describeWait() {
-        return "copying the log and state of other replicas: " + copiedStateBytes + " bytes of state so far";
+        return stateImport.isRunning()
+                ? stateImport.describeProgress()
+                : "copying the log and state of other replicas: " + copiedStateBytes + " bytes of state so far";
     }
 
     private void copyLog(long previousIndex) {
@@ -169,7 +175,11 @@ final class CatchUp {
         addStateSources(Memberships.listAddresses(Memberships.listMembers(content.getLatestMembership())));
         raiseKnownCommitted(snapshot.getPosition());
         state.setAwaitingCopy(true);
-        fetchBatch(snapshot, 0, continuation);
+        // The source of the log is usually the leader, whose writes would wait for the checkpoint.
+        List<String> fileSources = Memberships.listAddresses(Memberships.listMembers(snapshot.getMembership())).stream()
+                .sorted(Comparator.comparing(logAddress::equals))
+                .toList();
+        stateImport.copyState(fileSources, () -> fetchBatch(snapshot, 0, continuation));
     }
 
     private void fetchBatch(SnapshotManifest snapshot, int sourceIndex, Runnable continuation) {

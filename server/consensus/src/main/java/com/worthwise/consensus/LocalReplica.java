@@ -66,6 +66,7 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
     private final PeerLinks links;
     private final PeerContacts contacts;
     private final Leadership leadership;
+    private final StateImport stateImport;
     private final AtomicLong proposedBytes = new AtomicLong();
     private final Map<Long, CompletableFuture<?>> pendingCalls = new LinkedHashMap<>();
     private long nextCallId;
@@ -94,6 +95,11 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
         this.links = new PeerLinks(context);
         this.contacts = new PeerContacts(context);
         this.leadership = new Leadership(context, links, contacts);
+        this.stateImport = new StateImport(
+                context,
+                owner::openDatabase,
+                files -> closeReplica(
+                        "its database is being replaced by copied files", () -> owner.installDatabase(this, files)));
         LogContent content = log.getContent();
         this.status = new ReplicaStatus(
                 groupId,
@@ -106,6 +112,7 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
                 Membership.fromRecord(content.getCommittedMembership()),
                 List.of(),
                 List.of(),
+                false,
                 "opening the database");
     }
 
@@ -119,10 +126,14 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
             S machine = owner.factory.createStateMachine(this, opened);
             stateMachine = machine;
             state = new ReplicaState(opened, machine);
+            if (damagedState != null || !state.isEmpty()) {
+                stateImport.disableFileCopy();
+            }
             new Checkpointer(context, state).restoreCheckpoint();
             scrubber = new ReplicaScrubber(context, state, ReplicaState.listTables(owner.factory));
             context.loop().scheduleRepeatedly(MAINTENANCE_INTERVAL, this::maintainDatabase);
-            lifecycle = new ReplicaLifecycle(context, record, state, links, contacts, leadership, new Observer());
+            lifecycle = new ReplicaLifecycle(
+                    context, record, state, stateImport, links, contacts, leadership, new Observer());
             context.loop().scheduleRepeatedly(MAINTENANCE_INTERVAL, lifecycle::runMaintenance);
             lifecycle.start(trustedStart);
         });
@@ -181,6 +192,20 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
                 engine.learnCommit(request.getCommitted(), request.getTerm());
             }
             CopySource.readState(context, Objects.requireNonNull(state), damagedState, request, response);
+        });
+    }
+
+    /** Fails with UNAVAILABLE unless the replica serves in {@code minTerm} or a later one. */
+    CompletableFuture<Database> getServingDatabase(int minTerm) {
+        return callOnLoop(result -> {
+            if (isServing()
+                    && context.getContent().getTerm() >= minTerm
+                    && !Objects.requireNonNull(state).isEmpty()) {
+                result.complete(Objects.requireNonNull(database));
+            } else {
+                result.completeExceptionally(new RpcException(
+                        RpcStatus.UNAVAILABLE, "not serving in term " + minTerm + ": " + context.describeReplica()));
+            }
         });
     }
 
@@ -459,6 +484,7 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
         if (machine != null) {
             machine.onClosed();
         }
+        stateImport.close();
         context.loop().close();
         if (database != null) {
             database.close();

@@ -19,6 +19,8 @@ import com.worthwise.consensus.replica.ReplicaContext;
 import com.worthwise.consensus.replica.ReplicaLog;
 import com.worthwise.consensus.replica.SealFile;
 import com.worthwise.consensus.wal.WriteAheadLog;
+import com.worthwise.protocol.copy.FileTransfers;
+import com.worthwise.protocol.message.DatabaseSelector;
 import com.worthwise.protocol.message.RecoverLostNodeResponse;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.NodeEnvironment;
@@ -49,7 +51,7 @@ public final class RaftHost {
     private final Map<Long, ReplicaLog> unopenedLogsByGroupId = new TreeMap<>();
 
     /** Replays the write-ahead log, so it blocks on the disk. */
-    public RaftHost(NodeEnvironment environment, EpochRegistry registry) {
+    public RaftHost(NodeEnvironment environment, FileTransfers fileTransfers, EpochRegistry registry) {
         ConsensusMetrics metrics = new ConsensusMetrics(environment.getMeterRegistry());
         AtomicLong retainedBytes = new AtomicLong();
         files = new ReplicaFiles(environment.getDisk(), metrics);
@@ -83,9 +85,14 @@ public final class RaftHost {
                                 .sum()));
         NodeEpochs epochs = new NodeEpochs(environment, registry);
         SealFile seal = new SealFile(environment.getDisk(), epochs, contentsByLogId);
-        host = new HostContext(environment, wal, epochs, seal, metrics, retainedBytes, replicasByGroupId::size);
+        host = new HostContext(
+                environment, fileTransfers, wal, epochs, seal, metrics, retainedBytes, replicasByGroupId::size);
         metrics.registerGauges(retainedBytes::get, wal::getSegmentCount, this::countWaitingReplicas);
         registerHandlers(environment.getTransport());
+        fileTransfers.registerSource(
+                DatabaseSelector.OwnerCase.RAFT_GROUP,
+                selector -> getReplica(selector.getRaftGroup().getGroupId())
+                        .getServingDatabase(selector.getRaftGroup().getTerm()));
         new FailureDetector(host, replicasByGroupId).start();
     }
 

@@ -65,6 +65,7 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
     private final LogContent content;
     private final ReplicaRecord record;
     private final ReplicaState state;
+    private final StateImport stateImport;
     private final PeerLinks links;
     private final PeerContacts contacts;
     private final Leadership leadership;
@@ -93,6 +94,7 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
             ReplicaContext context,
             ReplicaRecord record,
             ReplicaState state,
+            StateImport stateImport,
             PeerLinks links,
             PeerContacts contacts,
             Leadership leadership,
@@ -101,6 +103,7 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
         this.content = context.getContent();
         this.record = record;
         this.state = state;
+        this.stateImport = stateImport;
         this.links = links;
         this.contacts = contacts;
         this.leadership = leadership;
@@ -396,7 +399,7 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
 
     private void startCatchUp(String address, LogPosition target, Runnable onCopied, Runnable onSourceFailed) {
         stopAllPhases("the replica is copying state");
-        catchUp = new CatchUp(context, state, address, target, copied -> {
+        catchUp = new CatchUp(context, state, stateImport, address, target, copied -> {
             if (copied) {
                 onCopied.run();
             } else {
@@ -514,6 +517,7 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
                 Membership.fromRecord(membership),
                 caughtUpMembers,
                 content.listFencesAt(content.getCommitIndex()),
+                stateImport.isRunning(),
                 serving ? "" : describeWait()));
     }
 

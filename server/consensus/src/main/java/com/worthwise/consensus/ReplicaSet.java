@@ -9,6 +9,7 @@ import com.worthwise.consensus.replica.HostContext;
 import com.worthwise.consensus.replica.LogContent;
 import com.worthwise.consensus.replica.Memberships;
 import com.worthwise.consensus.replica.ReplicaLog;
+import com.worthwise.protocol.copy.FileImport;
 import com.worthwise.protocol.message.Replica;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DiskException;
@@ -264,6 +265,18 @@ final class ReplicaSet<S extends StateMachine> implements LocalReplicas<S> {
                         ? closed.context.log()
                         : closed.context.log().reloadLog(new LogContent(host.retainedBytes));
                 openReplica(closed.getGroupId(), closed.record, log, flushed && closed.isTrusted());
+            }
+        }
+    }
+
+    /** Reopens a closed replica with the database of {@code copiedFiles} in place of its empty one. */
+    void installDatabase(LocalReplica<S> closed, FileImport copiedFiles) {
+        synchronized (files) {
+            try (copiedFiles) {
+                copiedFiles.installDatabase(ReplicaFiles.getDatabasePath(closed.getGroupId()));
+            }
+            if (!stopped) {
+                openReplica(closed.getGroupId(), closed.record, closed.context.log(), closed.isTrusted());
             }
         }
     }

@@ -40,6 +40,25 @@ final class ReplicaState {
         return tables;
     }
 
+    /**
+     * Makes a copy of a member's {@code database} this replica's own, by deleting the checkpoint of the member's log. Throws
+     * CORRUPT if the member was itself copying.
+     */
+    static void adoptDatabase(Database database, long groupId) {
+        if (database.getValue(HOST_TABLE, COPYING_KEY) != null) {
+            throw new DiskException(
+                    DiskException.Kind.CORRUPT, "the copied state of group " + groupId + " is incomplete", null);
+        }
+        WriteBatch batch = new WriteBatch();
+        batch.delete(HOST_TABLE, createCheckpointKey(groupId));
+        database.write(batch);
+        database.flush();
+    }
+
+    boolean isEmpty() {
+        return !copying && machine.getAppliedIndex() == 0;
+    }
+
     /** Returns true if the state is consistent and its applied index is at least {@code stateIndex}. */
     boolean hasApplied(long stateIndex) {
         return !copying && machine.getAppliedIndex() >= stateIndex;

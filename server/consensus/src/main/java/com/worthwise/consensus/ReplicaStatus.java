@@ -26,6 +26,7 @@ public record ReplicaStatus(
         Membership membership,
         List<Replica> caughtUpMembers,
         List<Fence> committedFences,
+        boolean copyingFiles,
         String waitReason) {
 
     /** Returns the heartbeat report, without the fields that only the state machine knows. */
@@ -34,6 +35,7 @@ public record ReplicaStatus(
                 .setPartitionId(groupId)
                 .setReplicaId(replicaId)
                 .setServing(serving)
+                .setCopyingFiles(copyingFiles)
                 .setLeader(leader)
                 .setTerm(term)
                 .setLogTerm(lastPosition.getTerm())

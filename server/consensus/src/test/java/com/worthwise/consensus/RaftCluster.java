@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.worthwise.consensus.message.RaftEnvelope;
 import com.worthwise.consensus.replica.ConsensusMethods;
 import com.worthwise.consensus.replica.ConsensusSettings;
+import com.worthwise.protocol.copy.FileTransfers;
 import com.worthwise.protocol.message.ChangeMembershipRequest.Action;
 import com.worthwise.protocol.message.Replica;
 import com.worthwise.runtime.disk.Database;
@@ -128,7 +129,7 @@ final class RaftCluster {
             }
         };
         StallableWal wal = new StallableWal(node);
-        RaftHost host = new RaftHost(wal.createEnvironment(), controller.createRegistry(node));
+        RaftHost host = new RaftHost(wal.createEnvironment(), new FileTransfers(node), controller.createRegistry(node));
         controller.startHeartbeats(node, host);
         hostsByAddress.put(address, new Host(node, wal, host.openPartitionReplicas(factory)));
     }

@@ -109,6 +109,7 @@ final class TrackedNode {
         long progressMillis = previous != null
                         && previous.status.getAppliedVersion() == status.getAppliedVersion()
                         && previous.status.getSizeBytes() == status.getSizeBytes()
+                        && !status.getCopyingFiles()
                 ? previous.progressMillis
                 : nowMillis;
         groups.put(status.getPartitionId(), new GroupReplica(status, progressMillis));

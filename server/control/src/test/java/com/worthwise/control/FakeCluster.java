@@ -107,7 +107,10 @@ final class FakeCluster {
         nodes.put(address, node);
         contexts.put(address, context);
         if (roles.contains(Role.LOG)) {
-            new ControllerService(context, new RaftHost(node, context.controllerLink()::registerNode)).start();
+            new ControllerService(
+                            context,
+                            new RaftHost(node, context.fileTransfers(), context.controllerLink()::registerNode))
+                    .start();
         }
         registerHandlers(node);
         context.controllerLink().addParticipant(new ControllerLink.Participant() {

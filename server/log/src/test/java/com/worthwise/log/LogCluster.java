@@ -77,7 +77,11 @@ final class LogCluster {
         NodeContext context = createContext(node);
         RegisterNodeResponse registration =
                 RegisterNodeResponse.newBuilder().setNodeEpoch(1).build();
-        new LogService(context, new RaftHost(node, _ -> CompletableFuture.completedFuture(registration))).start();
+        new LogService(
+                        context,
+                        new RaftHost(
+                                node, context.fileTransfers(), _ -> CompletableFuture.completedFuture(registration)))
+                .start();
         context.controllerLink().start();
     }
 

@@ -56,7 +56,8 @@ public final class Node {
         directory = new DirectoryCache(context);
         List<Role> roles = descriptor.getRolesList();
         if (roles.contains(Role.LOG)) {
-            RaftHost raftHost = new RaftHost(environment, context.controllerLink()::registerNode);
+            RaftHost raftHost =
+                    new RaftHost(environment, context.fileTransfers(), context.controllerLink()::registerNode);
             services.add(new ControllerService(context, raftHost));
             services.add(new LogService(context, raftHost));
         }
@@ -84,11 +85,12 @@ public final class Node {
                 : UnusedReplicaFiles.findFiles(environment.getDisk(), "raft/state");
         List<ErasureTarget> unusedStoreFiles =
                 stores.isEmpty() ? UnusedReplicaFiles.findFiles(environment.getDisk(), "store") : List.of();
+        List<ErasureTarget> copiedFiles = List.of(new TransferredFiles(context.fileTransfers()));
         eraser = new NodeEraser(
                 environment,
                 () -> Stream.concat(
                                 services.stream().map(RoleService::listErasureTargets),
-                                Stream.of(unusedLogFiles, unusedStoreFiles))
+                                Stream.of(unusedLogFiles, unusedStoreFiles, copiedFiles))
                         .flatMap(List::stream)
                         .toList());
     }

@@ -14,6 +14,7 @@ import com.worthwise.storage.cache.CachingDatabase;
 import com.worthwise.storage.cache.RowMemory;
 import com.worthwise.storage.file.Volume;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -140,6 +141,27 @@ public class StorageEngine implements Disk {
         return volume.listDirectory(directory).stream()
                 .filter(name -> !name.endsWith(Volume.TEMPORARY_SUFFIX))
                 .toList();
+    }
+
+    @Override
+    public List<String> listFiles(String directory) {
+        List<String> paths = new ArrayList<>();
+        for (String name : listDirectory(directory)) {
+            String entryPath = Volume.joinPath(directory, name);
+            if (volume.isWritableDirectory(entryPath)) {
+                listFiles(entryPath).forEach(path -> paths.add(Volume.joinPath(name, path)));
+            } else {
+                paths.add(name);
+            }
+        }
+        return paths;
+    }
+
+    @Override
+    public void createHardLink(String sourcePath, String linkPath) {
+        volume.createDirectories(Volume.getParent(linkPath));
+        volume.createHardLink(sourcePath, linkPath);
+        volume.syncDirectory(Volume.getParent(linkPath));
     }
 
     @Override

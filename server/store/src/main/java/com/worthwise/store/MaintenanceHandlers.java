@@ -3,8 +3,11 @@ package com.worthwise.store;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.LogMethods;
 import com.worthwise.protocol.StoreMethods;
+import com.worthwise.protocol.copy.CopyBudget;
+import com.worthwise.protocol.copy.FileTransfers;
 import com.worthwise.protocol.message.CopyRowsRequest;
 import com.worthwise.protocol.message.CopyRowsResponse;
+import com.worthwise.protocol.message.DatabaseSelector;
 import com.worthwise.protocol.message.FindSplitKeyRequest;
 import com.worthwise.protocol.message.FindSplitKeyResponse;
 import com.worthwise.protocol.message.KeyRange;
@@ -16,6 +19,7 @@ import com.worthwise.protocol.message.VerifyReplicaResponse;
 import com.worthwise.routing.PartitionRoute;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.NodeEnvironment;
+import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import com.worthwise.runtime.rpc.Transport;
@@ -44,7 +48,9 @@ final class MaintenanceHandlers {
         batchBytes = StoreSettings.getBatchBytes(environment.getSettings());
     }
 
-    void registerHandlers() {
+    void registerHandlers(FileTransfers fileTransfers) {
+        fileTransfers.registerSource(
+                DatabaseSelector.OwnerCase.STORE_REPLICA, selector -> getDatabase(selector.getStoreReplica()));
         Transport transport = environment.getTransport();
         transport.registerHandler(StoreMethods.GET_REPLICA_STATUS, this::getStatus);
         transport.registerHandler(StoreMethods.COPY_ROWS, this::copyRows);
@@ -54,6 +60,15 @@ final class MaintenanceHandlers {
 
     private CompletableFuture<StoreReplicaStatus> getStatus(ReplicaRequest request) {
         return startOnLoop(request.getReplicaId(), (replica, result) -> result.complete(replica.refreshStatus()));
+    }
+
+    private CompletableFuture<Database> getDatabase(DatabaseSelector.StoreReplica selector) {
+        return startOnLoop(selector.getReplicaId(), (replica, result) -> {
+            requireCaughtUp(replica);
+            requireRange(replica, selector.getRange());
+            replica.getReplicaDatabase().writeCheckpoint();
+            result.complete(replica.getDatabase());
+        });
     }
 
     private CompletableFuture<CopyRowsResponse> copyRows(CopyRowsRequest request) {

@@ -3,6 +3,7 @@ package com.worthwise.store;
 import com.google.protobuf.ByteString;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.ShardTables;
+import com.worthwise.protocol.copy.FileImport;
 import com.worthwise.protocol.message.Assignment;
 import com.worthwise.protocol.message.PartitionDescriptor;
 import com.worthwise.protocol.message.Replica;
@@ -162,6 +163,19 @@ final class ReplicaRegistry implements StoreReplica.Listener {
     @Override
     public void handleFailure(ReplicaManifest manifest, DiskException failure) {
         loop.execute(() -> recoverReplica(manifest, failure));
+    }
+
+    @Override
+    public void handleCopiedFiles(ReplicaManifest manifest, FileImport copiedFiles) {
+        loop.execute(() -> {
+            try (copiedFiles) {
+                copiedFiles.installDatabase(ReplicaFiles.getDatabasePath(manifest.getReplicaId()));
+            } catch (DiskException e) {
+                recoverReplica(manifest, e);
+                return;
+            }
+            openReplica(manifest);
+        });
     }
 
     @Override

@@ -2,6 +2,7 @@ package com.worthwise.store;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.protocol.StoreMethods;
+import com.worthwise.protocol.copy.CopyBudget;
 import com.worthwise.protocol.message.CopyRowsRequest;
 import com.worthwise.protocol.message.CopyRowsResponse;
 import com.worthwise.protocol.message.Freshness;
@@ -110,7 +111,7 @@ final class RowCopier {
         if (tracker.isRetired() || parts.isEmpty() || retryScheduled) {
             return;
         }
-        List<Replica> sources = listSources();
+        List<Replica> sources = listSources(tracker.getManifest());
         if (sources.isEmpty() || tracker.getStartVersion() == 0) {
             storeRows(CopyRowsResponse.getDefaultInstance());
             return;
@@ -157,8 +158,7 @@ final class RowCopier {
     }
 
     /** Returns the replicas that hold the range, the embedding owner first because it has the most vectors. */
-    private List<Replica> listSources() {
-        ReplicaManifest manifest = tracker.getManifest();
+    static List<Replica> listSources(ReplicaManifest manifest) {
         ShardDescriptor shard = manifest.hasSourceShard() ? manifest.getSourceShard() : manifest.getShard();
         List<Replica> sources = new ArrayList<>(shard.getReplicasList());
         sources.removeIf(replica -> replica.getReplicaId() == manifest.getReplicaId());

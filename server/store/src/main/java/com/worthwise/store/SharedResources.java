@@ -1,6 +1,8 @@
 package com.worthwise.store;
 
 import com.worthwise.protocol.ClusterSettings;
+import com.worthwise.protocol.copy.CopyBudget;
+import com.worthwise.protocol.copy.FileTransfers;
 import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.Throttle;
 import com.worthwise.runtime.memory.HeapBudget;
@@ -14,11 +16,11 @@ record SharedResources(
         HedgePolicy feedHedging,
         ReportSender reportSender,
         Throttle recoveryThrottle,
-        CopyBudget copyBudget) {
+        FileTransfers fileTransfers) {
     /** The heap that a batch takes as a response, as parsed changes and as mutations, for each of its bytes. */
     private static final int BATCH_HEAP_FACTOR = 3;
 
-    static SharedResources createResources(NodeEnvironment environment) {
+    static SharedResources createResources(NodeEnvironment environment, FileTransfers fileTransfers) {
         long batchHeapBytes = (long) BATCH_HEAP_FACTOR * StoreSettings.getBatchBytes(environment.getSettings());
         int permitCount =
                 Math.clamp(environment.getMemoryPlan().getBytes(HeapBudget.STORE_BATCHES) / batchHeapBytes, 4, 1024);
@@ -30,8 +32,10 @@ record SharedResources(
                 feedHedging,
                 new ReportSender(environment, feedHedging::recordLatency),
                 ClusterSettings.createRecoveryThrottle(environment),
-                new CopyBudget(
-                        environment.getClock(),
-                        environment.getSettings().get(ClusterSettings.COPY_BYTES_PER_SECOND) == 0));
+                fileTransfers);
+    }
+
+    CopyBudget copyBudget() {
+        return fileTransfers.getBudget();
     }
 }

@@ -2,6 +2,7 @@ package com.worthwise.store;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.protocol.ShardTables;
+import com.worthwise.protocol.copy.FileImport;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.FetchChangesResponse;
 import com.worthwise.protocol.message.Freshness;
@@ -67,7 +68,7 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
     private volatile @Nullable Store store;
     private volatile @Nullable FeedFollower feed;
     private volatile StoreReplicaStatus status;
-    private @Nullable RowCopier copier;
+    private @Nullable ReplicaCopy copier;
     private boolean idle;
     private long tickNumber;
     private boolean readyToServe;
@@ -77,6 +78,8 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
     /** Learns, on the replica's loop, that the replica has closed itself. */
     interface Listener {
         void handleFailure(ReplicaManifest manifest, DiskException failure);
+
+        void handleCopiedFiles(ReplicaManifest manifest, FileImport copiedFiles);
 
         void handleRetirement(long replicaId);
     }
@@ -347,8 +350,11 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
     private void handlePartitionChange() {
         tracker.requireNoLostVersion(database.getCheckpoint());
         if (!database.getCheckpoint().getCopyFinished() && copier == null && tracker.getStartVersion() >= 0) {
-            copier = new RowCopier(context, loop, tracker, database, this::openStore);
-            loop.execute(copier::requestRows);
+            copier = new ReplicaCopy(context, loop, tracker, database);
+            copier.start(this::openStore, copiedFiles -> {
+                close();
+                listener.handleCopiedFiles(tracker.getManifest(), copiedFiles);
+            });
         }
         updateState(true);
         waitingReads.resumeReads();

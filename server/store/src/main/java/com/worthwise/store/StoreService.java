@@ -23,7 +23,7 @@ public final class StoreService implements RoleService {
     /** {@code factories} has one element for each store role of the node. */
     public StoreService(NodeContext node, List<StoreFactory> factories) {
         this.node = node;
-        resources = SharedResources.createResources(node.environment());
+        resources = SharedResources.createResources(node.environment(), node.fileTransfers());
         factories.forEach(
                 factory -> stores.put(factory.getRole(), StoreContext.createContext(node, factory, resources)));
         registry = new ReplicaRegistry(node, stores);
@@ -35,7 +35,8 @@ public final class StoreService implements RoleService {
             context.factory().registerHandlers(node.environment().getTransport(), new ReadScheduler(context, registry));
             context.metrics().registerGauges(() -> registry.streamStatuses(role));
         });
-        new MaintenanceHandlers(node.environment(), registry, resources.copyBudget()).registerHandlers();
+        new MaintenanceHandlers(node.environment(), registry, resources.copyBudget())
+                .registerHandlers(node.fileTransfers());
         registry.openReplicas();
         node.controllerLink().addParticipant(new ControllerLink.Participant() {
             @Override

@@ -36,7 +36,10 @@ final class SimulatedVolume implements Volume, RowStore {
             beginOperation(0);
             tree.setInode(path, new FileContents());
         }
-        return new OpenFile((FileContents) tree.getInode(path));
+        return new OpenFile(
+                tree.getInode(path) instanceof DatabaseContents rows
+                        ? RowsFile.encodeRows(rows)
+                        : (FileContents) tree.getInode(path));
     }
 
     @Override
@@ -55,6 +58,9 @@ final class SimulatedVolume implements Volume, RowStore {
         String rowsPath = Volume.joinPath(path, SimulatedDisk.ROWS_NAME);
         if (!exists(rowsPath)) {
             tree.setInode(rowsPath, new DatabaseContents());
+            tree.syncDirectory(path);
+        } else if (tree.getInode(rowsPath) instanceof FileContents copiedRows) {
+            tree.setInode(rowsPath, RowsFile.decodeRows(copiedRows));
             tree.syncDirectory(path);
         }
         DatabaseContents rows = (DatabaseContents) tree.getInode(rowsPath);

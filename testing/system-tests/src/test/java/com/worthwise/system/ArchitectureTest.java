@@ -52,6 +52,7 @@ class ArchitectureTest {
                     "vector",
                     "index",
                     "gateway",
+                    "protocol.copy",
                     "storage.blob",
                     "storage.cache")
             .map(module -> "com.worthwise." + module + "..")

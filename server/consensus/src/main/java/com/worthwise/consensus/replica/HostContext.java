@@ -2,6 +2,7 @@ package com.worthwise.consensus.replica;
 
 import com.worthwise.consensus.wal.WriteAheadLog;
 import com.worthwise.protocol.ClusterSettings;
+import com.worthwise.protocol.copy.FileTransfers;
 import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.Throttle;
 import com.worthwise.runtime.disk.ScrubPass;
@@ -11,6 +12,7 @@ import java.util.function.IntSupplier;
 /** What the replicas of a node share. Thread-safe. */
 public final class HostContext {
     public final NodeEnvironment environment;
+    public final FileTransfers fileTransfers;
     public final WriteAheadLog wal;
     public final NodeEpochs epochs;
     public final SealFile seal;
@@ -27,6 +29,7 @@ public final class HostContext {
 
     public HostContext(
             NodeEnvironment environment,
+            FileTransfers fileTransfers,
             WriteAheadLog wal,
             NodeEpochs epochs,
             SealFile seal,
@@ -35,6 +38,7 @@ public final class HostContext {
             IntSupplier replicaCount) {
         this.replicaCount = replicaCount;
         this.environment = environment;
+        this.fileTransfers = fileTransfers;
         this.wal = wal;
         this.epochs = epochs;
         this.seal = seal;

@@ -5,7 +5,8 @@ import java.util.Optional;
 
 /**
  * The data directory of a node. Thread-safe. Paths are relative and use {@code /}; parent directories are created as
- * needed. Every method can block, and throws {@link DiskException} on failure.
+ * needed. Every method can block, and throws {@link DiskException} on failure. A start deletes the entries whose name
+ * ends with {@code .tmp}.
  */
 public interface Disk {
     /** Opens or creates a file. Its directory entry is durable on return. */
@@ -36,6 +37,12 @@ public interface Disk {
 
     /** Returns the sorted names of the entries in {@code directory}, or none if it does not exist. */
     List<String> listDirectory(String directory);
+
+    /** Returns the paths of all files below {@code directory}, relative to it. */
+    List<String> listFiles(String directory);
+
+    /** Durably gives the file at {@code sourcePath} a second name. */
+    void createHardLink(String sourcePath, String linkPath);
 
     /** Atomically and durably renames a file or directory, replacing a file at {@code targetPath}. */
     void renamePath(String sourcePath, String targetPath);

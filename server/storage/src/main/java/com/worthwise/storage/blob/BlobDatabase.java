@@ -149,9 +149,13 @@ public final class BlobDatabase implements Database {
     }
 
     @Override
-    public synchronized void createCheckpoint(String path) {
-        log.sealActiveFile();
-        log.directory.createCheckpoint(path, () -> delegate.createCheckpoint(path));
+    public void createCheckpoint(String path) {
+        // Shortens the second flush, for which writes wait.
+        delegate.flush();
+        synchronized (this) {
+            log.sealActiveFile();
+            log.directory.createCheckpoint(path, () -> delegate.createCheckpoint(path));
+        }
     }
 
     /** A blob file mixes all key ranges, so the collection covers the whole database. */
@@ -188,7 +192,14 @@ public final class BlobDatabase implements Database {
     @Override
     public void verifyChecksums() {
         delegate.verifyChecksums();
-        collector.tables.forEach(this::verifyTable);
+        // The lock keeps the files of the snapshot's values from being replaced.
+        collectionLock.lock();
+        try (Snapshot rows = delegate.createSnapshot();
+                BlobDirectory.FileSet files = log.directory.pinFiles()) {
+            new BlobVerifier(context).verifyValues(rows, collector.tables, files);
+        } finally {
+            collectionLock.unlock();
+        }
     }
 
     /** Returns after a running collection has stopped, so that the caller can delete or reopen the directory. */

@@ -191,7 +191,13 @@ public final class ExtentDatabase implements Database, ChunkReader {
 
     @Override
     public void createCheckpoint(String path) {
-        throw new UnsupportedOperationException("a vector replica is copied by rows: path=" + path);
+        rows.flush();
+        synchronized (bufferWriteLock) {
+            scope.checkUsable();
+            // A file that two databases share must not grow.
+            lastWrittenSegment = null;
+            store.createCheckpoint(path);
+        }
     }
 
     @Override

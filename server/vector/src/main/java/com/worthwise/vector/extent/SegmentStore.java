@@ -103,6 +103,16 @@ final class SegmentStore {
         }
     }
 
+    /** Creates a checkpoint of the rows at {@code targetPath}, with links to the segments of its manifest. */
+    synchronized void createCheckpoint(String targetPath) {
+        rows.createCheckpoint(targetPath);
+        for (SegmentDescriptor segment : readManifest(rows).getSegmentsList()) {
+            context.disk.createHardLink(
+                    SegmentFile.getDirectory(path) + "/" + segment.getFileId(),
+                    SegmentFile.getDirectory(targetPath) + "/" + segment.getFileId());
+        }
+    }
+
     /** Returns a future that completes when the inputs of all finished merges are deleted. */
     CompletableFuture<Void> waitForDeletions() {
         return CompletableFuture.allOf(pendingDeletions.values().toArray(CompletableFuture<?>[]::new));

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -37,19 +38,35 @@ class RandomFaultsSimulationTest {
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("listSeeds")
     void keepsEveryPromise(long seed) {
-        runSeed(seed, Duration.ofSeconds(90));
+        runSeed(seed, Duration.ofSeconds(90), Map.of());
+    }
+
+    /** Only the topologies with spare nodes repair replicas. */
+    static LongStream listRepairSeeds() {
+        return SimulationSeeds.listSeeds(12).filter(seed -> Math.floorMod(seed, TOPOLOGIES.size()) >= 2);
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("listRepairSeeds")
+    void keepsEveryPromiseWithSlowFileCopies(long seed) {
+        runSeed(
+                seed,
+                Duration.ofSeconds(90),
+                Map.of("repair.delay", "2s", "copy.min_file_copy_size", "0", "copy.max_bytes_per_second", "64KiB"));
     }
 
     @Test
     void repeatsRunForEqualSeed() {
-        assertThat(runSeed(3, Duration.ofSeconds(30))).isEqualTo(runSeed(3, Duration.ofSeconds(30)));
+        assertThat(runSeed(3, Duration.ofSeconds(30), Map.of()))
+                .isEqualTo(runSeed(3, Duration.ofSeconds(30), Map.of()));
     }
 
     /** Returns the trace hash of the run. */
-    private static long runSeed(long seed, Duration faultDuration) {
+    private static long runSeed(long seed, Duration faultDuration, Map<String, String> overrides) {
         SplittableRandom random = new SplittableRandom(seed);
         // A repair delay below the longest fault makes replicas move to other nodes.
-        Map<String, String> settings = Map.of("repair.delay", random.nextBoolean() ? "4s" : "60s");
+        Map<String, String> settings = new TreeMap<>(Map.of("repair.delay", random.nextBoolean() ? "4s" : "60s"));
+        settings.putAll(overrides);
         SimulatedCluster cluster =
                 new SimulatedCluster(seed, TOPOLOGIES.get(Math.floorMod(seed, TOPOLOGIES.size())), settings);
         List<String> workspaceIds =

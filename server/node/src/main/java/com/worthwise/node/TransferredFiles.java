@@ -1,0 +1,29 @@
+package com.worthwise.node;
+
+import com.worthwise.protocol.copy.FileTransfers;
+import com.worthwise.protocol.message.KeyRange;
+import com.worthwise.routing.ErasureTarget;
+import java.util.concurrent.CompletableFuture;
+
+/** The files of running copies, which can hold what the replicas have erased. An erasure waits until they are released. */
+record TransferredFiles(FileTransfers transfers) implements ErasureTarget {
+    @Override
+    public String getName() {
+        return "file copies";
+    }
+
+    @Override
+    public boolean mayHoldKeys(KeyRange range) {
+        return true;
+    }
+
+    @Override
+    public CompletableFuture<?> eraseRemovedContent() {
+        return transfers.waitForRunningTransfers();
+    }
+
+    @Override
+    public boolean isShared() {
+        return true;
+    }
+}

@@ -1,0 +1,102 @@
+package com.worthwise.store;
+
+import com.worthwise.protocol.copy.FileImport;
+import com.worthwise.protocol.message.DatabaseSelector;
+import com.worthwise.protocol.message.Replica;
+import com.worthwise.protocol.message.ReplicaManifest;
+import com.worthwise.runtime.disk.Database;
+import com.worthwise.runtime.disk.DiskException;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fills an empty replica, on its loop: with the files of a replica that has the same range, and otherwise, or if that
+ * fails, with a {@link RowCopier}.
+ */
+final class ReplicaCopy {
+    private final StoreContext context;
+    private final ReplicaLoop loop;
+    private final PartitionTracker tracker;
+    private final ReplicaDatabase database;
+    private @Nullable FileImport fileImport;
+    private @Nullable RowCopier rowCopier;
+
+    ReplicaCopy(StoreContext context, ReplicaLoop loop, PartitionTracker tracker, ReplicaDatabase database) {
+        this.context = context;
+        this.loop = loop;
+        this.tracker = tracker;
+        this.database = database;
+    }
+
+    /**
+     * Call it once the start version is known. One of the callbacks runs in a later task. {@code onFilesCopied} must close
+     * its argument.
+     */
+    void start(Runnable onRowsCopied, Consumer<FileImport> onFilesCopied) {
+        SequencedMap<String, DatabaseSelector> sources = listFileSources();
+        if (sources.isEmpty()
+                || tracker.getStartVersion() == 0
+                || database.getCheckpoint().hasCopyNextKey()) {
+            copyRows(onRowsCopied);
+            return;
+        }
+        FileImport started = context.resources().fileTransfers().startImport(sources, this::verifyDatabase);
+        fileImport = started;
+        started.getResult()
+                .thenAccept(copied -> loop.execute(() -> {
+                    fileImport = null;
+                    if (copied && !tracker.isRetired()) {
+                        onFilesCopied.accept(started);
+                    } else {
+                        started.close();
+                        copyRows(onRowsCopied);
+                    }
+                }));
+    }
+
+    float getProgress() {
+        return fileImport != null ? fileImport.getProgress() : rowCopier == null ? 0 : rowCopier.getProgress();
+    }
+
+    void close() {
+        if (fileImport != null) {
+            fileImport.close();
+        }
+        if (rowCopier != null) {
+            rowCopier.close();
+        }
+    }
+
+    private void copyRows(Runnable onCopied) {
+        rowCopier = new RowCopier(context, loop, tracker, database, onCopied);
+        loop.execute(rowCopier::requestRows);
+    }
+
+    private SequencedMap<String, DatabaseSelector> listFileSources() {
+        ReplicaManifest manifest = tracker.getManifest();
+        SequencedMap<String, DatabaseSelector> selectorsByAddress = new LinkedHashMap<>();
+        if (!manifest.hasSourceShard() || manifest.getSourceShard().getRange().equals(tracker.getRange())) {
+            for (Replica source : RowCopier.listSources(manifest)) {
+                DatabaseSelector.Builder selector = DatabaseSelector.newBuilder();
+                selector.getStoreReplicaBuilder()
+                        .setReplicaId(source.getReplicaId())
+                        .setRange(tracker.getRange());
+                selectorsByAddress.put(source.getAddress(), selector.build());
+            }
+        }
+        return selectorsByAddress;
+    }
+
+    /** Without this, damage that the source has not noticed would reach both replicas of the shard. */
+    private void verifyDatabase(String path) {
+        ReplicaDatabase copied = new ReplicaDatabase(context.environment().getDisk(), path, context.factory());
+        try (Database files = copied.getDatabase()) {
+            files.verifyChecksums();
+            if (!copied.getCheckpoint().getCopyFinished()) {
+                throw new DiskException(DiskException.Kind.CORRUPT, "the database at " + path + " is incomplete", null);
+            }
+        }
+    }
+}
