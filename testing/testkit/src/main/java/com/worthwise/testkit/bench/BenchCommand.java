@@ -205,6 +205,10 @@ public final class BenchCommand implements ToolCommand {
             List<RunPlan> plans,
             FaultSchedule schedule)
             throws IOException, InterruptedException {
+        if (!runs.faultedUrl.isEmpty() && !access.gatewayUrls().contains(runs.faultedUrl)) {
+            throw new IllegalArgumentException(
+                    "--faulted-url=" + runs.faultedUrl + " is not one of " + access.gatewayUrls());
+        }
         try (ClusterDriver driver = new ClusterDriver(access, cluster.networkThreadCount, Benchmark.REQUEST_TIMEOUT)) {
             driver.checkDimensions(setup.dimensions());
             Benchmark benchmark = new Benchmark(driver, setup, this::printProgress);

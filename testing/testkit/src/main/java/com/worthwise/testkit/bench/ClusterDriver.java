@@ -23,6 +23,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** Drives a Worthwise cluster through its HTTP API. Generated IDs need no percent-encoding. */
 public final class ClusterDriver implements SystemUnderTest {
@@ -102,23 +103,34 @@ public final class ClusterDriver implements SystemUnderTest {
 
     @Override
     public CompletableFuture<WriteOutcome> sendEdit(Edit edit) {
+        return sendTracedEdit(edit, _ -> {});
+    }
+
+    @Override
+    public CompletableFuture<WriteOutcome> sendTracedEdit(Edit edit, Consumer<String> onGateway) {
         String uri = "/v1/workspaces/" + edit.page().getWorkspaceId() + "/documents/"
                 + edit.page().getId().getDocumentId();
         CompletableFuture<HttpResponse> sent = edit.kind() == EditKind.DELETE
-                ? gateways.sendRequest("DELETE", uri, EMPTY_BODY, requestTimeout)
+                ? gateways.sendRequest("DELETE", uri, EMPTY_BODY, requestTimeout, onGateway)
                 : gateways.sendRequest(
                         edit.kind() == EditKind.PATCH ? "PATCH" : "PUT",
                         uri,
                         ApiCodec.encodeEdit(edit),
-                        requestTimeout);
+                        requestTimeout,
+                        onGateway);
         return sent.handle((response, failure) ->
                 failure == null ? convertResult(response.status(), readJson(response)) : convertFailure(failure));
     }
 
     @Override
     public CompletableFuture<SearchResult> sendSearch(Search search) {
+        return sendTracedSearch(search, _ -> {});
+    }
+
+    @Override
+    public CompletableFuture<SearchResult> sendTracedSearch(Search search, Consumer<String> onGateway) {
         String uri = "/v1/workspaces/" + search.getWorkspaceId() + "/search";
-        return gateways.sendRequest("POST", uri, ApiCodec.encodeSearch(search), requestTimeout)
+        return gateways.sendRequest("POST", uri, ApiCodec.encodeSearch(search), requestTimeout, onGateway)
                 .handle((response, failure) -> {
                     if (failure != null) {
                         throw new SearchFailedException(describeFailure(failure));

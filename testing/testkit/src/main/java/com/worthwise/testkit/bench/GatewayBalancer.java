@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 
 /**
  * Spreads requests over the gateways as a load balancer would: each goes to the less busy of two random gateways, and
@@ -33,7 +34,7 @@ final class GatewayBalancer implements AutoCloseable {
     private final List<Gateway> gateways;
     private final String authorization;
 
-    private record Gateway(HttpClient client, AtomicInteger activeCount, AtomicLong avoidanceEndNanos) {
+    private record Gateway(String url, HttpClient client, AtomicInteger activeCount, AtomicLong avoidanceEndNanos) {
         int getLoad() {
             return System.nanoTime() - avoidanceEndNanos.get() < 0 ? Integer.MAX_VALUE : activeCount.get();
         }
@@ -42,6 +43,7 @@ final class GatewayBalancer implements AutoCloseable {
     GatewayBalancer(ClusterAccess access, NetworkThreads threads) {
         gateways = access.gatewayUrls().stream()
                 .map(url -> new Gateway(
+                        url,
                         new NettyHttpClient(
                                 URI.create(url),
                                 threads,
@@ -56,6 +58,12 @@ final class GatewayBalancer implements AutoCloseable {
     }
 
     CompletableFuture<HttpResponse> sendRequest(String method, String uri, byte[] body, Duration timeout) {
+        return sendRequest(method, uri, body, timeout, _ -> {});
+    }
+
+    /** {@code onGateway} gets the URL of each attempt's gateway. */
+    CompletableFuture<HttpResponse> sendRequest(
+            String method, String uri, byte[] body, Duration timeout, Consumer<String> onGateway) {
         HttpHeaders headers =
                 new DefaultHttpHeaders().add("authorization", authorization).add("content-type", "application/json");
         int first = ThreadLocalRandom.current().nextInt(gateways.size());
@@ -63,7 +71,11 @@ final class GatewayBalancer implements AutoCloseable {
                 (first + 1 + ThreadLocalRandom.current().nextInt(Math.max(1, gateways.size() - 1))) % gateways.size();
         int index = gateways.get(first).getLoad() <= gateways.get(second).getLoad() ? first : second;
         return sendAttempt(
-                new HttpRequest(method, uri, headers, body), System.nanoTime() + timeout.toNanos(), index, 1);
+                new HttpRequest(method, uri, headers, body),
+                System.nanoTime() + timeout.toNanos(),
+                index,
+                1,
+                onGateway);
     }
 
     @Override
@@ -72,8 +84,9 @@ final class GatewayBalancer implements AutoCloseable {
     }
 
     private CompletableFuture<HttpResponse> sendAttempt(
-            HttpRequest request, long deadlineNanos, int index, int attemptCount) {
+            HttpRequest request, long deadlineNanos, int index, int attemptCount, Consumer<String> onGateway) {
         Gateway gateway = gateways.get(index);
+        onGateway.accept(gateway.url);
         gateway.activeCount.incrementAndGet();
         return gateway.client
                 .sendRequest(request, Duration.ofNanos(Math.max(1, deadlineNanos - System.nanoTime())))
@@ -83,7 +96,8 @@ final class GatewayBalancer implements AutoCloseable {
                             && Futures.unwrapFailure(failure) instanceof RpcException cause
                             && cause.getStatus() == RpcStatus.UNREACHABLE) {
                         gateway.avoidanceEndNanos.set(System.nanoTime() + AVOIDANCE_NANOS);
-                        return sendAttempt(request, deadlineNanos, (index + 1) % gateways.size(), attemptCount + 1);
+                        return sendAttempt(
+                                request, deadlineNanos, (index + 1) % gateways.size(), attemptCount + 1, onGateway);
                     }
                     return CompletableFuture.failedFuture(failure);
                 });

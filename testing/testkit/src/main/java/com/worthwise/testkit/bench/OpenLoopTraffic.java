@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -123,7 +124,7 @@ final class OpenLoopTraffic implements AutoCloseable {
             pending.trackFuture(
                     isEdit ? sendEdit(scheduledNanos, window, random) : sendSearch(scheduledNanos, window, random));
         } else if (isEdit) {
-            recordWrite(window, delayNanos, "generator_overloaded");
+            recordWrite(window, delayNanos, "generator_overloaded", false);
         } else {
             recordFailedSearch(window, "generator_overloaded");
         }
@@ -133,11 +134,12 @@ final class OpenLoopTraffic implements AutoCloseable {
         Edit edit = workload.createEdit(random);
         markWarm(edit.page().getId().workspace(), scheduledNanos);
         String probeText = random.nextDouble() < probeProbability ? workload.findNewChunk(edit) : null;
-        return context.system().sendEdit(edit).thenCompose(outcome -> {
+        AtomicReference<String> gatewayUrl = new AtomicReference<>();
+        return context.system().sendTracedEdit(edit, gatewayUrl::set).thenCompose(outcome -> {
             long nowNanos = System.nanoTime();
             workload.completeEdit(edit, outcome);
             countEdit(edit, outcome);
-            recordWrite(window, nowNanos - scheduledNanos, describeError(outcome));
+            recordWrite(window, nowNanos - scheduledNanos, describeError(outcome), isFaulted(gatewayUrl.get()));
             if (probeText == null || !(outcome instanceof WriteOutcome.Acked(long version))) {
                 workload.releasePage(edit);
                 return DONE;
@@ -155,9 +157,19 @@ final class OpenLoopTraffic implements AutoCloseable {
     private CompletableFuture<Boolean> sendSearch(long scheduledNanos, int window, RandomGenerator random) {
         Search search = workload.createSearch(random);
         boolean isCold = markWarm(search.getWorkspace(), scheduledNanos);
-        return context.system().sendSearch(search).handle((result, failure) -> {
+        AtomicReference<String> gatewayUrl = new AtomicReference<>();
+        return context.system().sendTracedSearch(search, gatewayUrl::set).handle((result, failure) -> {
             long latencyNanos = System.nanoTime() - scheduledNanos;
             recordSearchLatency(window, search, isCold, latencyNanos);
+            if (window >= 0 && isFaulted(gatewayUrl.get())) {
+                boolean failed = failure != null || result.partial();
+                recorder.addToWindow(Series.OWN_GATEWAY_SEARCHES, window, 1);
+                recorder.addToWindow(Series.OWN_GATEWAY_FAILED_SEARCHES, window, failed ? 1 : 0);
+                recorder.addToWindow(
+                        Series.OWN_GATEWAY_DEGRADED_SEARCHES,
+                        window,
+                        failed || latencyNanos > DEGRADED_SEARCH_NANOS ? 1 : 0);
+            }
             if (failure == null) {
                 workload.checkSearch(search, result);
                 recordSearchResult(window, latencyNanos, result);
@@ -185,7 +197,7 @@ final class OpenLoopTraffic implements AutoCloseable {
         }
     }
 
-    private void recordWrite(int window, long latencyNanos, @Nullable String error) {
+    private void recordWrite(int window, long latencyNanos, @Nullable String error, boolean gatewayFaulted) {
         if (window < 0) {
             return;
         }
@@ -195,9 +207,19 @@ final class OpenLoopTraffic implements AutoCloseable {
             recorder.addToCounter(RunRecorder.ERROR_PREFIX + "write_" + error, 1);
             recorder.addToWindow(Series.FAILED_WRITES, window, 1);
         }
-        if (error != null || latencyNanos > DEGRADED_WRITE_NANOS) {
+        boolean degraded = error != null || latencyNanos > DEGRADED_WRITE_NANOS;
+        if (degraded) {
             recorder.addToWindow(Series.DEGRADED_WRITES, window, 1);
         }
+        if (gatewayFaulted) {
+            recorder.addToWindow(Series.OWN_GATEWAY_WRITES, window, 1);
+            recorder.addToWindow(Series.OWN_GATEWAY_FAILED_WRITES, window, error != null ? 1 : 0);
+            recorder.addToWindow(Series.OWN_GATEWAY_DEGRADED_WRITES, window, degraded ? 1 : 0);
+        }
+    }
+
+    private boolean isFaulted(@Nullable String gatewayUrl) {
+        return plan.externalFaults().gatewayUrl().equals(gatewayUrl);
     }
 
     private void recordProbe(int window, long delayNanos) {

@@ -65,6 +65,7 @@ final class ReportTable {
         printIntervals("Degraded searches", run.degradedSearches());
         printIntervals("Degraded writes", run.degradedWrites());
         printFaults(run.faults());
+        printExternalFaults(run.externalFaults());
         output.println();
         output.println(run.passing() ? "PASSING" : "NOT PASSING: " + String.join(", ", run.listFailedRules()));
     }
@@ -87,6 +88,33 @@ final class ReportTable {
                     formatNumber(report.failedSearchCount()),
                     formatNumber(report.failedWriteCount()),
                     formatNumber(report.recoverySeconds()));
+        }
+    }
+
+    private void printExternalFaults(List<ExternalFaultReport> faults) {
+        if (faults.isEmpty()) {
+            return;
+        }
+        printHeading(
+                "External faults",
+                "degraded s of",
+                "degraded s of",
+                "degraded % of",
+                "failed",
+                "failed",
+                "own gateway's",
+                "of those,");
+        printRow("", "searches", "writes", "searches", "searches", "writes", "requests", "degraded");
+        for (ExternalFaultReport report : faults) {
+            printRow(
+                    "  %s at %.1f s".formatted(report.name(), report.startSeconds()),
+                    formatNumber(report.degradedSearchSeconds()),
+                    formatNumber(report.degradedWriteSeconds()),
+                    formatNumber(report.degradedSearchPercent()),
+                    formatNumber(report.failedSearchCount()),
+                    formatNumber(report.failedWriteCount()),
+                    formatNumber(report.ownGatewayRequestCount()),
+                    formatNumber(report.ownGatewayDegradedCount()));
         }
     }
 

@@ -7,7 +7,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.Option;
 
 /** The options that determine what one invocation loads and runs. */
@@ -44,6 +47,22 @@ final class RunOptions {
             paramLabel = "N",
             description = "Searches in each size class that are compared with brute force.")
     private int recallSampleCount = 300;
+
+    @Option(
+            names = "--external-faults",
+            split = ",",
+            paramLabel = "NAME=DURATION",
+            showDefaultValue = CommandLine.Help.Visibility.NEVER,
+            description =
+                    "Report the degraded time of faults that you inject into one machine, at these times after the warm-up.")
+    private Map<String, Duration> faultStartsByName = new TreeMap<>();
+
+    @Option(
+            names = "--faulted-url",
+            paramLabel = "URL",
+            showDefaultValue = CommandLine.Help.Visibility.NEVER,
+            description = "The gateway of that machine, whose requests are reported separately.")
+    String faultedUrl = "";
 
     @Option(names = "--load-only", description = "Load the pages and stop.")
     boolean loadOnly;
@@ -95,9 +114,18 @@ final class RunOptions {
         if (workerCount > 1 && startEpochSeconds == null && !readsStartTime) {
             throw new IllegalArgumentException("--worker-count=" + workerCount + " needs --start-time or --load-only");
         }
+        Map<String, Long> startMillisByName = new TreeMap<>();
+        faultStartsByName.forEach((name, start) -> startMillisByName.put(name, start.toMillis()));
+        ExternalFaults faults = new ExternalFaults(faultedUrl, startMillisByName);
+        faults.requireWithin(duration.toMillis());
         return editRates.stream()
                 .map(rate -> new RunPlan(
-                        rate, rate * searchesPerEdit, warmup.toMillis(), duration.toMillis(), recallSampleCount))
+                        rate,
+                        rate * searchesPerEdit,
+                        warmup.toMillis(),
+                        duration.toMillis(),
+                        recallSampleCount,
+                        faults))
                 .toList();
     }
 

@@ -12,12 +12,22 @@ public record RunPlan(
         double searchesPerSecond,
         long warmupMillis,
         long durationMillis,
-        int recallSampleCount) {
+        int recallSampleCount,
+        ExternalFaults externalFaults) {
     public RunPlan {
         requireRange("editsPerSecond", editsPerSecond, 0, 1e7);
         requireRange("searchesPerSecond", searchesPerSecond, 0, 1e7);
         requireRange("warmupMillis", (double) warmupMillis, 0, 864e5);
         requireRange("durationMillis", (double) durationMillis, 1000, 864e5);
         requireRange("recallSampleCount", recallSampleCount, 1, 100_000);
+    }
+
+    public RunPlan(
+            double editsPerSecond,
+            double searchesPerSecond,
+            long warmupMillis,
+            long durationMillis,
+            int recallSampleCount) {
+        this(editsPerSecond, searchesPerSecond, warmupMillis, durationMillis, recallSampleCount, ExternalFaults.NONE);
     }
 }

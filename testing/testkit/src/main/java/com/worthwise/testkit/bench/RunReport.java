@@ -24,7 +24,8 @@ public record RunReport(
         List<String> violationExamples,
         List<DegradedInterval> degradedSearches,
         List<DegradedInterval> degradedWrites,
-        List<FaultReport> faults) {
+        List<FaultReport> faults,
+        List<ExternalFaultReport> externalFaults) {
     /** The sources of less I/O for an edit are too many to list. */
     private static final double MIN_REPORTED_SOURCE_VALUE = 0.1;
 
@@ -60,8 +61,10 @@ public record RunReport(
                 .addValue("degraded_search_seconds", DegradedInterval.sumSeconds(degradedSearches))
                 .addValue("degraded_write_seconds", DegradedInterval.sumSeconds(degradedWrites));
         List<FaultReport> faults = FaultReport.fromMeasurements(run);
-        List<Rule> rules =
-                faults.isEmpty() ? evaluateRules(run, latencies, trafficIsComplete) : evaluateFaultRules(run, faults);
+        List<ExternalFaultReport> externalFaults = ExternalFaultReport.fromMeasurements(run);
+        List<Rule> rules = faults.isEmpty() && externalFaults.isEmpty()
+                ? evaluateRules(run, latencies, trafficIsComplete)
+                : evaluateFaultRules(run, faults, externalFaults);
         return new RunReport(
                 rules.stream().allMatch(Rule::passed),
                 run.plan(),
@@ -74,7 +77,8 @@ public record RunReport(
                 run.violationExamples(),
                 degradedSearches,
                 degradedWrites,
-                faults);
+                faults,
+                externalFaults);
     }
 
     List<String> listFailedRules() {
@@ -157,8 +161,10 @@ public record RunReport(
     }
 
     /** Under faults, the limits on degraded time replace those on latency, errors and cost. */
-    private static List<Rule> evaluateFaultRules(RunMeasurements run, List<FaultReport> faults) {
+    private static List<Rule> evaluateFaultRules(
+            RunMeasurements run, List<FaultReport> faults, List<ExternalFaultReport> externalFaults) {
         List<Rule> rules = new ArrayList<>();
+        externalFaults.forEach(fault -> rules.addAll(fault.evaluateRules()));
         faults.forEach(fault -> rules.addAll(fault.evaluateRules()));
         addRecallRules(run, rules);
         rules.add(requireNoViolation(run));

@@ -11,6 +11,14 @@ enum Series {
     PARTIAL_SEARCHES,
     /** Failed, partial, or slower than 200 ms. */
     DEGRADED_SEARCHES,
+    /** The requests that were sent to the gateway of {@link ExternalFaults}. They count in the series above too. */
+    OWN_GATEWAY_WRITES,
+    OWN_GATEWAY_FAILED_WRITES,
+    OWN_GATEWAY_DEGRADED_WRITES,
+    OWN_GATEWAY_SEARCHES,
+    /** Failed or partial. */
+    OWN_GATEWAY_FAILED_SEARCHES,
+    OWN_GATEWAY_DEGRADED_SEARCHES,
     REPORTED_LAG_MILLIS,
     PROBES,
     PROBE_MILLIS;

@@ -7,6 +7,7 @@ import com.worthwise.testkit.workload.SearchResult;
 import com.worthwise.testkit.workload.WriteOutcome;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** The driver of a system that the benchmark measures. Thread-safe. Only the methods that return a future never block. */
 public interface SystemUnderTest extends AutoCloseable {
@@ -26,6 +27,15 @@ public interface SystemUnderTest extends AutoCloseable {
 
     /** The future completes within the request timeout. A failure is a {@link SearchFailedException}. */
     CompletableFuture<SearchResult> sendSearch(Search search);
+
+    /** Like {@link #sendEdit(Edit)}. A system with gateways passes the URL of each attempt to {@code onGateway}. */
+    default CompletableFuture<WriteOutcome> sendTracedEdit(Edit edit, Consumer<String> onGateway) {
+        return sendEdit(edit);
+    }
+
+    default CompletableFuture<SearchResult> sendTracedSearch(Search search, Consumer<String> onGateway) {
+        return sendSearch(search);
+    }
 
     ResourceUsage readUsage();
 

@@ -16,7 +16,7 @@ final class FaultReportTest {
     private static final long START_MILLIS = 1_000_000;
 
     private final RunPlan plan = new RunPlan(10_000, 10_000, 0, 30_000, 1);
-    private final RunRecorder recorder = new RunRecorder(plan);
+    private RunRecorder recorder = new RunRecorder(plan);
 
     @Test
     void attributesEachWindowToOneFaultAndAppliesTheTargetOfItsRole() {
@@ -31,6 +31,30 @@ final class FaultReportTest {
                 .extracting(FaultReport::degradedSearchSeconds, FaultReport::failedSearchCount)
                 .containsExactly(tuple(1.0, 1L), tuple(0.1, 0L));
         assertThat(report.listFailedRules()).containsExactly("kill_log.failed_searches", "kill_vector.search_seconds");
+    }
+
+    @Test
+    void reportsTheRequestsOfTheFaultedGatewaySeparately() {
+        ExternalFaults faults = new ExternalFaults("http://a", Map.of("pause", 1000L, "destroy", 20_000L));
+        recorder = new RunRecorder(new RunPlan(10_000, 10_000, 0, 30_000, 1, faults));
+        for (int window = 100; window < 206; window++) {
+            recorder.addToWindow(Series.DEGRADED_SEARCHES, window, window < 190 ? 109 : 110);
+            recorder.addToWindow(Series.OWN_GATEWAY_SEARCHES, window, 100);
+            recorder.addToWindow(Series.OWN_GATEWAY_DEGRADED_SEARCHES, window, 100);
+        }
+
+        RunReport report = createReport();
+
+        assertThat(report.externalFaults())
+                .extracting(
+                        ExternalFaultReport::name,
+                        ExternalFaultReport::degradedSearchSeconds,
+                        ExternalFaultReport::ownGatewayDegradedCount)
+                .containsExactly(tuple("pause", 0.5, 9500L), tuple("destroy", 1.1, 1100L));
+        assertThat(report.listFailedRules()).containsExactly("destroy.search_seconds");
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> faults.requireWithin(20_000))
+                .withMessageContaining("destroy=20000ms");
     }
 
     @Test
