@@ -108,6 +108,19 @@ record BitPlanes(long[] words, int planeCount, float scale) {
         return vector;
     }
 
+    /** Returns the inner product with the coordinates of +1 and -1 in the plane at {@code offset} of {@code signs}. */
+    float computeSignProduct(long[] signs, int offset) {
+        int wordsPerPlane = getWordsPerPlane();
+        long distance = 0;
+        for (int start = 0; start < words.length; start += wordsPerPlane) {
+            distance *= 2;
+            for (int wordIndex = 0; wordIndex < wordsPerPlane; wordIndex++) {
+                distance += Long.bitCount(words[start + wordIndex] ^ signs[offset + wordIndex]);
+            }
+        }
+        return (float) (getMaxInnerProduct(1) - 2 * distance) * scale;
+    }
+
     /** Returns the {@code keptCount} most significant planes. */
     BitPlanes truncatePlanes(int keptCount) {
         return new BitPlanes(
@@ -125,7 +138,7 @@ record BitPlanes(long[] words, int planeCount, float scale) {
         return (long) Long.SIZE * getWordsPerPlane() * ((1 << planeCount) - 1) * ((1 << otherPlaneCount) - 1);
     }
 
-    private static long[] packLevels(byte[] levels, int planeCount) {
+    static long[] packLevels(byte[] levels, int planeCount) {
         int wordsPerPlane = levels.length / Long.SIZE;
         long[] words = new long[planeCount * wordsPerPlane];
         long[] rows = new long[Byte.SIZE];

@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps the entries of one search whose estimates are within their error of the best ones. */
 final class CandidateCollector {
@@ -15,6 +16,9 @@ final class CandidateCollector {
 
     /** Wider than {@link #RERANK_MARGIN}, because the best estimates are on average above their true scores. */
     static final float COLLECTION_MARGIN = RERANK_MARGIN + 1.25f;
+
+    /** {@link #RERANK_MARGIN} for an estimate from residual planes, whose error is close to the gaps between results. */
+    private static final float REFINED_MARGIN = 1.5f;
 
     private static final int BASE_SHORTLIST_SIZE = 8000;
     private static final int SHORTLIST_SIZE_PER_RESULT = 10;
@@ -34,9 +38,14 @@ final class CandidateCollector {
     private float minUpperBound = Float.NEGATIVE_INFINITY;
     private int scannedCount;
 
-    CandidateCollector(int resultCount) {
+    /** Returns a better estimate of an entry than that of its signs, or null if there is none. */
+    interface Refiner {
+        ResidualScorer.@Nullable Estimate refineEstimate(int documentId, int chunkTag);
+    }
+
+    CandidateCollector(int resultCount, double workspaceShare) {
         this.resultCount = resultCount;
-        sampleCount = Math.max(resultCount, StopRule.MIN_SAMPLE_COUNT);
+        sampleCount = Math.max(resultCount, StopRule.computeSampleCount(workspaceShare));
         maxShortlistSize = BASE_SHORTLIST_SIZE + SHORTLIST_SIZE_PER_RESULT * resultCount;
     }
 
@@ -86,8 +95,9 @@ final class CandidateCollector {
         return (double) recentCount / sampleCount;
     }
 
-    Shortlist createShortlist() {
+    Shortlist createShortlist(Refiner refiner) {
         sortAndTruncate();
+        int promisingCount = refineBounds(refiner);
         int[] documentIds = new int[handles.size()];
         int[] chunkTags = new int[handles.size()];
         for (int rank = 0; rank < documentIds.length; rank++) {
@@ -96,7 +106,36 @@ final class CandidateCollector {
         }
         // Until it has resultCount entries, a search skips no band and drops no entry.
         return new Shortlist(
-                documentIds, chunkTags, upperBounds.toFloatArray(), documentIds.length < resultCount, scannedCount);
+                documentIds,
+                chunkTags,
+                upperBounds.toFloatArray(),
+                minResultEstimate,
+                documentIds.length < resultCount,
+                scannedCount,
+                promisingCount);
+    }
+
+    /** Narrows the bounds of the entries whose signs leave them a chance to be results, and returns their number. */
+    private int refineBounds(Refiner refiner) {
+        DoubleHeapPriorityQueue refinedEstimates = new DoubleHeapPriorityQueue();
+        float minRefinedEstimate = Float.NEGATIVE_INFINITY;
+        float minBound = minResultEstimate;
+        int rank = 0;
+        for (; rank < handles.size() && upperBounds.getFloat(rank) >= minBound; rank++) {
+            long handle = handles.getLong(rank);
+            ResidualScorer.Estimate estimate = refiner.refineEstimate((int) (handle >>> Integer.SIZE), (int) handle);
+            if (estimate != null) {
+                upperBounds.set(rank, estimate.score() + REFINED_MARGIN * estimate.standardError());
+                minRefinedEstimate = addEstimate(refinedEstimates, resultCount, estimate.score());
+                // The last result may score below its estimate, and the bounds that then count must be narrow too.
+                minBound = minRefinedEstimate - estimate.standardError();
+            }
+        }
+        if (!refinedEstimates.isEmpty()) {
+            minResultEstimate = refinedEstimates.size() == resultCount ? minRefinedEstimate : minResultEstimate;
+            sortAndTruncate();
+        }
+        return rank;
     }
 
     /** Returns the lowest of the best {@code capacity} estimates, or negative infinity if there are fewer. */

@@ -80,8 +80,9 @@ final class CentroidTable {
         return codes[id];
     }
 
-    float[] decodeCentroid(int id) {
-        return codec.readPlanes(codes[id], 0).decodeUnitVector();
+    /** Returns the planes of a centroid, with the scale that makes it a unit vector. */
+    BitPlanes readCentroid(int id) {
+        return new BitPlanes(codec.readPlanes(codes[id], 0).words(), PLANE_COUNT, planeScales[id]);
     }
 
     VectorCodec.CodeScorer createScorer(BitPlanes vector) {

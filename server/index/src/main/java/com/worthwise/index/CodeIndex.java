@@ -19,8 +19,14 @@ import org.jspecify.annotations.Nullable;
  * entry is in the lists of exactly one codebook, so the index stays searchable and needs no second copy.
  */
 public final class CodeIndex implements AutoCloseable {
+    /** The most planes of an entry's residual that an index holds in addition to the signs. */
+    public static final int MAX_RESIDUAL_PLANE_COUNT = 2;
+
+    public static final int NO_ASSIGNMENT = -1;
+
     private static final long[] NO_ENTRIES = {};
     private static final int GENERATION_SHIFT = 30;
+    private static final double CAPACITY_FACTOR = 1.06;
     private static final int DOCUMENT_HEAP_BYTES = 22;
     private static final double MAX_OUTLIER_SHARE = 3 * CodebookTrainer.OUTLIER_SHARE;
 
@@ -35,7 +41,7 @@ public final class CodeIndex implements AutoCloseable {
     /** By generation. Only a rebuild has both. */
     private final @Nullable InvertedFile[] files = new InvertedFile[2];
 
-    /** Each entry is its chunk tag (32 bits), its generation (2 bits) and its location in that file (30 bits). */
+    /** Each entry is its chunk tag (32 bits), its generation (2 bits) and its assignment (30 bits). */
     private final List<long[]> entriesByDocumentId = new ArrayList<>();
 
     private int generation;
@@ -49,14 +55,25 @@ public final class CodeIndex implements AutoCloseable {
 
     /** Returns the approximate bytes outside the heap of one entry, unused capacity included. */
     public static int estimateNativeEntryBytes(VectorCodec codec) {
-        return (int)
-                (CodeList.getPostingBytes(codec.getWordsPerPlane()) * (1 + CodebookTrainer.SECONDARY_SHARE) * 1.06);
+        return (int) (CodeList.getPostingBytes(codec.getWordsPerPlane())
+                * (1 + CodebookTrainer.SECONDARY_SHARE)
+                * CAPACITY_FACTOR);
+    }
+
+    /** Returns the same for one residual plane of one entry. */
+    public static int estimateResidualPlaneBytes(VectorCodec codec) {
+        return (int) (ResidualPlanes.getRecordBytes(codec.getWordsPerPlane()) * CAPACITY_FACTOR);
     }
 
     public int getEntryCount() {
         return (int) sumOverFiles(InvertedFile::getEntryCount);
     }
 
+    public long computeResidualPlaneBytes() {
+        return sumOverFiles(InvertedFile::computeResidualPlaneBytes);
+    }
+
+    /** Returns the bytes outside the heap, without the residual planes. */
     public long getNativeBytes() {
         return sumOverFiles(InvertedFile::getNativeBytes);
     }
@@ -103,12 +120,40 @@ public final class CodeIndex implements AutoCloseable {
         }
     }
 
+    /** Sets the residual planes of new entries, and frees further ones. Existing entries need {@link #addResidualPlanes}. */
+    public void setResidualPlaneCount(int planeCount) {
+        Objects.checkIndex(planeCount, MAX_RESIDUAL_PLANE_COUNT + 1);
+        for (InvertedFile file : files) {
+            if (file != null) {
+                file.setResidualPlaneCount(planeCount);
+            }
+        }
+    }
+
+    /** Returns the assignment of an entry by the newest codebook, or {@link #NO_ASSIGNMENT}. */
+    public int findAssignment(int documentId, int chunkTag) {
+        long[] entries = getEntries(documentId);
+        int index = findEntry(entries, chunkTag);
+        return index >= 0 && getGeneration(entries[index]) == generation
+                ? (int) entries[index] & ((1 << GENERATION_SHIFT) - 1)
+                : NO_ASSIGNMENT;
+    }
+
+    /** Adds the residual planes of an existing entry. It has no effect unless the index holds exactly {@code entry}. */
+    public void addResidualPlanes(int documentId, int chunkTag, EncodedEntry entry) {
+        InvertedFile file = getFile(generation);
+        if (entry.isEncodedBy(file.codebook) && findAssignment(documentId, chunkTag) == entry.getAssignment()) {
+            file.addResidualPlanes(documentId, chunkTag, entry);
+        }
+    }
+
     public void startRebuild(Codebook codebook) {
         if (files[1 - generation] != null) {
             throw new IllegalStateException("the previous rebuild has not finished");
         }
         generation = 1 - generation;
         files[generation] = new InvertedFile(codebook);
+        setResidualPlaneCount(getFile(1 - generation).getResidualPlaneCount());
     }
 
     /** Replaces an entry of the previous codebook by {@code entry}. It has no effect if there is none. */
@@ -131,18 +176,22 @@ public final class CodeIndex implements AutoCloseable {
         files[1 - generation] = null;
     }
 
-    /** Returns the entries of {@code documents} that may be among the {@code resultCount} nearest to {@code query}. */
-    public Shortlist findCandidates(QueryVector query, int resultCount, DocumentSet documents) {
+    /**
+     * Returns the entries of {@code documents} that may be among the {@code resultCount} nearest to {@code query}.
+     *
+     * @param workspaceShare the share, above 0 and at most 1, that this index has of the entries whose results are merged
+     */
+    public Shortlist findCandidates(QueryVector query, int resultCount, DocumentSet documents, double workspaceShare) {
         try {
-            return searchFiles(query, resultCount, documents);
+            return searchFiles(query, new CandidateCollector(resultCount, workspaceShare), documents);
         } finally {
             // An unreachable file frees its lists.
             Reference.reachabilityFence(this);
         }
     }
 
-    private Shortlist searchFiles(QueryVector query, int resultCount, DocumentSet documents) {
-        CandidateCollector collector = new CandidateCollector(resultCount);
+    private Shortlist searchFiles(QueryVector query, CandidateCollector collector, DocumentSet documents) {
+        ResidualScorer[] scorers = new ResidualScorer[files.length];
         int matchCount = documents.countDocuments();
         boolean selective = matchCount < MAX_SELECTIVE_SHARE * documentCount;
         for (int fileGeneration = 0; fileGeneration < files.length; fileGeneration++) {
@@ -159,8 +208,12 @@ public final class CodeIndex implements AutoCloseable {
                 centroidIds.set(0, centroidCount);
             }
             if (entryCount > 0) {
+                CenteredVector centered = CenteredVector.centerVector(query.getPlanes(), file.codebook.meanDirection);
+                if (file.getResidualPlaneCount() > 0) {
+                    scorers[fileGeneration] = new ResidualScorer(file, centered);
+                }
                 InvertedFileSearch search =
-                        new InvertedFileSearch(file, centroidIds, query, documents, selective, collector);
+                        new InvertedFileSearch(file, centroidIds, centered, documents, selective, collector);
                 if (entryCount <= MAX_EXHAUSTIVE_COUNT || getEntryCount() < probingThreshold) {
                     search.scanAllLists();
                 } else {
@@ -168,7 +221,14 @@ public final class CodeIndex implements AutoCloseable {
                 }
             }
         }
-        return collector.createShortlist();
+        if (getFile(generation).getResidualPlaneCount() == 0) {
+            return collector.createShortlist((_, _) -> null);
+        }
+        return collector.createShortlist((documentId, chunkTag) -> {
+            long[] entries = getEntries(documentId);
+            long entry = entries[findEntry(entries, chunkTag)];
+            return scorers[getGeneration(entry)].estimateScore(documentId, chunkTag, (int) entry);
+        });
     }
 
     /** Frees the memory outside the heap. The index must not be used afterwards. */
@@ -200,9 +260,8 @@ public final class CodeIndex implements AutoCloseable {
         if (!entry.isEncodedBy(getFile(generation).codebook)) {
             throw new IllegalArgumentException("another codebook encoded the entry of documentId=" + documentId);
         }
-        return (long) chunkTag << Integer.SIZE
-                | (long) generation << GENERATION_SHIFT
-                | getFile(generation).addEntry(documentId, chunkTag, entry);
+        getFile(generation).addEntry(documentId, chunkTag, entry);
+        return (long) chunkTag << Integer.SIZE | (long) generation << GENERATION_SHIFT | entry.getAssignment();
     }
 
     private long sumOverFiles(ToLongFunction<InvertedFile> measure) {

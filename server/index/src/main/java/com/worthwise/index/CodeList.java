@@ -3,6 +3,7 @@ package com.worthwise.index;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The postings of one centroid, outside the heap. They are sorted into bands by their cosine to the centroid, the
@@ -36,6 +37,7 @@ final class CodeList {
     private long address;
 
     private MemorySegment memory = MemorySegment.NULL;
+    private @Nullable ResidualPlanes residualPlanes;
     private int capacity;
     private int size;
     private int sortedCount;
@@ -89,6 +91,33 @@ final class CodeList {
         MemorySegment.copy(NativeMemory.ALL, INT, getDocumentAddress(start), documentIds, 0, count);
     }
 
+    /** Copies the signs of a posting to the start of {@code code}. */
+    void copySigns(int position, byte[] code) {
+        for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
+            BitPlanes.LONG_VIEW.set(
+                    code, wordIndex * Long.BYTES, NativeMemory.readLong(getWordAddress(position, wordIndex)));
+        }
+    }
+
+    @Nullable
+    ResidualPlanes getResidualPlanes() {
+        return residualPlanes;
+    }
+
+    void writeResidualPlanes(int position, ResidualCode code, int planeCount) {
+        if (residualPlanes == null) {
+            residualPlanes = new ResidualPlanes(wordCount, capacity);
+        }
+        residualPlanes.writePlanes(position, code, planeCount);
+    }
+
+    void truncateResidualPlanes(int planeCount) {
+        if (residualPlanes != null) {
+            residualPlanes.truncatePlanes(planeCount);
+            residualPlanes = planeCount == 0 ? null : residualPlanes;
+        }
+    }
+
     void addPosting(int documentId, int chunkTag, long[] signs, long weights) {
         if (size == capacity) {
             reallocateMemory();
@@ -117,6 +146,7 @@ final class CodeList {
 
     /** Empties the list. */
     void freeMemory() {
+        truncateResidualPlanes(0);
         NativeMemory.freeBytes(memory);
         memory = MemorySegment.NULL;
         capacity = 0;
@@ -125,7 +155,7 @@ final class CodeList {
         tombstoneCount = 0;
     }
 
-    private int findPosting(int documentId, int chunkTag) {
+    int findPosting(int documentId, int chunkTag) {
         for (int position = size - 1; position >= 0; position--) {
             if (getDocumentId(position) == documentId && getChunkTag(position) == chunkTag) {
                 return position;
@@ -159,7 +189,14 @@ final class CodeList {
             }
             sorted.addPosting(getDocumentId(position), getChunkTag(position), signs, getWeights(position));
         }
+        if (residualPlanes != null) {
+            sorted.residualPlanes = new ResidualPlanes(wordCount, sorted.capacity);
+            for (int position = 0; position < order.length; position++) {
+                residualPlanes.copyPosition((int) order[position], sorted.residualPlanes, position);
+            }
+        }
         freeMemory();
+        residualPlanes = sorted.residualPlanes;
         memory = allocated;
         address = sorted.address;
         bandCosines = 0;

@@ -100,7 +100,7 @@ public final class Codebook {
         CenteredVector vector = CenteredVector.centerVector(codec.readPlanes(code, offset), meanDirection);
         int primaryId = centroids.findNearest(BitPlanes.quantizeVector(vector.remainder(), Kernels.COARSE_PLANE_COUNT));
         float[] residual = EncodingBuffers.getBuffers(meanDirection.length).firstValues();
-        Posting primary = createPosting(vector, primaryId, residual);
+        Posting primary = createPosting(vector, primaryId, residual, ResidualCode.MAX_PLANE_COUNT);
 
         BitPlanes residualPlanes = BitPlanes.quantizeVector(residual, Kernels.COARSE_PLANE_COUNT);
         int secondaryId = centroids.findNearest(residualPlanes);
@@ -108,7 +108,31 @@ public final class Codebook {
                 * CenteredVector.computeSine(Posting.getCosine(primary.weights()));
         boolean hasSecondary = secondaryId != primaryId && gain > calibration.minSecondaryGain;
         return new EncodedEntry(
-                this, primary, hasSecondary ? createPosting(vector, secondaryId, residual) : null, gain);
+                this, primary, hasSecondary ? createPosting(vector, secondaryId, residual, 1) : null, gain);
+    }
+
+    /** Encodes a full code for the centroids of an {@link EncodedEntry#getAssignment assignment} by this codebook. */
+    public EncodedEntry encodeEntry(byte[] code, int offset, int assignment) {
+        if (!isValidAssignment(assignment)) {
+            throw new IllegalArgumentException(
+                    "assignment=" + assignment + " is invalid for centroidCount=" + centroids.getCount());
+        }
+        CenteredVector vector = CenteredVector.centerVector(codec.readPlanes(code, offset), meanDirection);
+        float[] residual = EncodingBuffers.getBuffers(meanDirection.length).firstValues();
+        int secondaryId = InvertedFile.getSecondaryId(assignment);
+        return new EncodedEntry(
+                this,
+                createPosting(vector, InvertedFile.getPrimaryId(assignment), residual, ResidualCode.MAX_PLANE_COUNT),
+                secondaryId == InvertedFile.NO_CENTROID ? null : createPosting(vector, secondaryId, residual, 1),
+                0);
+    }
+
+    public boolean isValidAssignment(int assignment) {
+        int primaryId = InvertedFile.getPrimaryId(assignment);
+        int secondaryId = InvertedFile.getSecondaryId(assignment);
+        return assignment == InvertedFile.packAssignment(primaryId, secondaryId)
+                && primaryId < centroids.getCount()
+                && (secondaryId < centroids.getCount() || secondaryId == InvertedFile.NO_CENTROID);
     }
 
     int getSizeBytes() {
@@ -116,22 +140,22 @@ public final class Codebook {
     }
 
     /** Also writes the part of {@code vector} that the centroid does not explain to {@code residual}. */
-    private Posting createPosting(CenteredVector vector, int centroidId, float[] residual) {
-        float[] centroid = centroids.decodeCentroid(centroidId);
+    private Posting createPosting(CenteredVector vector, int centroidId, float[] residual, int planeCount) {
+        BitPlanes centroidPlanes = centroids.readCentroid(centroidId);
+        float[] centroid = centroidPlanes.decodeUnitVector();
         float[] remainder = vector.remainder();
         float projection = BitPlanes.computeInnerProduct(remainder, centroid);
         for (int index = 0; index < residual.length; index++) {
             residual[index] = remainder[index] - projection * centroid[index];
         }
-        float cosine = projection / vector.length();
-        float residualLength = vector.length() * CenteredVector.computeSine(cosine);
-        BitPlanes signs = BitPlanes.quantizeVector(residual, 1);
-        // The residual is orthogonal to the centroid but its signs are not, which is a known part of their error.
-        float signError = residualLength * centroids.scoreCentroid(centroids.createScorer(signs), centroidId);
-        float signWeight = residualLength * signs.scale() * (float) Math.sqrt(residual.length);
-        return new Posting(
-                centroidId,
-                signs.words(),
-                Posting.packWeights(vector.meanProjection(), projection - signError, signWeight, cosine));
+        float residualLength = (float) Math.sqrt(Math.max(1e-12f, BitPlanes.computeInnerProduct(residual, residual)));
+        ResidualCode code =
+                ResidualCode.encodeResidual(residual, residualLength, projection, centroidPlanes, planeCount);
+        long weights = Posting.packWeights(
+                vector.meanProjection(),
+                code.centroidWeights()[0],
+                code.residualWeights()[0],
+                projection / vector.length());
+        return new Posting(centroidId, code, weights);
     }
 }

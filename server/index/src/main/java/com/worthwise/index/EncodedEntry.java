@@ -18,6 +18,12 @@ public final class EncodedEntry {
         this.secondaryGain = secondaryGain;
     }
 
+    /** Returns the entry's one or two centroid IDs, in the lowest 30 bits. */
+    public int getAssignment() {
+        return InvertedFile.packAssignment(
+                primary.centroidId(), secondary == null ? InvertedFile.NO_CENTROID : secondary.centroidId());
+    }
+
     public boolean isEncodedBy(Codebook other) {
         return codebook.equals(other);
     }

@@ -5,8 +5,8 @@ import java.util.Arrays;
 
 /** A primary and a secondary list for each centroid of one codebook. */
 final class InvertedFile {
-    /** In a location, the secondary centroid of an entry that has none. */
-    private static final int NO_CENTROID = Codebook.MAX_CENTROID_COUNT;
+    /** In an assignment, the secondary centroid of an entry that has none. */
+    static final int NO_CENTROID = Codebook.MAX_CENTROID_COUNT;
 
     private static final int CENTROID_BITS = 15;
 
@@ -22,6 +22,7 @@ final class InvertedFile {
     private int entryCount;
     private int outlierCount;
     private long nativeBytes;
+    private int residualPlaneCount;
 
     InvertedFile(Codebook codebook) {
         this.codebook = codebook;
@@ -31,8 +32,16 @@ final class InvertedFile {
         cleanable = CLEANER.register(this, () -> Arrays.stream(created).forEach(CodeList::freeMemory));
     }
 
-    static int getPrimaryId(int location) {
-        return location & NO_CENTROID;
+    static int packAssignment(int primaryId, int secondaryId) {
+        return secondaryId << CENTROID_BITS | primaryId;
+    }
+
+    static int getPrimaryId(int assignment) {
+        return assignment & NO_CENTROID;
+    }
+
+    static int getSecondaryId(int assignment) {
+        return (assignment >> CENTROID_BITS) & NO_CENTROID;
     }
 
     CodeList getList(int centroidId, boolean secondary) {
@@ -55,22 +64,47 @@ final class InvertedFile {
         return codebook.getSizeBytes() + (long) HEAP_BYTES_PER_CENTROID * codebook.centroids.getCount();
     }
 
-    /** Returns the entry's location: its two centroid IDs, in the lowest 30 bits. */
-    int addEntry(int documentId, int chunkTag, EncodedEntry entry) {
+    long computeResidualPlaneBytes() {
+        return Arrays.stream(lists)
+                .map(CodeList::getResidualPlanes)
+                .mapToLong(planes -> planes == null ? 0 : planes.getNativeBytes())
+                .sum();
+    }
+
+    int getResidualPlaneCount() {
+        return residualPlaneCount;
+    }
+
+    void setResidualPlaneCount(int planeCount) {
+        if (planeCount < residualPlaneCount) {
+            Arrays.stream(lists).forEach(list -> list.truncateResidualPlanes(planeCount));
+        }
+        residualPlaneCount = planeCount;
+    }
+
+    /** The primary list of {@code entry} must have the posting. One of another vector is left as it is. */
+    void addResidualPlanes(int documentId, int chunkTag, EncodedEntry entry) {
+        CodeList list = getList(entry.primary.centroidId(), false);
+        int position = list.findPosting(documentId, chunkTag);
+        if (residualPlaneCount > 0 && list.getWeights(position) == entry.primary.weights()) {
+            list.writeResidualPlanes(position, entry.primary.code(), residualPlaneCount);
+        }
+    }
+
+    void addEntry(int documentId, int chunkTag, EncodedEntry entry) {
         addPosting(documentId, chunkTag, entry.primary, false);
+        addResidualPlanes(documentId, chunkTag, entry);
         countEntry(entry.primary.weights(), 1);
         if (entry.secondary != null) {
             addPosting(documentId, chunkTag, entry.secondary, true);
         }
-        return (entry.secondary == null ? NO_CENTROID : entry.secondary.centroidId()) << CENTROID_BITS
-                | entry.primary.centroidId();
     }
 
     /** Gives an entry to {@code newDocumentId}, or removes it if that is {@link CodeList#NO_DOCUMENT}. */
-    void reassignEntry(int documentId, int chunkTag, int location, int newDocumentId) {
-        long weights = reassignPosting(getList(getPrimaryId(location), false), documentId, chunkTag, newDocumentId);
+    void reassignEntry(int documentId, int chunkTag, int assignment, int newDocumentId) {
+        long weights = reassignPosting(getList(getPrimaryId(assignment), false), documentId, chunkTag, newDocumentId);
         countEntry(weights, newDocumentId == CodeList.NO_DOCUMENT ? -1 : 0);
-        int secondaryId = (location >> CENTROID_BITS) & NO_CENTROID;
+        int secondaryId = getSecondaryId(assignment);
         if (secondaryId != NO_CENTROID) {
             reassignPosting(getList(secondaryId, true), documentId, chunkTag, newDocumentId);
         }
@@ -83,7 +117,7 @@ final class InvertedFile {
     private void addPosting(int documentId, int chunkTag, Posting posting, boolean secondary) {
         CodeList list = getList(posting.centroidId(), secondary);
         nativeBytes -= list.getNativeBytes();
-        list.addPosting(documentId, chunkTag, posting.signs(), posting.weights());
+        list.addPosting(documentId, chunkTag, posting.code().words(), posting.weights());
         nativeBytes += list.getNativeBytes();
     }
 

@@ -18,14 +18,14 @@ final class InvertedFileSearch {
     InvertedFileSearch(
             InvertedFile file,
             BitSet centroidIds,
-            QueryVector queryVector,
+            CenteredVector query,
             DocumentSet documents,
             boolean selective,
             CandidateCollector collector) {
         this.file = file;
         this.selective = selective;
         this.collector = collector;
-        query = CenteredVector.centerVector(queryVector.getPlanes(), file.codebook.meanDirection);
+        this.query = query;
         BitPlanes planes = BitPlanes.quantizeVector(query.remainder(), Kernels.COARSE_PLANE_COUNT);
         scanner = new ListScanner(query, planes, documents, selective, collector);
         scoresById = file.codebook.centroids.scoreAllCentroids(planes);

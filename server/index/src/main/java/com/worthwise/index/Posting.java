@@ -1,14 +1,14 @@
 package com.worthwise.index;
 
 /**
- * A vector as one list stores it: the {@code signs} of its residual from the list's centroid, and four 16-bit {@code
+ * A vector as one list stores it: the signs in the {@code code} of its residual from the list's centroid, and four 16-bit {@code
  * weights}. For a query {@code q} whose remainder beside the mean direction is {@code r}:
  *
  * <pre>score = meanWeight * (q . mean) + centroidWeight * (r . centroid) + signWeight * (r . signs) / sqrt(dimensions)</pre>
  *
  * The fourth weight is the cosine to the centroid, by which a list is sorted.
  */
-record Posting(int centroidId, long[] signs, long weights) {
+record Posting(int centroidId, ResidualCode code, long weights) {
     /** The value of 1 in a weight. */
     static final float WEIGHT_UNIT = 1 << 14;
 

@@ -2,14 +2,44 @@ package com.worthwise.index;
 
 /**
  * The entries whose full codes a search may have to score, in descending order of the scores that they may have. The
- * caller scores them in that order until {@link #isWorthScoring} returns false.
+ * caller scores them in the batches that {@link #findBatchEnd} gives.
  *
+ * @param expectedMinScore an estimate of the last result's score
  * @param complete true only if no other entry of the index passes the filter
  * @param scannedCount the number of sign codes that the search read
+ * @param promisingCount about the number of full codes that the search would score without residual planes
  */
-public record Shortlist(int[] documentIds, int[] chunkTags, float[] upperBounds, boolean complete, int scannedCount) {
-    /** Returns true if the entry at {@code rank} has a real chance of scoring above {@code minResultScore}. */
-    public boolean isWorthScoring(int rank, float minResultScore) {
-        return upperBounds[rank] >= minResultScore;
+public record Shortlist(
+        int[] documentIds,
+        int[] chunkTags,
+        float[] upperBounds,
+        float expectedMinScore,
+        boolean complete,
+        int scannedCount,
+        int promisingCount) {
+    /** By the number of residual planes. */
+    private static final double[] RELATIVE_MARGINS = {1, 0.3, 0.15};
+
+    /**
+     * Returns the end of the batch at {@code start}, which is empty once no further entry has a real chance of scoring above
+     * {@code minResultScore}. That is negative infinity while the caller lacks results. Most searches have one or two batches.
+     */
+    public int findBatchEnd(int start, float minResultScore) {
+        if (start > 0 && minResultScore == Float.NEGATIVE_INFINITY) {
+            return Math.min(upperBounds.length, 2 * start);
+        }
+        float minBound = start == 0 ? expectedMinScore : minResultScore;
+        int end = start == 0 ? Math.min(1, upperBounds.length) : start;
+        while (end < upperBounds.length && upperBounds[end] >= minBound) {
+            end++;
+        }
+        return end;
+    }
+
+    /** Estimates the full codes that this search for {@code resultCount} results scores with {@code residualPlaneCount}. */
+    public double estimateScoredCount(int resultCount, int residualPlaneCount) {
+        // The number of entries within a margin of the results grows exponentially with it.
+        double minCount = Math.clamp(promisingCount, 1, resultCount);
+        return minCount * StrictMath.pow(promisingCount / minCount, RELATIVE_MARGINS[residualPlaneCount]);
     }
 }

@@ -7,7 +7,9 @@ package com.worthwise.index;
  */
 final class StopRule {
     /** The fewest best estimates by which the rule judges, since a handful would be too small a sample. */
-    static final int MIN_SAMPLE_COUNT = 50;
+    private static final int MIN_SAMPLE_COUNT = 32;
+
+    private static final int WORKSPACE_SAMPLE_COUNT = 50;
 
     /** A search doubles its budget again while the last doubling found more than this share of the sample. */
     private static final double MAX_RECENT_SHARE = 0.09;
@@ -56,6 +58,10 @@ final class StopRule {
                 * (selective ? SELECTIVE_FACTOR : 1);
         maxRecentShare = selective ? MAX_RECENT_SHARE : MAX_RECENT_SHARE / discount;
         this.bestCentroidScore = bestCentroidScore;
+    }
+
+    static int computeSampleCount(double workspaceShare) {
+        return Math.max(MIN_SAMPLE_COUNT, (int) (WORKSPACE_SAMPLE_COUNT * workspaceShare));
     }
 
     /** {@code recentShare} is the share of the sample that the last doubling found. */

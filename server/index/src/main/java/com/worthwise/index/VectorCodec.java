@@ -154,7 +154,11 @@ public final class VectorCodec {
     }
 
     CodeScorer createRefinementScorer(BitPlanes query) {
-        return createScorer(query, createShifts(REFINEMENT_PLANE_COUNT, wordsPerPlane));
+        return createScorer(query, REFINEMENT_PLANE_COUNT);
+    }
+
+    CodeScorer createScorer(BitPlanes query, int codePlaneCount) {
+        return createScorer(query, createShifts(codePlaneCount, wordsPerPlane));
     }
 
     private static long[] createShifts(int planeCount, int wordsPerPlane) {
@@ -192,9 +196,13 @@ public final class VectorCodec {
     /** Computes the inner products of one quantized vector with codes. */
     record CodeScorer(long[] shifts, long[] queryWords, long maxInnerProduct, float queryScale) {
         float scoreCode(byte[] code, int offset) {
+            return computeProduct(code, offset) * (float) FLOAT_VIEW.get(code, offset + shifts.length * Long.BYTES);
+        }
+
+        /** Returns the inner product with the integer coordinates of a code, which needs no scale. */
+        float computeProduct(byte[] code, int offset) {
             long distance = KernelSelection.getCodeKernels().computeCodeDistance(code, offset, shifts, queryWords);
-            float codeScale = (float) FLOAT_VIEW.get(code, offset + shifts.length * Long.BYTES);
-            return (float) (maxInnerProduct - 2 * distance) * codeScale * queryScale;
+            return (float) (maxInnerProduct - 2 * distance) * queryScale;
         }
     }
 }

@@ -1,6 +1,7 @@
 package com.worthwise.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -33,6 +34,7 @@ class CodeIndexTest {
     private final CodeIndex index = new CodeIndex(codebook, 2000);
     private final Map<Integer, Entry> entries = new LinkedHashMap<>();
     private int nextEntryId = 1;
+    private int scoredCount;
 
     @Test
     void recallHoldsBeforeDuringAndAfterARebuild() {
@@ -74,6 +76,34 @@ class CodeIndexTest {
             }
         }
         assertThat(index.getEntryCount()).isEqualTo(ENTRY_COUNT);
+    }
+
+    @Test
+    void eachResidualPlaneSavesFullCodesAtEqualRecall() {
+        addEntries(ENTRY_COUNT / 2, () -> generator.createTopical(0, 20));
+        finishMaintenance();
+        int[] scoredCounts = new int[CodeIndex.MAX_RESIDUAL_PLANE_COUNT + 1];
+        scoredCounts[0] = countScoredCodes();
+
+        index.setResidualPlaneCount(2);
+        addResidualPlanes(entryId -> entryId % 2 == 0);
+        assertThat(countScoredCodes()).isBetween(scoredCounts[0] / 3, scoredCounts[0] * 3 / 4);
+        addResidualPlanes(_ -> true);
+        List.copyOf(entries.keySet()).subList(0, ENTRY_COUNT / 4).forEach(this::removeEntry);
+        addEntries(ENTRY_COUNT / 4, () -> generator.createTopical(0, 20));
+        startRebuild();
+        moveEntries(entryId -> entryId % 2 == 0);
+        scoredCounts[2] = countScoredCodes();
+        finishRebuild();
+
+        long planeBytes = (long) index.getEntryCount() * CodeIndex.estimateResidualPlaneBytes(codec);
+        index.setResidualPlaneCount(1);
+        scoredCounts[1] = countScoredCodes();
+        assertThat(index.computeResidualPlaneBytes()).isCloseTo(planeBytes, withinPercentage(5));
+        assertThat(scoredCounts[1]).isLessThan(scoredCounts[0] / 2);
+        assertThat(scoredCounts[2]).isLessThan(scoredCounts[0] / 3).isLessThan(scoredCounts[1]);
+        index.setResidualPlaneCount(0);
+        assertThat(index.computeResidualPlaneBytes()).isZero();
     }
 
     @Test
@@ -187,13 +217,30 @@ class CodeIndexTest {
 
     @Test
     void indexThatIsEmptiedDuringARebuildReleasesItsMemory() {
+        index.setResidualPlaneCount(2);
         addEntries(10_000, () -> generator.createTopical(0, 50));
         startRebuild();
         moveEntries(_ -> random.nextBoolean());
         List.copyOf(entries.keySet()).forEach(this::removeEntry);
         finishRebuild();
-        assertThat(index.getNativeBytes()).isZero();
+        assertThat(index.getNativeBytes() + index.computeResidualPlaneBytes()).isZero();
         assertThat(findNearest(generator.createIsotropic(), 10, _ -> true)).isEmpty();
+    }
+
+    private int countScoredCodes() {
+        scoredCount = 0;
+        assertThat(measureRecall(10, () -> generator.createTopical(0, 20), _ -> true))
+                .isGreaterThan(0.95);
+        return scoredCount;
+    }
+
+    private void addResidualPlanes(IntPredicate isSelected) {
+        entries.forEach((entryId, entry) -> {
+            if (isSelected.test(entryId)) {
+                int assignment = index.findAssignment(entryId, -entryId);
+                index.addResidualPlanes(entryId, -entryId, codebook.encodeEntry(entry.code, 0, assignment));
+            }
+        });
     }
 
     private void addEntries(int count, Supplier<float[]> vectors) {
@@ -250,7 +297,7 @@ class CodeIndexTest {
     private Shortlist findCandidates(QueryVector query, int resultCount, IntPredicate filter) {
         DocumentSet documents = new DocumentSet(nextEntryId);
         IntStream.range(1, nextEntryId).filter(filter).forEach(documents::addDocument);
-        return index.findCandidates(query, resultCount, documents);
+        return index.findCandidates(query, resultCount, documents, 1);
     }
 
     private double measureRecall(int resultCount, Supplier<float[]> queries, IntPredicate filter) {
@@ -274,15 +321,16 @@ class CodeIndexTest {
         QueryVector query = codec.prepareQuery(vector);
         Shortlist shortlist = findCandidates(query, resultCount, filter);
         TreeSet<Hit> best = new TreeSet<>(Comparator.comparingDouble(Hit::score).thenComparingInt(Hit::entryId));
-        for (int rank = 0; rank < shortlist.documentIds().length; rank++) {
-            if (best.size() == resultCount && !shortlist.isWorthScoring(rank, best.first().score)) {
-                break;
+        float minScore = Float.NEGATIVE_INFINITY;
+        for (int rank = 0, end; (end = shortlist.findBatchEnd(rank, minScore)) > rank; ) {
+            for (; rank < end; rank++, scoredCount++) {
+                int entryId = shortlist.documentIds()[rank];
+                best.add(new Hit(query.scoreCode(entries.get(entryId).code, 0, codec.getCodeBytes()), entryId));
+                if (best.size() > resultCount) {
+                    best.pollFirst();
+                }
             }
-            int entryId = shortlist.documentIds()[rank];
-            best.add(new Hit(query.scoreCode(entries.get(entryId).code, 0, codec.getCodeBytes()), entryId));
-            if (best.size() > resultCount) {
-                best.pollFirst();
-            }
+            minScore = best.size() == resultCount ? best.first().score : minScore;
         }
         return best.reversed().stream().map(Hit::entryId).toList();
     }

@@ -126,6 +126,7 @@ final class VectorStore implements Store, VectorSink {
                     .findCandidates(response);
         } else if (request.getStandby()) {
             ((ExtentDatabase) replica.getDatabase()).loadStandbyWorkspace(request.getWorkspaceKey());
+            indexes.recordStandbySearch(request.getWorkspaceKey());
         }
         return response.build();
     }

@@ -227,12 +227,17 @@ class SearchTest {
 
     @Test
     void largeWorkspacesDoNotEvictEachOthersFullCodes() {
-        cluster = new VectorCluster(4, Settings.DEFAULTS.with(RuntimeSettings.STORAGE_MEMORY, "18MiB"));
+        cluster = new VectorCluster(4, Settings.DEFAULTS.with(RuntimeSettings.STORAGE_MEMORY, "27MiB"));
         List<String> workspaceIds = List.of("v", "w");
         workspaceIds.forEach(workspaceId -> cluster.importDocuments(workspaceId, 8000, 8));
         workspaceIds.forEach(this::loadIndex);
         TestReplica replica = cluster.getReplica(2);
+        double initialEvictionCount = 0;
         for (int round = 0; round < 150; round++) {
+            if (round == 20) {
+                // The residual planes have replaced sections by now.
+                initialEvictionCount = replica.getMeter("cache.evictions");
+            }
             for (String workspaceId : workspaceIds) {
                 cluster.searchReplica(2, createSearch(workspaceId, "document" + round, 1000));
             }
@@ -240,8 +245,41 @@ class SearchTest {
         }
         assertThat(replica.getMeter("searches.read_vectors")).isGreaterThan(2 * 64_000);
         assertThat(replica.getMeter("searches.cached_vectors")).isGreaterThan(2 * 64_000);
-        assertThat(replica.getMeter("cache.evictions")).isLessThan(20);
+        assertThat(replica.getMeter("cache.evictions") - initialEvictionCount).isLessThan(20);
+        assertThat(replica.getMeter("index.plane_loads")).isBetween(2.0, 4.0);
         assertThat(replica.getMeter("index.evictions")).isZero();
+    }
+
+    @Test
+    void frequentlySearchedIndexGetsResidualPlanesFromTheCacheAndReturnsThem() {
+        cluster = new VectorCluster(4, SMALL_THRESHOLDS.with(RuntimeSettings.STORAGE_MEMORY, "3MiB"));
+        IntStream.range(0, 4000).forEach(document -> putPage("w", document));
+        loadIndex("w");
+        TestReplica replica = cluster.getReplica(2);
+        double initialCount = countScoredVectors(15);
+        assertThat(replica.getMeter("index.plane_loads")).isZero();
+        countScoredVectors(200);
+        assertThat(replica.getMeter("index.plane_loads")).isBetween(1.0, 2.0);
+        IntStream.range(0, 2000).forEach(document -> putPage("w", document));
+        cluster.assertConverged();
+        assertThat(countScoredVectors(15)).isLessThan(initialCount / 4);
+        assertThat(replica.getMeter("cache.bytes") + replica.getMeter("index.bytes"))
+                .isLessThan(3 << 20);
+
+        double cacheBytes = replica.getMeter("cache.bytes");
+        cluster.log.deleteWorkspace("w");
+        cluster.assertConverged();
+        assertThat(replica.getMeter("cache.bytes")).isLessThan(cacheBytes - 16_000 * 20);
+    }
+
+    private double countScoredVectors(int searchCount) {
+        TestReplica replica = cluster.getReplica(2);
+        double previousCount = replica.getMeter("searches.index_reranks");
+        for (int search = 0; search < searchCount; search++) {
+            cluster.searchReplica(2, createSearch("w", createText(search), 10));
+            cluster.runFor(20);
+        }
+        return replica.getMeter("searches.index_reranks") - previousCount;
     }
 
     @Test

@@ -101,6 +101,11 @@ public final class ExtentDatabase implements Database, ChunkReader {
         }
     }
 
+    /** {@code releaseListener} runs under the cache's lock whenever the reservation loses its memory. */
+    public CacheReservation createCacheReservation(Runnable releaseListener) {
+        return new CacheReservation(context.cache, releaseListener);
+    }
+
     @Override
     public List<StoredChunk> readChunks(
             ByteString workspaceKey, long[] documentHashes, int[] chunkTags, int startIndex, int endIndex) {

@@ -6,6 +6,7 @@ import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.vector.metrics.VectorMetrics;
 import java.lang.foreign.MemorySegment;
 import java.lang.ref.Cleaner;
+import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Map;
@@ -44,20 +45,34 @@ final class SectionCache {
         }
     }
 
+    /** A use of the budget. Its fields change only under the cache's lock, while it is not in the eviction order. */
+    abstract static class Entry {
+        long sizeBytes;
+        long sequenceNumber = -1;
+        volatile double logSaving;
+        volatile double priority;
+
+        /** Runs under the cache's lock. */
+        abstract void handleRemoval();
+    }
+
     /** A cached section, whose bytes are valid until {@link #unpin}. */
-    static final class CachedSection {
+    static final class CachedSection extends Entry {
         final MemorySegment bytes;
         private final Key key;
-        private final long sequenceNumber;
-        private final double logSaving;
+        private final Map<Key, CachedSection> sections;
         private final AtomicInteger pinCount = new AtomicInteger(1);
-        private volatile double priority;
 
-        private CachedSection(Key key, MemorySegment bytes, long sequenceNumber, double logSaving) {
+        private CachedSection(Key key, MemorySegment bytes, Map<Key, CachedSection> sections) {
             this.key = key;
             this.bytes = bytes;
-            this.sequenceNumber = sequenceNumber;
-            this.logSaving = logSaving;
+            this.sections = sections;
+        }
+
+        @Override
+        void handleRemoval() {
+            sections.remove(key);
+            unpin();
         }
 
         void unpin() {
@@ -71,9 +86,9 @@ final class SectionCache {
     private final VectorMetrics metrics;
     private final SearchRates rates;
     private final Map<Key, CachedSection> sections = new ConcurrentHashMap<>();
-    private final NavigableSet<CachedSection> evictionOrder =
-            new TreeSet<>(Comparator.<CachedSection>comparingDouble(section -> section.priority)
-                    .thenComparingLong(section -> section.sequenceNumber));
+    private final NavigableSet<Entry> evictionOrder =
+            new TreeSet<>(Comparator.<Entry>comparingDouble(entry -> entry.priority)
+                    .thenComparingLong(entry -> entry.sequenceNumber));
     private long usedBytes;
     private long insertionCount;
 
@@ -121,14 +136,14 @@ final class SectionCache {
     }
 
     /** Returns true if a section of {@code sizeBytes} that saves each search {@code savedCost} would be admitted. */
-    synchronized boolean isAdmissible(int sizeBytes, double savedCost, double logRate) {
+    synchronized boolean isAdmissible(long sizeBytes, double savedCost, double logRate) {
         double maxVictimPriority = logRate + computeLogSaving(sizeBytes, savedCost) - REPLACEMENT_MARGIN;
         long missingBytes = usedBytes + sizeBytes + ENTRY_OVERHEAD_BYTES - capacityBytes.getAsLong();
-        for (CachedSection victim : evictionOrder) {
+        for (Entry victim : evictionOrder) {
             if (missingBytes <= 0 || victim.priority >= maxVictimPriority) {
                 break;
             }
-            missingBytes -= victim.bytes.byteSize() + ENTRY_OVERHEAD_BYTES;
+            missingBytes -= victim.sizeBytes + ENTRY_OVERHEAD_BYTES;
         }
         return missingBytes <= 0;
     }
@@ -146,45 +161,56 @@ final class SectionCache {
             throw e;
         }
         synchronized (this) {
-            CachedSection section =
-                    new CachedSection(key, copy, insertionCount++, computeLogSaving(sizeBytes, savedCost));
-            section.priority = logRate + section.logSaving;
+            CachedSection section = new CachedSection(key, copy, sections);
             if (sections.putIfAbsent(key, section) != null) {
                 section.unpin();
                 return;
             }
-            evictionOrder.add(section);
-            usedBytes += sizeBytes + ENTRY_OVERHEAD_BYTES;
-            evictExcess();
+            putEntry(section, sizeBytes, savedCost, logRate);
         }
+    }
+
+    /** Returns a new key for {@link #recordSearch}. */
+    synchronized ByteString createRateKey() {
+        return ByteString.copyFrom(ByteBuffer.allocate(Long.BYTES).putLong(0, insertionCount++));
+    }
+
+    /** Adds or updates {@code entry}, which is evicted at once if it has the lowest priority and does not fit. */
+    synchronized void putEntry(Entry entry, long sizeBytes, double savedCost, double logRate) {
+        usedBytes += sizeBytes + (evictionOrder.remove(entry) ? -entry.sizeBytes : ENTRY_OVERHEAD_BYTES);
+        entry.sizeBytes = sizeBytes;
+        entry.sequenceNumber = insertionCount++;
+        entry.logSaving = computeLogSaving(sizeBytes, savedCost);
+        entry.priority = logRate + entry.logSaving;
+        evictionOrder.add(entry);
+        evictExcess();
     }
 
     void removeFile(SegmentFile file) {
         for (CachedSection section : sections.values()) {
             if (section.key.fileToken.equals(file.cacheToken)) {
-                removeSection(section);
+                removeEntry(section);
             }
         }
     }
 
     private synchronized void evictExcess() {
         while (usedBytes > capacityBytes.getAsLong() && !evictionOrder.isEmpty()) {
-            removeSection(evictionOrder.getFirst());
+            removeEntry(evictionOrder.getFirst());
             metrics.cacheEvictions.increment();
         }
         metrics.cacheBytes.set(usedBytes);
     }
 
-    private synchronized void removeSection(CachedSection section) {
-        if (evictionOrder.remove(section)) {
-            sections.remove(section.key);
-            usedBytes -= section.bytes.byteSize() + ENTRY_OVERHEAD_BYTES;
+    synchronized void removeEntry(Entry entry) {
+        if (evictionOrder.remove(entry)) {
+            usedBytes -= entry.sizeBytes + ENTRY_OVERHEAD_BYTES;
             metrics.cacheBytes.set(usedBytes);
-            section.unpin();
+            entry.handleRemoval();
         }
     }
 
-    private static double computeLogSaving(int sizeBytes, double savedCost) {
+    private static double computeLogSaving(long sizeBytes, double savedCost) {
         return SearchRates.computeLog2(savedCost / (sizeBytes + ENTRY_OVERHEAD_BYTES));
     }
 }

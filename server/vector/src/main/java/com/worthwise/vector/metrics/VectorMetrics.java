@@ -19,6 +19,7 @@ public final class VectorMetrics {
     public final Counter ownerTimeouts;
     public final Counter scanSearches;
     public final Counter indexSearches;
+    public final Counter indexReranks;
     public final Counter readVectors;
     public final Counter cachedVectors;
     public final Counter scannedSignCodes;
@@ -27,6 +28,7 @@ public final class VectorMetrics {
     public final Counter segmentWrittenBytes;
     public final Counter cacheEvictions;
     public final Counter indexLoads;
+    public final Counter residualPlaneLoads;
     public final Counter indexTrainings;
     public final Counter indexEvictions;
     public final AtomicLong pendingChunks = new AtomicLong();
@@ -51,6 +53,7 @@ public final class VectorMetrics {
         ownerTimeouts = registerCounter("owner.timeouts", "Times that a replica began to embed in place of its owner");
         scanSearches = registerCounter("searches.scan", "Searches that scanned extents");
         indexSearches = registerCounter("searches.index", "Searches that used a workspace's index");
+        indexReranks = registerCounter("searches.index_reranks", "Full codes that searches of indexes scored");
         readVectors = registerCounter("searches.read_vectors", "Full codes that searches read from the database");
         cachedVectors = registerCounter("searches.cached_vectors", "Full codes that searches found in memory");
         scannedSignCodes = registerCounter("searches.scanned_sign_codes", "Cached sign codes that searches read");
@@ -61,6 +64,7 @@ public final class VectorMetrics {
         cacheEvictions = registerCounter("cache.evictions", "Sections of extents evicted for more useful ones");
         registerGauge("cache.bytes", "Bytes of the cached sections of extents, off the heap", cacheBytes);
         indexLoads = registerCounter("index.loads", "Workspaces whose sign codes were loaded");
+        residualPlaneLoads = registerCounter("index.plane_loads", "Passes that added residual planes to an index");
         indexTrainings = registerCounter("index.trainings", "Codebooks that were trained for workspace indexes");
         indexEvictions = registerCounter("index.evictions", "Evictions of a workspace's index");
         registerGauge("chunks.pending", "Chunks without a vector", pendingChunks);

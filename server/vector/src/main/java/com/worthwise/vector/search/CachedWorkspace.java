@@ -5,6 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.index.CodeIndex;
 import com.worthwise.index.Codebook;
 import com.worthwise.index.CodebookTrainer;
+import com.worthwise.index.Shortlist;
 import com.worthwise.store.ReplicaHandle;
 import com.worthwise.vector.pending.PendingAge;
 import com.worthwise.vector.rows.VectorRows;
@@ -40,6 +41,8 @@ final class CachedWorkspace {
 
     /** Null until there is a codebook. */
     private volatile @Nullable WorkspaceIndex index;
+
+    private volatile @Nullable ResidualPlaneLoader planeLoader;
 
     // Written under the cache's lock.
     private volatile long reservedChunkCount;
@@ -137,8 +140,14 @@ final class CachedWorkspace {
         return codebookErased || building;
     }
 
-    void recordSearch() {
+    void recordSearch(Shortlist shortlist, int resultCount) {
         cache.recordUse(reservation);
+        Objects.requireNonNull(planeLoader).recordSearch(shortlist, resultCount);
+    }
+
+    /** The index must be loaded. Called on any thread. */
+    void recordStandbySearch() {
+        Objects.requireNonNull(planeLoader).countSearch();
     }
 
     void dropIndex() {
@@ -152,6 +161,7 @@ final class CachedWorkspace {
             releaseBuild();
             WorkspaceIndex current = index;
             if (current != null) {
+                Objects.requireNonNull(planeLoader).close();
                 context.loadQueue().getExecutor().execute(current::close);
             }
         }
@@ -205,6 +215,7 @@ final class CachedWorkspace {
                 return;
             }
             index = new WorkspaceIndex(workspaceKey, codebook, context.clusteringThreshold());
+            planeLoader = new ResidualPlaneLoader(context, replica, workspaceKey, index);
         }
         WorkspaceIndex created = Objects.requireNonNull(index);
         builder.loadIndex(created, () -> growReservation(created.getStatistics().size()), () -> {

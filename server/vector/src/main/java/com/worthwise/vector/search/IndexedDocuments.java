@@ -85,8 +85,17 @@ final class IndexedDocuments {
         codes.moveEntry(idsByDocumentHash.get(getDocumentHash(key)), getChunkTag(key), entry);
     }
 
-    Shortlist findCandidates(QueryVector query, List<List<TermRange>> clauses, int candidateCount) {
-        return codes.findCandidates(query, candidateCount, postings.findDocuments(clauses));
+    int findAssignment(byte[] key) {
+        return codes.findAssignment(idsByDocumentHash.get(getDocumentHash(key)), getChunkTag(key));
+    }
+
+    void addResidualPlanes(byte[] key, EncodedEntry entry) {
+        codes.addResidualPlanes(idsByDocumentHash.get(getDocumentHash(key)), getChunkTag(key), entry);
+    }
+
+    Shortlist findCandidates(
+            QueryVector query, List<List<TermRange>> clauses, int candidateCount, double workspaceShare) {
+        return codes.findCandidates(query, candidateCount, postings.findDocuments(clauses), workspaceShare);
     }
 
     long[] listDocumentHashes(Shortlist shortlist) {

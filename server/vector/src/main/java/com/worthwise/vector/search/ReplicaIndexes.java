@@ -145,6 +145,14 @@ public final class ReplicaIndexes {
         return cached != null && cached.isLoaded() ? cached : null;
     }
 
+    /** Reports a search of another replica, so that a failover finds the residual planes in memory. Thread-safe. */
+    public void recordStandbySearch(ByteString workspaceKey) {
+        CachedWorkspace cached = findLoadedWorkspace(workspaceKey);
+        if (cached != null) {
+            cached.recordStandbySearch();
+        }
+    }
+
     /** Reports a scan of {@code vectorCount} vectors. Thread-safe. */
     void recordScan(ByteString workspaceKey, long vectorCount) {
         if (vectorCount < context.cacheThreshold()) {

@@ -17,8 +17,6 @@ import java.util.Objects;
 
 /** One search of one workspace in one replica, on a worker thread. */
 public final class VectorSearch implements ScanTarget {
-    private static final int MIN_RERANK_BATCH_SIZE = 32;
-
     private final SearchContext context;
     private final ExtentDatabase database;
     private final ReplicaIndexes indexes;
@@ -79,7 +77,7 @@ public final class VectorSearch implements ScanTarget {
         }
         response.setFreshness(matches.queuedAge().limitFreshness(response.getFreshness()));
         rerankMatches(matches);
-        cached.recordSearch();
+        cached.recordSearch(matches.shortlist(), candidates.getCapacity());
         context.metrics().scannedSignCodes.increment(matches.shortlist().scannedCount());
         return matches.shortlist().complete();
     }
@@ -87,15 +85,12 @@ public final class VectorSearch implements ScanTarget {
     private void rerankMatches(WorkspaceIndex.Matches matches) {
         long[] documentHashes = matches.documentHashes();
         int[] chunkTags = matches.shortlist().chunkTags();
-        for (int start = 0, end = 0; ; start = end) {
-            int maxEnd =
-                    Math.min(chunkTags.length, Math.max(3 * start, MIN_RERANK_BATCH_SIZE + candidates.getCapacity()));
-            while (end < maxEnd && matches.shortlist().isWorthScoring(end, candidates.getMinScore())) {
-                end++;
-            }
+        for (int start = 0, end; ; start = end) {
+            end = matches.shortlist().findBatchEnd(start, candidates.getMinScore());
             if (end == start) {
                 return;
             }
+            context.metrics().indexReranks.increment(end - start);
             for (StoredChunk chunk :
                     database.readChunks(request.getWorkspaceKey(), documentHashes, chunkTags, start, end)) {
                 float score = query.scoreCode(chunk.code(), 0, chunk.code().length);

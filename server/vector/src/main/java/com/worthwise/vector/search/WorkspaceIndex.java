@@ -13,7 +13,9 @@ import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.DocumentFilter;
 import com.worthwise.vector.pending.PendingAge;
 import com.worthwise.vector.rows.VectorRows;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
@@ -21,6 +23,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.StampedLock;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -132,6 +135,39 @@ final class WorkspaceIndex {
         }
     }
 
+    /** It reads {@code planeCount} under the lock, so that concurrent calls leave the newest value. */
+    void setResidualPlaneCount(IntSupplier planeCount) {
+        runLocked(() -> documents.codes.setResidualPlaneCount(planeCount.getAsInt()));
+    }
+
+    /** Adds the residual planes of those {@code vectors}, which are keys and values, that the index still has. */
+    void addResidualPlanes(List<Map.Entry<byte[], byte[]>> vectors) {
+        Codebook assigner;
+        int[] assignments;
+        lock.readLock().lock();
+        try {
+            if (closed) {
+                return;
+            }
+            assigner = codebook;
+            assignments = vectors.stream()
+                    .mapToInt(vector -> documents.findAssignment(vector.getKey()))
+                    .toArray();
+        } finally {
+            lock.readLock().unlock();
+        }
+        List<Runnable> additions = new ArrayList<>();
+        for (int index = 0; index < assignments.length; index++) {
+            if (assignments[index] != CodeIndex.NO_ASSIGNMENT) {
+                Map.Entry<byte[], byte[]> vector = vectors.get(index);
+                EncodedEntry entry =
+                        assigner.encodeEntry(vector.getValue(), VectorRows.CODE_OFFSET, assignments[index]);
+                additions.add(() -> documents.addResidualPlanes(vector.getKey(), entry));
+            }
+        }
+        runLocked(() -> additions.forEach(Runnable::run));
+    }
+
     /** Applies a new {@code row}, or the document's deletion if it is null. It retains the arrays. */
     void applyDocument(byte[] key, byte @Nullable [] row, PendingAge age) {
         applyChange(key, row == null ? 0 : row.length, () -> documents.putDocument(key, row), age);
@@ -177,7 +213,7 @@ final class WorkspaceIndex {
                 return null;
             }
             PendingAge queuedAge = computeQueuedAge();
-            Shortlist shortlist = documents.findCandidates(query, clauses, candidateCount);
+            Shortlist shortlist = documents.findCandidates(query, clauses, candidateCount, 1);
             return new Matches(shortlist, documents.listDocumentHashes(shortlist), queuedAge);
         } finally {
             lock.readLock().unlock();

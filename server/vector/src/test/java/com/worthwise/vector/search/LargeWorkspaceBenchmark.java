@@ -89,6 +89,8 @@ public final class LargeWorkspaceBenchmark {
             chunks.add(new ScoredChunk(score, number));
             if (chunks.size() > capacity) {
                 chunks.remove();
+            }
+            if (chunks.size() == capacity) {
                 minScore = chunks.element().score;
             }
         }
@@ -134,18 +136,28 @@ public final class LargeWorkspaceBenchmark {
                 "simd_kernels=" + KernelSelection.selectKernels(benchmark.codec, System::nanoTime, Thread::onSpinWait));
         IntStream.range(0, benchmark.pageCount).parallel().forEach(benchmark::embedPage);
         IndexedDocuments index = benchmark.buildIndex();
-        for (int shape = 0; shape < shapes.size(); shape++) {
-            for (int page = 0; page < benchmark.pageCount; page++) {
-                benchmark.putDocument(index, shape, page);
+        for (int planeCount = CodeIndex.MAX_RESIDUAL_PLANE_COUNT; planeCount >= 0; planeCount--) {
+            index.codes.setResidualPlaneCount(planeCount);
+            for (int shape = 0; shape < shapes.size(); shape++) {
+                benchmark.measureShape(
+                        index,
+                        shape,
+                        "%-16s planes=%d".formatted(shapes.get(shape).getName(), planeCount));
             }
-            for (int topK : new int[] {10, MAX_TOP_K}) {
-                String result = "";
-                // The earlier passes warm up the compiler.
-                for (int pass = 0; pass < 3; pass++) {
-                    result = benchmark.measureSearches(index, shape, topK);
-                }
-                System.out.printf("%-16s top_k=%d %s%n", shapes.get(shape).getName(), topK, result);
+        }
+    }
+
+    private void measureShape(IndexedDocuments index, int shape, String label) {
+        for (int page = 0; page < pageCount; page++) {
+            putDocument(index, shape, page);
+        }
+        for (int topK : new int[] {10, MAX_TOP_K}) {
+            String result = "";
+            // The earlier passes warm up the compiler.
+            for (int pass = 0; pass < 3; pass++) {
+                result = measureSearches(index, shape, topK);
             }
+            System.out.printf("%s top_k=%d %s%n", label, topK, result);
         }
     }
 
@@ -199,6 +211,7 @@ public final class LargeWorkspaceBenchmark {
         }
         Codebook codebook = trainer.createCodebook();
         IndexedDocuments index = new IndexedDocuments(new CodeIndex(codebook, 0));
+        index.codes.setResidualPlaneCount(CodeIndex.MAX_RESIDUAL_PLANE_COUNT);
         for (int start = 0; start < pageCount; start += BATCH_PAGE_COUNT) {
             List<List<EncodedEntry>> entries = IntStream.range(start, Math.min(pageCount, start + BATCH_PAGE_COUNT))
                     .parallel()
@@ -251,20 +264,20 @@ public final class LargeWorkspaceBenchmark {
         long cpuNanos = 0;
         long scannedCount = 0;
         long rerankedCount = 0;
+        long batchCount = 0;
         long foundCount = 0;
         long expectedCount = 0;
         for (int query = 0; query < QUERY_COUNT; query++) {
             DocumentFilter filter = convertFilter(filters[shape][query]);
             long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
             QueryVector vector = codec.prepareQuery(queries[query]);
-            Shortlist shortlist = index.findCandidates(vector, AccessTerms.listClauses(filter), candidateCount);
+            Shortlist shortlist = index.findCandidates(vector, AccessTerms.listClauses(filter), candidateCount, 1);
             TopChunks results = new TopChunks(candidateCount);
-            for (int rank = 0;
-                    rank < shortlist.chunkTags().length && shortlist.isWorthScoring(rank, results.minScore);
-                    rank++) {
-                int number = shortlist.chunkTags()[rank];
-                results.offerChunk(vector.scoreCode(readCode(number), 0, codec.getRefinedCodeBytes()), number);
-                rerankedCount++;
+            for (int rank = 0, end; (end = shortlist.findBatchEnd(rank, results.minScore)) > rank; batchCount++) {
+                for (; rank < end; rank++, rerankedCount++) {
+                    int number = shortlist.chunkTags()[rank];
+                    results.offerChunk(vector.scoreCode(readCode(number), 0, codec.getRefinedCodeBytes()), number);
+                }
             }
             cpuNanos += ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos;
             scannedCount += shortlist.scannedCount();
@@ -273,11 +286,12 @@ public final class LargeWorkspaceBenchmark {
             foundCount +=
                     results.listBest(topK).stream().filter(expected::contains).count();
         }
-        return "recall=%.3f sign_codes=%d full_codes=%d cpu_ms=%.2f"
+        return "recall=%.3f sign_codes=%d full_codes=%d batches=%.1f cpu_ms=%.2f"
                 .formatted(
                         (double) foundCount / expectedCount,
                         scannedCount / QUERY_COUNT,
                         rerankedCount / QUERY_COUNT,
+                        (double) batchCount / QUERY_COUNT,
                         cpuNanos / 1e6 / QUERY_COUNT);
     }
 

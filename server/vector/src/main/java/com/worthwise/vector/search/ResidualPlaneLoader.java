@@ -1,0 +1,137 @@
+package com.worthwise.vector.search;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.index.CodeIndex;
+import com.worthwise.index.Shortlist;
+import com.worthwise.runtime.disk.Database;
+import com.worthwise.runtime.disk.DatabaseReader;
+import com.worthwise.store.ReplicaHandle;
+import com.worthwise.vector.extent.CacheReservation;
+import com.worthwise.vector.extent.ExtentDatabase;
+import com.worthwise.vector.rows.VectorTables;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * Gives one loaded index as many residual planes as the node's cache grants for the reads that they save, and fills them in
+ * one pass over the workspace. Thread-safe; the private methods run on the replica's loop.
+ */
+final class ResidualPlaneLoader {
+    private static final int SEARCHES_PER_REQUEST = 16;
+    private static final int VECTORS_PER_STEP = 2048;
+
+    /** The reads that each plane saves a typical search, until searches of this index have been measured. */
+    private static final double[] TYPICAL_SAVED_READ_COUNTS = {200, 30};
+
+    private final SearchContext context;
+    private final ReplicaHandle replica;
+    private final ByteString workspaceKey;
+    private final WorkspaceIndex index;
+
+    /** One for each plane. */
+    private final List<CacheReservation> reservations;
+
+    // Guarded by this.
+    private final double[] savedReadCounts = TYPICAL_SAVED_READ_COUNTS.clone();
+    private long searchCount;
+
+    private volatile boolean closed;
+
+    // Written on the loop.
+    private volatile int planeCount;
+    private int filledPlaneCount;
+    private int passNumber;
+
+    ResidualPlaneLoader(SearchContext context, ReplicaHandle replica, ByteString workspaceKey, WorkspaceIndex index) {
+        this.context = context;
+        this.replica = replica;
+        this.workspaceKey = workspaceKey;
+        this.index = index;
+        ExtentDatabase database = (ExtentDatabase) replica.getDatabase();
+        Runnable releaseListener = () -> replica.getLoop().execute(this::applyReservations);
+        reservations = Stream.generate(() -> database.createCacheReservation(releaseListener))
+                .limit(CodeIndex.MAX_RESIDUAL_PLANE_COUNT)
+                .toList();
+    }
+
+    synchronized void recordSearch(Shortlist shortlist, int resultCount) {
+        for (int plane = 0; plane < savedReadCounts.length; plane++) {
+            double savedCount = shortlist.estimateScoredCount(resultCount, plane)
+                    - shortlist.estimateScoredCount(resultCount, plane + 1);
+            savedReadCounts[plane] += (savedCount - savedReadCounts[plane]) / SEARCHES_PER_REQUEST;
+        }
+        countSearch();
+    }
+
+    /** Counts a search of this replica, or a reported one of another replica. */
+    synchronized void countSearch() {
+        reservations.forEach(CacheReservation::recordSearch);
+        if (++searchCount % SEARCHES_PER_REQUEST == 0) {
+            double[] savedCounts = savedReadCounts.clone();
+            replica.getLoop().execute(() -> requestMemory(savedCounts));
+        }
+    }
+
+    /** Returns the memory to the cache. The caller closes the index, which frees it. */
+    void close() {
+        closed = true;
+        reservations.forEach(CacheReservation::close);
+    }
+
+    private void requestMemory(double[] savedCounts) {
+        long planeBytes =
+                (long) index.getStatistics().entryCount() * CodeIndex.estimateResidualPlaneBytes(context.codec());
+        for (int plane = 0; plane < reservations.size() && plane <= countGrantedPlanes(); plane++) {
+            reservations.get(plane).requestMemory(planeBytes, savedCounts[plane]);
+        }
+        applyReservations();
+    }
+
+    private int countGrantedPlanes() {
+        return (int)
+                reservations.stream().takeWhile(CacheReservation::isGranted).count();
+    }
+
+    private void applyReservations() {
+        int grantedCount = countGrantedPlanes();
+        reservations.subList(grantedCount, reservations.size()).forEach(CacheReservation::releaseMemory);
+        if (closed || grantedCount == planeCount) {
+            return;
+        }
+        planeCount = grantedCount;
+        filledPlaneCount = Math.min(filledPlaneCount, grantedCount);
+        int pass = ++passNumber;
+        replica.runOnExecutor(context.loadQueue().getExecutor(), () -> {
+            index.setResidualPlaneCount(() -> planeCount);
+            replica.getLoop().execute(() -> fillPlanes(pass, workspaceKey.toByteArray()));
+        });
+    }
+
+    private void fillPlanes(int pass, byte[] startKey) {
+        if (closed || pass != passNumber || filledPlaneCount == planeCount) {
+            return;
+        }
+        Database.Snapshot snapshot = replica.getDatabase().createPrefixSnapshot(workspaceKey.toByteArray());
+        replica.runOnExecutor(context.loadQueue().getExecutor(), () -> {
+            List<Map.Entry<byte[], byte[]>> vectors = new ArrayList<>();
+            try (snapshot;
+                    DatabaseReader.Cursor cursor = snapshot.openCursor(
+                            VectorTables.VECTORS, startKey, VectorTables.getPrefixEnd(workspaceKey))) {
+                while (vectors.size() < VECTORS_PER_STEP && cursor.advance()) {
+                    vectors.add(Map.entry(cursor.getKey(), cursor.getValue()));
+                }
+            }
+            index.addResidualPlanes(vectors);
+            replica.getLoop().execute(() -> {
+                if (vectors.size() == VECTORS_PER_STEP) {
+                    fillPlanes(pass, vectors.getLast().getKey());
+                } else if (pass == passNumber) {
+                    filledPlaneCount = planeCount;
+                    context.metrics().residualPlaneLoads.increment();
+                }
+            });
+        });
+    }
+}
