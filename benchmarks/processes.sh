@@ -43,7 +43,7 @@ start_embedder() {
   process_ids+=($!)
 }
 
-# Arguments: name, memory limit in MiB, then options of "worthwise node".
+# Arguments: name, memory limit in MiB, then options of "worthwise node". It has $node_roles, or all.
 start_node() {
   local name=$1 limit_mib=$2 parent=${CGROUP_PARENT:-$(get_cgroup memory)} cgroup
   shift 2
@@ -60,7 +60,7 @@ start_node() {
   fi
   (
     echo "$BASHPID" >"$cgroup/cgroup.procs"
-    exec "$worthwise" node --roles all --name "$name" --failure-domain "$name" --data-dir "$data_directory/$name" \
+    exec "$worthwise" node --roles "${node_roles:-all}" --name "$name" --failure-domain "$name" --data-dir "$data_directory/$name" \
       --config "$config_file" "$@"
   ) >>"$data_directory/$name.log" 2>&1 &
   process_ids+=($!)

@@ -31,6 +31,8 @@ public final class CheckedClient {
     private final int dimensions;
     private final Map<String, Long> outcomeCounts = new TreeMap<>();
     private final Histogram searchLatencyMillis = new Histogram(3);
+    private final Histogram intervalLatencyMillis = new Histogram(3);
+    private Map<String, Long> previousOutcomeCounts = Map.of();
     private volatile boolean latencyRecording;
 
     public CheckedClient(ApiConnection connection, HistoryChecker checker, int dimensions) {
@@ -59,6 +61,18 @@ public final class CheckedClient {
 
     public long getSearchLatencyMillis(double percentile) {
         return searchLatencyMillis.getValueAtPercentile(percentile);
+    }
+
+    /** Describes the outcomes and the search latency since the previous call. */
+    public String finishInterval() {
+        Map<String, Long> counts = getOutcomeCounts();
+        counts.replaceAll((outcome, count) -> count - previousOutcomeCounts.getOrDefault(outcome, 0L));
+        counts.values().removeIf(count -> count == 0);
+        previousOutcomeCounts = getOutcomeCounts();
+        String description = "search p50=" + intervalLatencyMillis.getValueAtPercentile(50) + " p99="
+                + intervalLatencyMillis.getValueAtPercentile(99) + " ms " + counts;
+        intervalLatencyMillis.reset();
+        return description;
     }
 
     /** Sends a write that the checker has begun, and returns the status. */
@@ -114,8 +128,8 @@ public final class CheckedClient {
         ReadStart start = checker.beginRead(workspace);
         return handleReply(
                 connection.sendRequest("POST", getPath(workspace) + "/search", probe.createBody()), reply -> {
-                    if (latencyRecording && probe.minVersion() == 0) {
-                        searchLatencyMillis.recordValue(checker.getElapsedMillis(start));
+                    if (probe.minVersion() == 0) {
+                        recordSearchLatency(checker.getElapsedMillis(start));
                     }
                     if (reply.status() != 200) {
                         checkFailedRead(reply);
@@ -127,6 +141,13 @@ public final class CheckedClient {
                     outcomeCounts.merge(response.partial() ? "search partial" : "search 200", 1L, Long::sum);
                     return Optional.of(response);
                 });
+    }
+
+    private void recordSearchLatency(long millis) {
+        intervalLatencyMillis.recordValue(millis);
+        if (latencyRecording) {
+            searchLatencyMillis.recordValue(millis);
+        }
     }
 
     /** A response that the checks cannot even read is a violation too, not a silently failed future. */

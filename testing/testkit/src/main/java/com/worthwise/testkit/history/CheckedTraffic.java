@@ -87,6 +87,10 @@ public final class CheckedTraffic {
         generation++;
     }
 
+    public boolean isRunning() {
+        return running;
+    }
+
     /** Returns the number of requests without an outcome, and of workspaces that wait to be reopened. */
     public int getInFlightCount() {
         return inFlightCount;

@@ -98,6 +98,11 @@ public final class CheckedLoad {
         loop.execute(traffic::start);
     }
 
+    /** Call it on the client's loop. */
+    boolean isRunning() {
+        return traffic.isRunning();
+    }
+
     /** Stops the traffic and waits for the outcomes of its requests. */
     public void stopTraffic() {
         loop.execute(traffic::stop);

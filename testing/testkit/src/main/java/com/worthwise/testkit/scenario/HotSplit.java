@@ -51,6 +51,7 @@ final class HotSplit implements Scenario {
                 referenceHits.size() == pages.getChunkCount(),
                 "an exact search found " + referenceHits.size() + " of " + pages.getChunkCount() + " chunks");
         load.startTraffic();
+        run.logTraffic(load);
         Duration trafficStart = run.getElapsed();
 
         int comparisonCount = 0;
@@ -67,6 +68,7 @@ final class HotSplit implements Scenario {
                 run.cluster.waitFor(Duration.ofSeconds(1));
             } while (!splits.isDone());
             splits.join();
+            run.logProgress("the splits have finished");
             load.getClient().setLatencyRecording(false);
         }
         load.stopTraffic();

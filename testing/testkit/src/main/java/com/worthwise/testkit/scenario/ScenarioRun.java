@@ -27,6 +27,7 @@ import java.util.stream.IntStream;
 final class ScenarioRun {
     static final Duration LONG_TIMEOUT = Duration.ofHours(2);
 
+    private static final Duration TRAFFIC_LOG_INTERVAL = Duration.ofSeconds(10);
     private static final int MEDIAN_PARAGRAPH_COUNT = 5;
 
     final ProcessCluster cluster;
@@ -119,6 +120,16 @@ final class ScenarioRun {
 
     void logProgress(String message) {
         progress.printf("%7.1f s  %s%n", getElapsed().toMillis() / 1000.0, message);
+    }
+
+    /** Logs the outcomes of {@code load} periodically while it runs, so that an interrupted run keeps them. */
+    void logTraffic(CheckedLoad load) {
+        load.getClient().getConnection().getLoop().schedule(TRAFFIC_LOG_INTERVAL, () -> {
+            if (load.isRunning()) {
+                logProgress(load.getClient().finishInterval() + " bulk=" + bulkOperationCount.sum());
+                logTraffic(load);
+            }
+        });
     }
 
     Duration getElapsed() {
