@@ -22,6 +22,9 @@ public record PlannerLimits(
     /** Every search of a divided workspace reads all of its vector shards. */
     private static final long SIBLING_SHARD_CHUNKS = 16_000_000;
 
+    /** The largest such shard, relative to the mean node's chunks. Above 1, so that a node can have just one. */
+    private static final double MAX_SIBLING_NODE_SHARE = 1.5;
+
     /** Text and metadata are read by key, at a cost that does not depend on the shard's size. */
     private static final long KEYED_SHARD_CHUNKS = 32_000_000;
 
@@ -33,11 +36,14 @@ public record PlannerLimits(
         if (maxShardChunks > 0) {
             return maxShardChunks;
         }
-        long vectorLimit = ReplicaLoad.dividesWorkspace(range) ? SIBLING_SHARD_CHUNKS : VECTOR_SHARD_CHUNKS;
+        if (StoreTrait.SCANS.appliesTo(store) && ReplicaLoad.dividesWorkspace(range)) {
+            return Math.clamp(
+                    (long) (MAX_SIBLING_NODE_SHARE * meanNodeChunkCount), VECTOR_SHARD_CHUNKS, SIBLING_SHARD_CHUNKS);
+        }
         return Math.clamp(
                 (long) meanNodeChunkCount / MIN_LARGE_SHARDS_PER_NODE,
                 VECTOR_SHARD_CHUNKS,
-                StoreTrait.SCANS.appliesTo(store) ? vectorLimit : KEYED_SHARD_CHUNKS);
+                StoreTrait.SCANS.appliesTo(store) ? VECTOR_SHARD_CHUNKS : KEYED_SHARD_CHUNKS);
     }
 
     /** Returns the number of replicas of a partition or shard, given enough nodes. */

@@ -28,6 +28,7 @@ final class ShardSplitPolicy {
 
     private final NodePool pool;
     private final PlannerLimits limits;
+    private final FanOutLimit fanOutLimit;
     private final long medianAddedChunksPerSecond;
     private final long medianLoopMicrosPerSecond;
     private final long medianChunkCount;
@@ -38,6 +39,7 @@ final class ShardSplitPolicy {
     ShardSplitPolicy(Round round, NodePool pool) {
         this.pool = pool;
         limits = round.limits;
+        fanOutLimit = new FanOutLimit(round, pool, 1);
         medianAddedChunksPerSecond = computeMedian(pool, ReplicaView::getAddedChunksPerSecond);
         medianChunkCount = computeMedian(pool, ReplicaView::chunkCount);
         medianLoopMicrosPerSecond = computeMedian(pool, ReplicaView::getLoopMicrosPerSecond);
@@ -59,15 +61,18 @@ final class ShardSplitPolicy {
                 SplitRules.countParts((double) chunkCount, partChunkCount),
                 Math.min(SplitRules.countParts(projectedCount, partChunkCount), pool.getRetainedNodeCount()));
         if (chunkCount > maxChunkCount) {
+            int requiredCount = SplitRules.countParts((double) chunkCount, partChunkCount);
             return Optional.of(set.createSplit(
-                    partCount, addedCount / projectedCount, chunkCount + " chunks exceed shard.max_chunks"));
+                    Math.max(requiredCount, fanOutLimit.reserveParts(set, partCount)),
+                    addedCount / projectedCount,
+                    chunkCount + " chunks exceed shard.max_chunks"));
         }
         if (needsEarlySplit(chunkCount, maxChunkCount, addedChunksPerSecond)) {
-            return Optional.of(set.createSplit(
+            return createOptionalSplit(
+                    set,
                     partCount,
                     addedCount / projectedCount,
-                    chunkCount + " chunks and " + addedChunksPerSecond
-                            + " more a second will exceed shard.max_chunks"));
+                    chunkCount + " chunks and " + addedChunksPerSecond + " more a second will exceed shard.max_chunks");
         }
         boolean importing = measureSet(set, ReplicaView::getPeakAddedChunksPerSecond) > MIN_IMPORT_CHUNKS_PER_SECOND
                 || measureSet(set, ReplicaView::pendingCount) > SplitRules.MIN_IMPORT_BACKLOG_CHUNKS;
@@ -103,6 +108,12 @@ final class ShardSplitPolicy {
                         >= 3L * pool.movableSets.size();
     }
 
+    private Optional<Step.StartSplit> createOptionalSplit(
+            ReplicaSet set, int partCount, double workShare, String reason) {
+        int allowedCount = fanOutLimit.reserveParts(set, partCount);
+        return allowedCount < 2 ? Optional.empty() : Optional.of(set.createSplit(allowedCount, workShare, reason));
+    }
+
     /** An early split is a guess, made only if it can use other nodes and those are not growing just as fast. */
     private boolean needsEarlySplit(long chunkCount, long maxChunkCount, long addedChunksPerSecond) {
         return pool.getRetainedNodeCount() >= 2 * pool.replicationFactor
@@ -118,7 +129,8 @@ final class ShardSplitPolicy {
         double busyMicrosPerSecond = (double) set.load().busyMicrosPerSecond();
         int partCount;
         String reason;
-        if (isLoopSaturated(set, loopMicrosPerSecond, importing)) {
+        boolean saturated = isLoopSaturated(set, loopMicrosPerSecond, importing);
+        if (saturated) {
             partCount = SplitRules.countParts((double) loopMicrosPerSecond, partMicrosPerSecond);
             reason = "applying changes for " + loopMicrosPerSecond / 10_000
                     + "% of the time exceeds shard.max_busy_percent";
@@ -132,7 +144,11 @@ final class ShardSplitPolicy {
         } else {
             return Optional.empty();
         }
-        return Optional.of(set.createSplit(Math.max(minPartCount, partCount), LOAD_SPLIT_WORK_SHARE, reason));
+        partCount = Math.max(minPartCount, partCount);
+        // An import only slows down, but edits that saturate a loop are refused.
+        return saturated && !importing
+                ? Optional.of(set.createSplit(partCount, LOAD_SPLIT_WORK_SHARE, reason))
+                : createOptionalSplit(set, partCount, LOAD_SPLIT_WORK_SHARE, reason);
     }
 
     /**

@@ -42,6 +42,7 @@ final class SpreadRules {
                 pool.computeMean(load -> load.chunkCount) / 2,
                 MIN_UNEVEN_SHARD_FILL
                         * (double) round.limits.getMaxChunkCount(StoreTrait.SCANS.getStore(), KeyRanges.ALL_KEYS, 0));
+        FanOutLimit fanOutLimit = new FanOutLimit(round, pool, 2);
         for (ReplicaSet set : listLargestSets(round, pool, nodeCount)) {
             double chunkCount = (double) set.load().chunkCount();
             boolean oversized = uneven && chunkCount > maxChunkCount;
@@ -49,6 +50,10 @@ final class SpreadRules {
                 return;
             }
             int partCount = oversized ? SplitRules.countParts(chunkCount, SplitRules.PART_FILL * maxChunkCount) : 2;
+            partCount = fanOutLimit.reserveParts(set, partCount);
+            if (partCount < 2) {
+                continue;
+            }
             round.addStep(set.createSplit(
                     partCount,
                     0,

@@ -56,7 +56,7 @@ class PlannerLoadTest {
         assertThat(lateCopies).isEmpty();
         assertThat(simulation.harness.listExecuted(Step.SplitPartition.class)).isEmpty();
         assertThat(simulation.peakShardFill).isLessThan(2.0);
-        assertThat(simulation.listLargeShards(Role.VECTOR)).hasSizeBetween(15, 3 * nodeCount);
+        assertThat(simulation.listLargeShards(Role.VECTOR)).hasSizeBetween(4, nodeCount);
         assertThat(simulation.copiedVectorCount)
                 .as("at most one copy of each stored vector")
                 .isLessThan(120_000_000);
