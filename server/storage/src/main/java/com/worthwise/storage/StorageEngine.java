@@ -124,6 +124,15 @@ public class StorageEngine implements Disk {
     }
 
     @Override
+    public Database openDatabase(String path, List<Table> tables, Runnable flushHook) {
+        if (BlobDatabase.isNeededFor(tables)) {
+            throw new IllegalArgumentException("a database with large values cannot have a flush hook: path=" + path);
+        }
+        volume.createDirectories(path);
+        return openRows(path, tables, flushHook);
+    }
+
+    @Override
     public Database openDamagedDatabase(String path, List<Table> tables) {
         return BlobDatabase.isNeededFor(tables)
                 ? BlobDatabase.openDamagedDatabase(

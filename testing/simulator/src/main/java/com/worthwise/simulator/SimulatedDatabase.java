@@ -60,6 +60,12 @@ final class SimulatedDatabase implements Database {
         }
     }
 
+    /** A simulated flush is atomic, but callers must handle both answers. */
+    @Override
+    public boolean hasUnfinishedFlush() {
+        return random.nextInt(4) == 0;
+    }
+
     @Override
     public void flush() {
         checkOpen();

@@ -14,6 +14,11 @@ public interface Database extends DatabaseReader, AutoCloseable {
     /** Blocks until all earlier writes are durable. */
     void flush();
 
+    /** Returns false only if every flush that ends after this call includes all earlier writes. */
+    default boolean hasUnfinishedFlush() {
+        return true;
+    }
+
     /** Returns the value of {@code key} that would survive a crash now. */
     byte @Nullable [] getDurableValue(Table table, byte[] key);
 

@@ -27,6 +27,13 @@ public interface Disk {
     /** Opens or creates a database. After a crash it holds the writes up to some flush, as whole batches. */
     Database openDatabase(String path, List<Table> tables);
 
+    /**
+     * The same for rows that refer to the caller's files, in tables without large values. Each flush, also an automatic
+     * one, runs {@code flushHook} after it has selected its rows and before they become durable. If the hook throws, they
+     * never do.
+     */
+    Database openDatabase(String path, List<Table> tables, Runnable flushHook);
+
     /** Opens an existing database for reading only. Rows in its damaged files fail as CORRUPT when they are read. */
     default Database openDamagedDatabase(String path, List<Table> tables) {
         return openDatabase(path, tables);

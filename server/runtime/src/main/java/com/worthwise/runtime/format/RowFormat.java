@@ -38,8 +38,19 @@ public record RowFormat(StoredFormat format, Map<Integer, RowMigration> migratio
 
     /** Opens or creates the database at {@code path}, and blocks while it migrates the rows to the current version. */
     public Database openDatabase(Disk disk, String path, List<Table> tables) {
-        Database database = disk.openDatabase(
-                path, Stream.concat(Stream.of(FORMAT_TABLE), tables.stream()).toList());
+        return upgradeDatabase(disk, path, disk.openDatabase(path, addFormatTable(tables)));
+    }
+
+    /** The same with the {@code flushHook} of {@link Disk#openDatabase(String, List, Runnable)}. */
+    public Database openDatabase(Disk disk, String path, List<Table> tables, Runnable flushHook) {
+        return upgradeDatabase(disk, path, disk.openDatabase(path, addFormatTable(tables), flushHook));
+    }
+
+    private static List<Table> addFormatTable(List<Table> tables) {
+        return Stream.concat(Stream.of(FORMAT_TABLE), tables.stream()).toList();
+    }
+
+    private Database upgradeDatabase(Disk disk, String path, Database database) {
         try {
             upgradeRows(new RowMigration.Target(disk, path, database));
             return database;

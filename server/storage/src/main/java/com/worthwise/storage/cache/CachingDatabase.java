@@ -145,6 +145,11 @@ public final class CachingDatabase implements Database {
     }
 
     @Override
+    public boolean hasUnfinishedFlush() {
+        return getDrainedDelegate().hasUnfinishedFlush();
+    }
+
+    @Override
     public void flush() {
         getDrainedDelegate().flush();
     }

@@ -92,6 +92,12 @@ final class RocksDatabase implements Database {
     }
 
     @Override
+    public boolean hasUnfinishedFlush() {
+        return handle.callGuarded(
+                database -> database.getAggregatedLongProperty("rocksdb.num-immutable-mem-table") > 0);
+    }
+
+    @Override
     public void flush() {
         handle.runGuarded(database -> {
             try (FlushOptions options = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {

@@ -11,7 +11,9 @@ import com.worthwise.storage.RowStore;
 import com.worthwise.storage.file.LocalVolume;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -51,6 +53,27 @@ class RocksRowStoreTest {
         try (Database database = store.openRows("", TABLES, null)) {
             TABLES.forEach(
                     table -> assertThat(database.getValue(table, new byte[1])).hasSize(1));
+        }
+    }
+
+    @Test
+    void flushIsUnfinishedUntilItsRowsAreDurable() {
+        CompletableFuture<Boolean> hookEntered = new CompletableFuture<>();
+        CompletableFuture<Boolean> hookReleased = new CompletableFuture<>();
+        try (Database database = new RocksRowStore(new LocalVolume(directory), Runnable::run, 16 << 20)
+                .openRows("", TABLES, () -> {
+                    hookEntered.complete(true);
+                    hookReleased.join();
+                })) {
+            putRows(database, new byte[1]);
+            assertThat(database.hasUnfinishedFlush()).isFalse();
+            CompletableFuture<Void> flush = CompletableFuture.runAsync(database::flush);
+            hookEntered.join();
+            boolean unfinishedInHook = database.hasUnfinishedFlush();
+            hookReleased.complete(true);
+            flush.join();
+            assertThat(unfinishedInHook).isTrue();
+            assertThat(database.hasUnfinishedFlush()).isFalse();
         }
     }
 
