@@ -6,7 +6,8 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Estimates the scores of one query from one or two bit planes of stored codes, on one thread.
@@ -82,10 +83,10 @@ public final class PlaneEstimator {
         secondPlane.set(FLOAT, secondOffset + (long) wordCount * Long.BYTES, ownProduct == 0 ? 0 : 1 / ownProduct);
     }
 
-    /** Writes the distance of each vector of {@code signPlane} to {@code distances}, which has one element for each. */
-    public void computeSignDistances(MemorySegment signPlane, int[] distances) {
-        for (int start = 0; start < distances.length; start += BLOCK_SIZE) {
-            int count = Math.min(BLOCK_SIZE, distances.length - start);
+    /** Writes the distance of each vector of {@code signPlane} to {@code distances}, from {@code startIndex} on. */
+    public void computeSignDistances(MemorySegment signPlane, int[] distances, int startIndex, int vectorCount) {
+        for (int start = 0; start < vectorCount; start += BLOCK_SIZE) {
+            int count = Math.min(BLOCK_SIZE, vectorCount - start);
             MemorySegment.copy(
                     signPlane,
                     LONG,
@@ -93,15 +94,16 @@ public final class PlaneEstimator {
                     blockWords,
                     0,
                     Kernels.roundUpToGroup(count) * wordCount);
-            computeBlockDistances(distances, start, count);
+            computeBlockDistances(distances, startIndex + start, count);
         }
     }
 
     /** The same for the full codes in {@code records}, of which one starts every {@code recordBytes}. */
-    public void computeSignDistances(MemorySegment records, int recordBytes, int[] distances) {
+    public void computeSignDistances(
+            MemorySegment records, int recordBytes, int[] distances, int startIndex, int vectorCount) {
         ByteBuffer bytes = records.asByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
-        for (int start = 0; start < distances.length; start += BLOCK_SIZE) {
-            int count = Math.min(BLOCK_SIZE, distances.length - start);
+        for (int start = 0; start < vectorCount; start += BLOCK_SIZE) {
+            int count = Math.min(BLOCK_SIZE, vectorCount - start);
             // The inner loop reads one word of each record, so that their cache misses overlap.
             for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
                 for (int index = 0; index < count; index++) {
@@ -109,21 +111,28 @@ public final class PlaneEstimator {
                             bytes.getLong((start + index) * recordBytes + wordIndex * Long.BYTES);
                 }
             }
-            computeBlockDistances(distances, start, count);
+            computeBlockDistances(distances, startIndex + start, count);
         }
     }
 
-    /** The same for the full codes that start at {@code offset} of each of {@code records}. */
-    public void computeSignDistances(List<byte[]> records, int offset, int[] distances) {
-        for (int start = 0; start < distances.length; start += BLOCK_SIZE) {
-            int count = Math.min(BLOCK_SIZE, distances.length - start);
-            for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
-                for (int index = 0; index < count; index++) {
+    /** The same for full codes of which each has its own array and offset. */
+    public void computeSignDistances(
+            IntFunction<byte[]> getArray,
+            IntUnaryOperator getOffset,
+            int[] distances,
+            int startIndex,
+            int vectorCount) {
+        for (int start = 0; start < vectorCount; start += BLOCK_SIZE) {
+            int count = Math.min(BLOCK_SIZE, vectorCount - start);
+            for (int index = 0; index < count; index++) {
+                byte[] array = getArray.apply(start + index);
+                int offset = getOffset.applyAsInt(start + index);
+                for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
                     blockWords[Kernels.getWordOffset(index, wordCount) + wordIndex * Kernels.GROUP_SIZE] =
-                            (long) ARRAY_LONG.get(records.get(start + index), offset + wordIndex * Long.BYTES);
+                            (long) ARRAY_LONG.get(array, offset + wordIndex * Long.BYTES);
                 }
             }
-            computeBlockDistances(distances, start, count);
+            computeBlockDistances(distances, startIndex + start, count);
         }
     }
 

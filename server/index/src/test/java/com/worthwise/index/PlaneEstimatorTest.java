@@ -28,7 +28,7 @@ class PlaneEstimatorTest {
                 .toArray();
 
         int[] distances = new int[vectorCount];
-        estimator.computeSignDistances(records, CODE_OFFSET, distances);
+        estimator.computeSignDistances(records::get, _ -> CODE_OFFSET, distances, 0, distances.length);
 
         assertThat(distances).isEqualTo(expectedDistances);
     }

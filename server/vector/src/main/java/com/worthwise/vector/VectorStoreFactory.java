@@ -150,8 +150,7 @@ public final class VectorStoreFactory implements StoreFactory {
 
     @Override
     public Database openDatabase(Disk disk, String path, List<Table> tables) {
-        return new ExtentDatabase(
-                extents, getRowFormat().openDatabase(disk, path, ExtentDatabase.listRowTables(tables)), path);
+        return new ExtentDatabase(extents, getRowFormat(), path, tables);
     }
 
     @Override

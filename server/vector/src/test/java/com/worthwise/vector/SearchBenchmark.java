@@ -15,11 +15,14 @@ import com.worthwise.runtime.SystemClock;
 import com.worthwise.runtime.ThreadEventLoop;
 import com.worthwise.runtime.disk.Disk;
 import com.worthwise.runtime.disk.WriteBatch;
+import com.worthwise.runtime.format.RowFormat;
+import com.worthwise.runtime.format.StoredFormat;
 import com.worthwise.runtime.settings.Settings;
 import com.worthwise.storage.LocalDisk;
 import com.worthwise.testkit.workload.TextGenerator;
 import com.worthwise.vector.extent.ExtentContext;
 import com.worthwise.vector.extent.ExtentDatabase;
+import com.worthwise.vector.extent.ExtentMigration;
 import com.worthwise.vector.metrics.VectorMetrics;
 import com.worthwise.vector.rows.DocumentRow;
 import com.worthwise.vector.rows.VectorRows;
@@ -36,6 +39,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
@@ -65,9 +69,9 @@ public final class SearchBenchmark {
         Disk disk = new LocalDisk(directory, 256 << 20);
         database = new ExtentDatabase(
                 new ExtentContext(disk, loop, loop, codec, () -> sectionCacheBytes, 64 << 20, metrics),
-                disk.openDatabase(
-                        "replica", ExtentDatabase.listRowTables(List.of(VectorTables.DOCUMENTS, VectorTables.SAMPLES))),
-                "replica");
+                new RowFormat(StoredFormat.VECTOR_ROWS, Map.of(1, new ExtentMigration(codec, 1))),
+                "replica",
+                List.of(VectorTables.DOCUMENTS, VectorTables.SAMPLES));
     }
 
     public static void main(String[] arguments) {

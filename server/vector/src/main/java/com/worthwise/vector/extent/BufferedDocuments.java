@@ -1,58 +1,98 @@
 package com.worthwise.vector.extent;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.index.PlaneEstimator;
 import com.worthwise.protocol.ChunkHash;
 import com.worthwise.vector.rows.ChunkReader;
 import com.worthwise.vector.rows.VectorRows;
-import java.nio.ByteBuffer;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Documents of an {@link EntryBuffer}, with their vectors. */
+/** A selection of an {@link EntryBuffer}, in key order. A header counts all its hashes as inherited. Immutable. */
 final class BufferedDocuments implements DocumentList {
-    private final List<DocumentEntry> entries;
-    private final long[] documentHashes;
+    private final EntryBuffer.Selection selection;
+    private final EntryLog log;
+    private final int[] slotIndexes;
+    private final long[] hashesBySlotIndex;
     private final int[] firstVectorIndexes;
-    private final List<byte[]> vectors = new ArrayList<>();
+    private final IntArrayList vectorAddresses;
 
-    BufferedDocuments(ByteString workspaceKey, List<DocumentEntry> entries) {
-        this.entries = entries;
-        documentHashes = new long[entries.size()];
-        firstVectorIndexes = new int[entries.size() + 1];
-        for (int index = 0; index < entries.size(); index++) {
-            documentHashes[index] = ByteBuffer.wrap(entries.get(index).key).getLong(workspaceKey.size());
-            vectors.addAll(entries.get(index).vectors);
-            firstVectorIndexes[index + 1] = vectors.size();
+    /** The keys of {@code selection} must be equal in their first {@code hashOffset} bytes. */
+    BufferedDocuments(EntryBuffer.Selection selection, int hashOffset) {
+        this.selection = selection;
+        log = selection.log();
+        int count = selection.fields().size() / EntryBuffer.SELECTED_FIELD_COUNT;
+        slotIndexes = new int[count];
+        hashesBySlotIndex = new long[count];
+        for (int index = 0; index < count; index++) {
+            slotIndexes[index] = index;
+            hashesBySlotIndex[index] = log.readKeyHash(getKeyAddress(index), hashOffset);
+        }
+        IntArrays.quickSort(slotIndexes, this::compareSlots);
+        firstVectorIndexes = new int[count + 1];
+        vectorAddresses = new IntArrayList(2 * count);
+        int[] nodes = selection.nodes();
+        for (int index = 0; index < count; index++) {
+            int node = selection.getField(slotIndexes[index], EntryBuffer.FIRST_NODE);
+            for (; node != EntryBuffer.NONE; node = nodes[node + EntryBuffer.NEXT_NODE]) {
+                vectorAddresses.add(nodes[node + EntryBuffer.VECTOR_ADDRESS]);
+            }
+            firstVectorIndexes[index + 1] = vectorAddresses.size();
         }
     }
 
-    List<byte[]> getVectors() {
-        return vectors;
+    void computeSignDistances(PlaneEstimator estimator, int[] distances, int startIndex) {
+        estimator.computeSignDistances(
+                index -> log.getArray(vectorAddresses.getInt(index)),
+                index -> log.getValueStart(vectorAddresses.getInt(index)) + VectorRows.CODE_OFFSET,
+                distances,
+                startIndex,
+                vectorAddresses.size());
+    }
+
+    VectorBytes getVector(int vectorIndex) {
+        int address = vectorAddresses.getInt(vectorIndex);
+        return new VectorBytes(log.getArray(address), log.getValueStart(address), log.getValueEnd(address));
+    }
+
+    @Override
+    public byte[] copyKey(int documentIndex) {
+        return log.copyKey(getKeyAddress(slotIndexes[documentIndex]));
+    }
+
+    DocumentEntry decodeEntry(int documentIndex) {
+        List<byte[]> vectors = new ArrayList<>();
+        for (int index = firstVectorIndexes[documentIndex]; index < firstVectorIndexes[documentIndex + 1]; index++) {
+            vectors.add(log.copyValue(vectorAddresses.getInt(index)));
+        }
+        DocumentEntry header = decodeEntry(documentIndex, List.of());
+        return vectors.isEmpty()
+                ? header
+                : DocumentEntry.createAddition(header.key, vectors).mergeWithOlder(header);
     }
 
     @Override
     public int getDocumentCount() {
-        return entries.size();
+        return slotIndexes.length;
     }
 
     @Override
     public long getDocumentHash(int documentIndex) {
-        return documentHashes[documentIndex];
-    }
-
-    @Override
-    public ByteString getDocumentKey(int documentIndex) {
-        return entries.get(documentIndex).getKey();
+        return hashesBySlotIndex[slotIndexes[documentIndex]];
     }
 
     @Override
     public long getVersion(int documentIndex) {
-        return entries.get(documentIndex).version;
+        int address = getHeaderAddress(documentIndex);
+        return address == EntryBuffer.NONE ? DocumentEntry.NO_HEADER : log.getVersion(address);
     }
 
     @Override
     public ByteString getAccess(int documentIndex) {
-        return entries.get(documentIndex).access;
+        int address = getHeaderAddress(documentIndex);
+        return address == EntryBuffer.NONE ? ByteString.EMPTY : log.getAccess(address);
     }
 
     @Override
@@ -67,16 +107,30 @@ final class BufferedDocuments implements DocumentList {
 
     @Override
     public int getChunkTag(int vectorIndex) {
-        return ChunkReader.getChunkTag(VectorRows.getHash(vectors.get(vectorIndex)));
+        return ChunkReader.getChunkTag(log.getVectorHash(vectorAddresses.getInt(vectorIndex)));
     }
 
     @Override
     public int getInheritedCount(int documentIndex) {
-        return entries.get(documentIndex).inheritedHashes.size();
+        int address = getHeaderAddress(documentIndex);
+        return address == EntryBuffer.NONE ? 0 : log.getHashCount(address);
     }
 
     @Override
     public ChunkHash getInheritedHash(int documentIndex, int hashIndex) {
-        return entries.get(documentIndex).inheritedHashes.get(hashIndex);
+        return log.getListedHash(getHeaderAddress(documentIndex), hashIndex);
+    }
+
+    private int compareSlots(int left, int right) {
+        int order = Long.compareUnsigned(hashesBySlotIndex[left], hashesBySlotIndex[right]);
+        return order != 0 ? order : log.compareKeys(getKeyAddress(left), getKeyAddress(right));
+    }
+
+    private int getKeyAddress(int slotIndex) {
+        return selection.getField(slotIndex, EntryBuffer.KEY_ADDRESS);
+    }
+
+    private int getHeaderAddress(int documentIndex) {
+        return selection.getField(slotIndexes[documentIndex], EntryBuffer.HEADER_ADDRESS);
     }
 }

@@ -7,84 +7,117 @@ import com.worthwise.protocol.Keys;
 import com.worthwise.vector.rows.ChunkReader;
 import com.worthwise.vector.rows.StoredChunk;
 import com.worthwise.vector.rows.VectorRows;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One read of live chunks by their {@link ChunkReader} handles, in one workspace. */
 final class ChunkLookup {
     private final ByteString workspaceKey;
-    private final SortedMap<Long, IntSet> tagsByDocumentHash = new TreeMap<>(Long::compareUnsigned);
-    private final Map<Map.Entry<ByteString, ChunkHash>, StoredChunk> chunks = new LinkedHashMap<>();
 
-    ChunkLookup(ByteString workspaceKey) {
+    // The handles, by ascending unsigned document hash, then by tag.
+    private final long[] documentHashes;
+    private final int[] chunkTags;
+
+    private final List<StoredChunk> chunks;
+    private final Set<EntryReference.Chunk> foundChunks;
+
+    /** Sorts and retains the arrays. */
+    ChunkLookup(ByteString workspaceKey, long[] documentHashes, int[] chunkTags) {
         this.workspaceKey = workspaceKey;
+        this.documentHashes = documentHashes;
+        this.chunkTags = chunkTags;
+        chunks = new ArrayList<>(chunkTags.length);
+        foundChunks = HashSet.newHashSet(chunkTags.length);
+        it.unimi.dsi.fastutil.Arrays.quickSort(0, chunkTags.length, this::compareHandles, this::swapHandles);
     }
 
     /** Returns the values of {@link VectorRows} for {@code keys} in order, with null for an absent one. */
     static List<byte @Nullable []> readValues(ExtentContext context, LayerSet layers, List<byte[]> keys) {
-        Map<ByteString, ChunkLookup> lookups = new LinkedHashMap<>();
         List<byte @Nullable []> values = new ArrayList<>(keys.size());
+        Map<ByteString, IntList> unresolvedIndexes = new LinkedHashMap<>();
         for (byte[] key : keys) {
             ByteString documentKey = VectorRows.getDocumentKey(key);
-            // Followers pull new vectors, which must not cost the reads of their workspace's extents.
-            values.add(layers.findBufferedVector(documentKey.toByteArray(), VectorRows.getKeyHash(key)));
-            if (values.getLast() != null) {
-                continue;
+            byte[] value = layers.findBufferedVector(documentKey.toByteArray(), VectorRows.getKeyHash(key));
+            if (value == null) {
+                unresolvedIndexes
+                        .computeIfAbsent(Keys.getWorkspaceKey(documentKey), _ -> new IntArrayList())
+                        .add(values.size());
             }
-            lookups.computeIfAbsent(Keys.getWorkspaceKey(documentKey), ChunkLookup::new)
-                    .addHandle(
-                            ChunkReader.getDocumentHash(documentKey),
-                            ChunkReader.getChunkTag(VectorRows.getKeyHash(key)));
+            values.add(value == null || value.length == 0 ? null : value);
         }
-        Map<Map.Entry<ByteString, ChunkHash>, StoredChunk> found = new HashMap<>();
-        for (ChunkLookup lookup : lookups.values()) {
-            lookup.readChunks(context, layers, Double.NEGATIVE_INFINITY);
-            found.putAll(lookup.chunks);
-        }
-        for (int index = 0; index < keys.size(); index++) {
-            byte[] key = keys.get(index);
-            StoredChunk chunk = found.get(Map.entry(VectorRows.getDocumentKey(key), VectorRows.getKeyHash(key)));
-            if (chunk != null) {
-                values.set(index, VectorRows.createValue(chunk.hash(), UnsafeByteOperations.unsafeWrap(chunk.code())));
+        unresolvedIndexes.forEach((workspaceKey, indexes) -> {
+            // Followers pull new vectors, which must not cost the reads of their workspace's oldest and largest
+            // extents.
+            for (int maxSegmentCount : new int[] {1, 4, Integer.MAX_VALUE}) {
+                Map<ByteBuffer, byte[]> found = readValuesByKey(
+                        context,
+                        layers,
+                        workspaceKey,
+                        indexes.intStream().mapToObj(keys::get).toList(),
+                        maxSegmentCount);
+                indexes.forEach(index -> values.set(index, found.get(ByteBuffer.wrap(keys.get(index)))));
+                indexes.removeIf((int index) -> values.get(index) != null);
+                if (indexes.isEmpty()) {
+                    break;
+                }
             }
+        });
+        return values;
+    }
+
+    private static Map<ByteBuffer, byte[]> readValuesByKey(
+            ExtentContext context, LayerSet layers, ByteString workspaceKey, List<byte[]> keys, int maxSegmentCount) {
+        ChunkLookup lookup = new ChunkLookup(
+                workspaceKey,
+                keys.stream()
+                        .mapToLong(key -> ByteBuffer.wrap(key).getLong(workspaceKey.size()))
+                        .toArray(),
+                keys.stream()
+                        .mapToInt(key -> ChunkReader.getChunkTag(VectorRows.getKeyHash(key)))
+                        .toArray());
+        Map<ByteBuffer, byte[]> values = new HashMap<>();
+        for (StoredChunk chunk : lookup.readChunks(context, layers, Double.NEGATIVE_INFINITY, maxSegmentCount)) {
+            values.put(
+                    ByteBuffer.wrap(VectorRows.createKey(chunk.documentKey(), chunk.hash())),
+                    VectorRows.createValue(chunk.hash(), UnsafeByteOperations.unsafeWrap(chunk.code())));
         }
         return values;
     }
 
-    void addHandle(long documentHash, int chunkTag) {
-        tagsByDocumentHash
-                .computeIfAbsent(documentHash, _ -> new IntOpenHashSet(1))
-                .add(chunkTag);
-    }
-
-    /** {@code logRate} is that of a search, or negative infinity if the records will not be needed again. */
-    List<StoredChunk> readChunks(ExtentContext context, LayerSet layers, double logRate) {
-        LongList hashes = new LongArrayList(tagsByDocumentHash.keySet());
-        List<ByteString> prefixes = hashes.longStream()
-                .mapToObj(hash -> workspaceKey.concat(
-                        ByteString.copyFrom(ByteBuffer.allocate(Long.BYTES).putLong(0, hash))))
-                .toList();
-        try (WorkspaceView view = new WorkspaceView(context, layers, workspaceKey, prefixes, logRate)) {
-            for (int start = 0; start < hashes.size(); ) {
+    /**
+     * Reads the buffers and the workspace's newest {@code maxSegmentCount} segments. {@code logRate} is that of a search, or
+     * negative infinity if the records will not be needed again.
+     */
+    List<StoredChunk> readChunks(ExtentContext context, LayerSet layers, double logRate, int maxSegmentCount) {
+        LongList distinctHashes = new LongArrayList(documentHashes.length);
+        for (int start = 0; start < documentHashes.length; start = findDocumentEnd(start)) {
+            distinctHashes.add(documentHashes[start]);
+        }
+        try (WorkspaceView view =
+                new WorkspaceView(context, layers, workspaceKey, distinctHashes.toLongArray(), logRate)) {
+            List<Segment.ExtentRange> ranges = view.ranges.subList(0, Math.min(maxSegmentCount, view.ranges.size()));
+            for (int start = 0; start < documentHashes.length; ) {
                 List<List<Extent>> extentsBySegment = new ArrayList<>();
-                int end = selectExtents(view, hashes, start, extentsBySegment);
+                int end = selectExtents(context.cache, ranges, start, extentsBySegment);
                 try (Slice slice = new Slice(view)) {
                     slice.loadExtents(extentsBySegment, false);
                     List<Slice.Location> unreadLocations = new ArrayList<>();
-                    for (; start < end; start++) {
-                        locateVectors(slice, hashes.getLong(start), unreadLocations);
+                    for (; start < end; start = findDocumentEnd(start)) {
+                        locateVectors(slice, start, unreadLocations);
                     }
                     slice.readVectors(unreadLocations, this::addChunk);
                     if (Double.isFinite(logRate)) {
@@ -93,29 +126,31 @@ final class ChunkLookup {
                 }
             }
         }
-        return List.copyOf(chunks.values());
+        return chunks;
     }
 
-    /** Collects the extents of the {@code hashes} from {@code start} on that fit a slice, and returns their end index. */
-    private static int selectExtents(
-            WorkspaceView view, LongList hashes, int start, List<List<Extent>> extentsBySegment) {
-        view.ranges.forEach(_ -> extentsBySegment.add(new ArrayList<>()));
-        long[] lastCoveredHashes = new long[view.ranges.size()];
+    /** Collects the extents of the handles from {@code start} on that fit a slice, and returns their end index. */
+    private int selectExtents(
+            SectionCache cache, List<Segment.ExtentRange> ranges, int start, List<List<Extent>> extentsBySegment) {
+        ranges.forEach(_ -> extentsBySegment.add(new ArrayList<>()));
+        long[] lastCoveredHashes = new long[ranges.size()];
         int end = start;
-        for (long uncachedBytes = 0; end < hashes.size() && uncachedBytes < WorkspaceView.MAX_SLICE_BYTES; end++) {
-            long hash = hashes.getLong(end);
+        for (long uncachedBytes = 0;
+                end < documentHashes.length && uncachedBytes < WorkspaceView.MAX_SLICE_BYTES;
+                end = findDocumentEnd(end)) {
+            long hash = documentHashes[end];
             for (int index = 0; index < lastCoveredHashes.length; index++) {
                 if (end > start && Long.compareUnsigned(hash, lastCoveredHashes[index]) <= 0) {
                     continue;
                 }
-                Segment.ExtentRange range = view.ranges.get(index);
+                Segment.ExtentRange range = ranges.get(index);
                 int extentIndex = range.findExtent(hash);
                 Extent extent = range.segment().getExtent(extentIndex);
                 extentsBySegment.get(index).add(extent);
                 lastCoveredHashes[index] = extentIndex + 1 == range.endIndex()
                         ? -1
                         : range.segment().getFirstDocumentHash(extentIndex + 1) - 1;
-                if (!view.context.cache.containsSection(new SectionCache.Key(extent, Extent.Section.HEAD))) {
+                if (!cache.containsSection(new SectionCache.Key(extent, Extent.Section.HEAD))) {
                     uncachedBytes += extent.getSizeBytes(Extent.Section.HEAD);
                 }
             }
@@ -123,44 +158,53 @@ final class ChunkLookup {
         return end;
     }
 
-    private void locateVectors(Slice slice, long documentHash, List<Slice.Location> unreadLocations) {
-        IntSet tags = Objects.requireNonNull(tagsByDocumentHash.get(documentHash));
-        for (int layerIndex = 0; layerIndex < slice.getLayerCount(); layerIndex++) {
-            VectorSource source = slice.findSource(layerIndex, documentHash);
-            DocumentList documents = source.documents;
-            for (int index = documents.findDocument(documentHash);
-                    index < documents.getDocumentCount() && documents.getDocumentHash(index) == documentHash;
-                    index++) {
-                int endIndex = documents.getFirstVectorIndex(index + 1);
-                for (int vectorIndex = documents.getFirstVectorIndex(index); vectorIndex < endIndex; vectorIndex++) {
-                    CurrentHeader header =
-                            tags.contains(documents.getChunkTag(vectorIndex)) ? slice.findHeader(source, index) : null;
-                    if (header == null || !header.mayKeepVector(source, vectorIndex)) {
-                        continue;
-                    }
-                    Slice.Location location = new Slice.Location(source, vectorIndex, header);
-                    if (source.hasVectorsInMemory()) {
-                        addChunk(location, slice.getCachedVector(location));
-                    } else {
-                        unreadLocations.add(location);
-                    }
+    /** Finds the handles that have the document hash of the one at {@code start}, with one search in each layer. */
+    private void locateVectors(Slice slice, int start, List<Slice.Location> unreadLocations) {
+        int end = findDocumentEnd(start);
+        List<EntryReference> entries = slice.listEntries(documentHashes[start]);
+        for (EntryReference entry : entries) {
+            VectorSource source = entry.source();
+            int endIndex = source.documents.getFirstVectorIndex(entry.documentIndex() + 1);
+            for (int index = source.documents.getFirstVectorIndex(entry.documentIndex()); index < endIndex; index++) {
+                boolean requested =
+                        Arrays.binarySearch(chunkTags, start, end, source.documents.getChunkTag(index)) >= 0;
+                EntryReference header = requested ? entry.selectHeader(entries) : null;
+                if (header == null || !header.mayKeepVector(source, index)) {
+                    continue;
+                }
+                Slice.Location location = new Slice.Location(source, index, header);
+                if (source.hasVectorsInMemory()) {
+                    addChunk(location, slice.getCachedVector(source, index));
+                } else {
+                    unreadLocations.add(location);
                 }
             }
         }
     }
 
-    private void addChunk(Slice.Location location, byte[] vector) {
-        ChunkHash hash = VectorRows.getHash(vector);
-        CurrentHeader header = location.header();
-        if (header.keepsVector(location.source(), hash)) {
-            ByteString key = header.getKey();
-            chunks.putIfAbsent(
-                    Map.entry(key, hash),
-                    new StoredChunk(
-                            key,
-                            header.getVersion(),
-                            hash,
-                            VectorRows.getCode(vector).toByteArray()));
+    private void addChunk(Slice.Location location, VectorBytes vector) {
+        ChunkHash hash = vector.getHash();
+        EntryReference header = location.header();
+        if (header.keepsVector(location.source(), hash) && foundChunks.add(new EntryReference.Chunk(header, hash))) {
+            chunks.add(new StoredChunk(header.getKey(), header.getVersion(), hash, vector.copyCode()));
         }
+    }
+
+    private int findDocumentEnd(int start) {
+        int end = start + 1;
+        while (end < documentHashes.length && documentHashes[end] == documentHashes[start]) {
+            end++;
+        }
+        return end;
+    }
+
+    private int compareHandles(int left, int right) {
+        int order = Long.compareUnsigned(documentHashes[left], documentHashes[right]);
+        return order != 0 ? order : Integer.compare(chunkTags[left], chunkTags[right]);
+    }
+
+    private void swapHandles(int left, int right) {
+        LongArrays.swap(documentHashes, left, right);
+        IntArrays.swap(chunkTags, left, right);
     }
 }

@@ -11,7 +11,6 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What one layer holds of a document: some of its vectors and, if the document changed, a header. Immutable.
@@ -57,18 +56,19 @@ final class DocumentEntry {
     static DocumentEntry createHeader(byte[] key, DocumentRow row) {
         List<ChunkHash> hashes = row.listHashes();
         hashes.sort(HASH_ORDER);
-        return new DocumentEntry(
-                key,
-                row.getVersion(),
-                UnsafeByteOperations.unsafeWrap(row.getAccess().toByteArray()),
-                hashes,
-                List.of());
+        return new DocumentEntry(key, row.getVersion(), row.getAccess(), hashes, List.of());
     }
 
-    /** Sorts and retains {@code vectors}, whose hashes must be distinct. */
+    /** Sorts {@code vectors}, and keeps the first of those with equal hashes. */
     static DocumentEntry createAddition(byte[] key, List<byte[]> vectors) {
         vectors.sort(VECTOR_ORDER);
-        return new DocumentEntry(key, NO_HEADER, ByteString.EMPTY, List.of(), vectors);
+        List<byte[]> distinctVectors = new ArrayList<>(vectors.size());
+        for (byte[] vector : vectors) {
+            if (distinctVectors.isEmpty() || VECTOR_ORDER.compare(distinctVectors.getLast(), vector) != 0) {
+                distinctVectors.add(vector);
+            }
+        }
+        return new DocumentEntry(key, NO_HEADER, ByteString.EMPTY, List.of(), distinctVectors);
     }
 
     ByteString getKey() {
@@ -84,12 +84,7 @@ final class DocumentEntry {
         return inheritedHashes.isEmpty() && vectors.isEmpty();
     }
 
-    byte @Nullable [] findVector(ChunkHash hash) {
-        int index = Collections.binarySearch(vectors, hash.toBytes().toByteArray(), VECTOR_ORDER);
-        return index < 0 ? null : vectors.get(index);
-    }
-
-    boolean inheritsHash(ChunkHash hash) {
+    private boolean inheritsHash(ChunkHash hash) {
         return Collections.binarySearch(inheritedHashes, hash, HASH_ORDER) >= 0;
     }
 

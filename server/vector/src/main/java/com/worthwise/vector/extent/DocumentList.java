@@ -2,6 +2,9 @@ package com.worthwise.vector.extent;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.protocol.ChunkHash;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -11,7 +14,7 @@ interface DocumentList {
 
     long getDocumentHash(int documentIndex);
 
-    ByteString getDocumentKey(int documentIndex);
+    byte[] copyKey(int documentIndex);
 
     /** Returns {@link DocumentEntry#NO_HEADER} if the layer only adds vectors to the document. */
     long getVersion(int documentIndex);
@@ -46,12 +49,40 @@ interface DocumentList {
 
     /** Returns the index of the first document whose hash is not below the unsigned {@code documentHash}. */
     default int findDocument(long documentHash) {
+        return findDocument(documentHash, 0, getDocumentCount());
+    }
+
+    /** The same if the result is known to be from {@code minIndex} through {@code maxIndex}. */
+    default int findDocument(long documentHash, int minIndex, int maxIndex) {
         // A search calls this for each layer and candidate, where the predicate of findFirstIndex would not be inlined.
-        int low = 0;
-        for (int count = getDocumentCount(); count > 0; count /= 2) {
+        int low = minIndex;
+        for (int count = maxIndex - minIndex; count > 0; count /= 2) {
             low += Long.compareUnsigned(getDocumentHash(low + (count - 1) / 2), documentHash) < 0 ? (count + 1) / 2 : 0;
         }
         return low;
+    }
+
+    /** Returns the index of the first document whose key is not below {@code key}. */
+    default int findKey(byte[] key) {
+        return findFirstIndex(getDocumentCount(), index -> Arrays.compareUnsigned(copyKey(index), key) >= 0);
+    }
+
+    /** Returns the index of the document that has the vector at {@code vectorIndex}. */
+    default int findVectorDocument(int vectorIndex) {
+        int low = 0;
+        for (int count = getDocumentCount(); count > 1; count -= count / 2) {
+            low += getFirstVectorIndex(low + count / 2) <= vectorIndex ? count / 2 : 0;
+        }
+        return low;
+    }
+
+    default DocumentEntry decodeEntry(int documentIndex, List<byte[]> vectors) {
+        List<ChunkHash> hashes = new ArrayList<>();
+        for (int index = 0, count = getInheritedCount(documentIndex); index < count; index++) {
+            hashes.add(getInheritedHash(documentIndex, index));
+        }
+        return new DocumentEntry(
+                copyKey(documentIndex), getVersion(documentIndex), getAccess(documentIndex), hashes, vectors);
     }
 
     /** Returns the document's first inherited hash that is not below {@code hash}, or null. */

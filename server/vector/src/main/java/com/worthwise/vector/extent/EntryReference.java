@@ -1,13 +1,42 @@
 package com.worthwise.vector.extent;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.protocol.ChunkHash;
 import com.worthwise.vector.rows.ChunkReader;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** The newest header of a document: the one at {@code documentIndex} of {@code source}. */
-record CurrentHeader(VectorSource source, int documentIndex) {
+/** The entry at {@code documentIndex} of {@code source}. Only the newest header of a document can tell which vectors are live. */
+record EntryReference(VectorSource source, int documentIndex) {
+    /** Identifies a chunk within a slice. One that left its document and returned can have a live vector in two layers. */
+    record Chunk(EntryReference header, ChunkHash hash) {
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof Chunk chunk && hash.equals(chunk.hash) && header.equals(chunk.header);
+        }
+
+        /** Avoids the identity hash of the source, whose first use is slow. */
+        @Override
+        public int hashCode() {
+            return Long.hashCode(hash.high()) + header.documentIndex;
+        }
+    }
+
+    /** Returns the newest header of this document among {@code entries}, the result of {@link Slice#listEntries}, or null. */
+    @Nullable
+    EntryReference selectHeader(List<EntryReference> entries) {
+        for (EntryReference entry : entries) {
+            if (entry.getVersion() != DocumentEntry.NO_HEADER
+                    && (entry.equals(this) || entry.getKey().equals(getKey()))) {
+                return entry;
+            }
+        }
+        return null;
+    }
+
     ByteString getKey() {
-        return source.documents.getDocumentKey(documentIndex);
+        return UnsafeByteOperations.unsafeWrap(source.documents.copyKey(documentIndex));
     }
 
     long getVersion() {

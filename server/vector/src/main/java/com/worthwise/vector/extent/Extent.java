@@ -84,14 +84,14 @@ record Extent(
         return offset + documentBytes + signPlaneBytes + secondPlaneBytes + (long) vectorIndex * recordBytes;
     }
 
-    /** Throws CORRUPT unless the first {@code sizeBytes}, whole blocks from {@code fileOffset} on, are intact. */
-    void verifyBlocks(long fileOffset, byte[] bytes, int sizeBytes) {
+    /** Throws CORRUPT unless the {@code sizeBytes} at {@code arrayOffset}, whole blocks from {@code fileOffset} on, are intact. */
+    void verifyBlocks(long fileOffset, byte[] bytes, int arrayOffset, int sizeBytes) {
         for (int start = 0; start < sizeBytes; ) {
             long position = fileOffset + start - offset;
             int blockBytes = fileOffset + start >= getRecordOffset(0)
                     ? recordBytes
                     : position == 0 ? documentBytes : position == documentBytes ? signPlaneBytes : secondPlaneBytes;
-            if (!Checksums.isIntact(bytes, start, blockBytes)) {
+            if (!Checksums.isIntact(bytes, arrayOffset + start, blockBytes)) {
                 throw file.createCorruption("a checksum does not match", fileOffset + start);
             }
             start += blockBytes;

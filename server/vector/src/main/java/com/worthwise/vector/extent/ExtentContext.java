@@ -108,16 +108,19 @@ public final class ExtentContext {
                 ? LOAD_PART_BYTES / extent.recordBytes() * extent.recordBytes()
                 : sizeBytes;
         for (int offset = 0; offset < sizeBytes; offset += partBytes) {
-            BlockRead read =
-                    prepareRead(extent, extent.getOffset(section) + offset, Math.min(partBytes, sizeBytes - offset));
-            readBlocks(List.of(read));
-            target.asSlice(offset).copyFrom(read.getBytes());
-            read.releaseBuffer();
+            try (ReadBuffers.Allocator buffers = createAllocator()) {
+                BlockRead read = new BlockRead(
+                        extent,
+                        extent.getOffset(section) + offset,
+                        buffers.allocateBuffer(Math.min(partBytes, sizeBytes - offset)));
+                readBlocks(List.of(read));
+                target.asSlice(offset).copyFrom(read.getBytes());
+            }
         }
     }
 
-    BlockRead prepareRead(Extent extent, long offset, int sizeBytes) {
-        return new BlockRead(extent, offset, sizeBytes);
+    ReadBuffers.Allocator createAllocator() {
+        return readBuffers.new Allocator();
     }
 
     /** Performs {@code reads} as one batch, and verifies their checksums. */
@@ -129,7 +132,9 @@ public final class ExtentContext {
         long byteCount = 0;
         for (BlockRead read : reads) {
             fileReads.add(new FileRead(
-                    read.extent.file().diskFile, read.offset, ByteBuffer.wrap(read.buffer, 0, read.sizeBytes)));
+                    read.extent.file().diskFile,
+                    read.offset,
+                    ByteBuffer.wrap(read.array, read.arrayOffset, read.sizeBytes)));
             byteCount += read.sizeBytes;
         }
         disk.readBatch(fileReads);
@@ -140,30 +145,35 @@ public final class ExtentContext {
             if (fileReads.get(index).target().hasRemaining()) {
                 throw read.extent.file().createCorruption("a segment file is truncated", read.offset);
             }
-            read.extent.verifyBlocks(read.offset, read.buffer, read.sizeBytes);
+            read.extent.verifyBlocks(read.offset, read.array, read.arrayOffset, read.sizeBytes);
         }
     }
 
-    /** A read of whole blocks of one extent. Its bytes are valid until it is released, which is optional. */
-    final class BlockRead {
+    /** A read of whole blocks of one extent, into a buffer of {@link ReadBuffers.Allocator}. */
+    static final class BlockRead {
         final Extent extent;
         final long offset;
         final int sizeBytes;
-        private final byte[] buffer;
+        private final byte[] array;
+        private final int arrayOffset;
 
-        private BlockRead(Extent extent, long offset, int sizeBytes) {
+        @SuppressWarnings("ByteBufferBackingArray") // The allocator wraps whole arrays.
+        BlockRead(Extent extent, long offset, ByteBuffer buffer) {
             this.extent = extent;
             this.offset = offset;
-            this.sizeBytes = sizeBytes;
-            buffer = readBuffers.acquireBuffer(sizeBytes);
+            sizeBytes = buffer.remaining();
+            array = buffer.array();
+            arrayOffset = buffer.position();
         }
 
         MemorySegment getBytes() {
-            return MemorySegment.ofArray(buffer).asSlice(0, sizeBytes);
+            return MemorySegment.ofArray(array).asSlice(arrayOffset, sizeBytes);
         }
 
-        void releaseBuffer() {
-            readBuffers.releaseBuffer(buffer);
+        /** The read must consist of records. */
+        VectorBytes getVector(int recordIndex) {
+            int start = arrayOffset + recordIndex * extent.recordBytes();
+            return new VectorBytes(array, start, start + extent.recordBytes() - Checksums.BYTES);
         }
     }
 }

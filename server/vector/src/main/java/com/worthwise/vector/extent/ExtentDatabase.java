@@ -7,7 +7,7 @@ import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.Table;
 import com.worthwise.runtime.disk.WriteBatch;
-import com.worthwise.vector.message.JournalRecord;
+import com.worthwise.runtime.format.RowFormat;
 import com.worthwise.vector.rows.ChunkReader;
 import com.worthwise.vector.rows.StoredChunk;
 import com.worthwise.vector.rows.VectorTables;
@@ -15,7 +15,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +29,7 @@ public final class ExtentDatabase implements Database, ChunkReader {
     /** A buffer is written in the background from this share of the node's budget on, and by the writer from all of it. */
     private static final double BACKGROUND_WRITE_SHARE = 0.75;
 
-    private static final long MAX_JOURNAL_BYTES = 64 << 20;
+    private static final long MAX_BUFFER_BYTES = 64 << 20;
 
     /** With more segments, the writer waits for a merge. */
     private static final int MAX_SEGMENT_COUNT = 48;
@@ -39,6 +38,7 @@ public final class ExtentDatabase implements Database, ChunkReader {
     private static final double MIN_COMPACTED_SHARE = 0.05;
 
     private final ExtentContext context;
+    private final Journal journal;
     private final Database rows;
     private final LayerSet layers = new LayerSet();
     private final TaskScope scope;
@@ -48,26 +48,24 @@ public final class ExtentDatabase implements Database, ChunkReader {
     private final AtomicBoolean changedSinceFlush = new AtomicBoolean();
     private final AtomicBoolean closed = new AtomicBoolean();
 
-    // Guarded by this object's monitor, which makes a change of the rows and of the layers atomic.
-    private final Journal journal = new Journal();
-    private final AtomicLong journalBytes = new AtomicLong();
-
-    // Guarded by bufferWriteLock, which is taken before that monitor.
+    // Guarded by bufferWriteLock, which is taken before this object's monitor. That one makes a change of the rows and
+    // of the layers atomic.
     private final Object bufferWriteLock = new Object();
     private @Nullable Segment lastWrittenSegment;
     private ByteString lastWrittenKey = ByteString.EMPTY;
 
-    /** Takes ownership of {@code rows}, the database at {@code path}, also if it throws. */
-    public ExtentDatabase(ExtentContext context, Database rows, String path) {
+    /** Opens or creates the database at {@code path}. */
+    public ExtentDatabase(ExtentContext context, RowFormat format, String path, List<Table> tables) {
         this.context = context;
-        this.rows = rows;
+        journal = new Journal(context, path);
+        rows = format.openDatabase(context.disk, path, listRowTables(tables), journal::persistLogs);
         scope = new TaskScope(context.backgroundExecutor);
         store = new SegmentStore(context, rows, path, layers, scope);
         merges = new MergeScheduler(context, layers, store, scope);
         context.replicaLayers.add(layers);
         try {
             store.openSegments();
-            journal.replayRecords(rows, this::applyRecord);
+            recoverBuffer();
             if (rows.estimateRangeBytes(VectorTables.VERSION_1_VECTORS, new byte[0], new byte[0]) > 0) {
                 rows.compactRange(VectorTables.VERSION_1_VECTORS, new byte[0], new byte[0]);
             }
@@ -78,7 +76,7 @@ public final class ExtentDatabase implements Database, ChunkReader {
     }
 
     /** Returns the tables that the underlying database needs in order to provide {@code tables}. */
-    public static List<Table> listRowTables(List<Table> tables) {
+    private static List<Table> listRowTables(List<Table> tables) {
         return Stream.concat(
                         tables.stream().filter(table -> !table.equals(VectorTables.VECTORS)),
                         Stream.of(VectorTables.VERSION_1_VECTORS, VectorTables.JOURNAL, VectorTables.MANIFEST))
@@ -87,15 +85,14 @@ public final class ExtentDatabase implements Database, ChunkReader {
 
     /** Returns the present vectors of one workspace, for one search. */
     public WorkspaceView openWorkspace(ByteString workspaceKey) {
-        return new WorkspaceView(
-                context, layers, workspaceKey, List.of(workspaceKey), context.cache.recordSearch(workspaceKey));
+        return new WorkspaceView(context, layers, workspaceKey, null, context.cache.recordSearch(workspaceKey));
     }
 
     /** Caches a workspace that another replica searches, at the lowest priority, if memory is plentiful. */
     public void loadStandbyWorkspace(ByteString workspaceKey) {
         if (context.cache.hasSpareMemory(0)) {
             try (WorkspaceView view =
-                    new WorkspaceView(context, layers, workspaceKey, List.of(), Double.NEGATIVE_INFINITY)) {
+                    new WorkspaceView(context, layers, workspaceKey, new long[0], Double.NEGATIVE_INFINITY)) {
                 view.loadAllSections();
             }
         }
@@ -109,11 +106,11 @@ public final class ExtentDatabase implements Database, ChunkReader {
     @Override
     public List<StoredChunk> readChunks(
             ByteString workspaceKey, long[] documentHashes, int[] chunkTags, int startIndex, int endIndex) {
-        ChunkLookup lookup = new ChunkLookup(workspaceKey);
-        for (int index = startIndex; index < endIndex; index++) {
-            lookup.addHandle(documentHashes[index], chunkTags[index]);
-        }
-        return lookup.readChunks(context, layers, context.cache.recordSearch(workspaceKey));
+        return new ChunkLookup(
+                        workspaceKey,
+                        Arrays.copyOfRange(documentHashes, startIndex, endIndex),
+                        Arrays.copyOfRange(chunkTags, startIndex, endIndex))
+                .readChunks(context, layers, context.cache.recordSearch(workspaceKey), Integer.MAX_VALUE);
     }
 
     @Override
@@ -148,14 +145,14 @@ public final class ExtentDatabase implements Database, ChunkReader {
 
     @Override
     public void write(WriteBatch batch) {
-        if (isBufferFull(1)) {
+        if (isBufferFull(1) || layers.getActiveBytes() > 4 * MAX_BUFFER_BYTES) {
             scope.runTask(this::writeBuffer);
         }
         if (layers.getSegments().size() > MAX_SEGMENT_COUNT) {
             scope.runTask(merges::runDueMerge);
         }
         scope.runTask(() -> commitBatch(batch));
-        if ((isBufferFull(BACKGROUND_WRITE_SHARE) || journalBytes.get() > MAX_JOURNAL_BYTES)
+        if ((isBufferFull(BACKGROUND_WRITE_SHARE) || layers.getActiveBytes() > MAX_BUFFER_BYTES)
                 && bufferWriteScheduled.compareAndSet(false, true)) {
             scope.submitTask(() -> {
                 writeBuffer();
@@ -171,7 +168,7 @@ public final class ExtentDatabase implements Database, ChunkReader {
         if (!changedSinceFlush.getAndSet(false) || layers.isCollectionDue()) {
             scope.runTask(this::writeBuffer);
         }
-        rows.flush();
+        scope.runTask(() -> journal.flushRows(rows));
         merges.scheduleMerge();
     }
 
@@ -202,6 +199,7 @@ public final class ExtentDatabase implements Database, ChunkReader {
             // A file that two databases share must not grow.
             lastWrittenSegment = null;
             store.createCheckpoint(path);
+            journal.copyLogs(path);
         }
     }
 
@@ -211,7 +209,6 @@ public final class ExtentDatabase implements Database, ChunkReader {
             rows.compactRange(table, startKey, endKey);
         } else if (estimateRangeBytes(table, startKey, endKey) >= MIN_COMPACTED_SHARE * (double) getSegmentBytes()) {
             scope.runTask(this::rewriteLayers);
-            rows.compactRange(VectorTables.JOURNAL, new byte[0], new byte[0]);
         }
     }
 
@@ -262,23 +259,30 @@ public final class ExtentDatabase implements Database, ChunkReader {
         if (closed.compareAndSet(false, true)) {
             rows.close();
             scope.close();
+            journal.close();
             context.bufferBytes.addAndGet(-layers.closeLayers());
             context.replicaLayers.remove(layers);
         }
     }
 
     private synchronized void commitBatch(WriteBatch batch) {
-        WriteBatch rowMutations = new WriteBatch();
+        EntryBuffer buffer = layers.getActiveBuffer();
+        long previousBytes = buffer.getHeapBytes();
         // The layers first, so that a search that no longer finds a pending row finds the vector.
-        applyRecord(journal.appendRecord(batch, rowMutations));
+        WriteBatch rowMutations = layers.applyBatch(batch);
+        if (buffer.getHeapBytes() > previousBytes) {
+            context.bufferBytes.addAndGet(buffer.getHeapBytes() - previousBytes);
+            journal.recordEnd(buffer, rowMutations);
+            changedSinceFlush.set(true);
+        }
         rows.write(rowMutations);
     }
 
-    private void applyRecord(JournalRecord record) {
-        if (record.getChangesCount() > 0) {
-            context.bufferBytes.addAndGet(layers.addEntries(Journal.decodeEntries(record), record.getRemovedCount()));
-            journalBytes.addAndGet(record.getSerializedSize());
-            changedSinceFlush.set(true);
+    private void recoverBuffer() {
+        try {
+            journal.recoverBuffer(rows, layers.getActiveBuffer());
+        } finally {
+            context.bufferBytes.addAndGet(layers.getActiveBytes());
         }
     }
 
@@ -297,6 +301,7 @@ public final class ExtentDatabase implements Database, ChunkReader {
     private void rewriteLayers() {
         writeBuffer();
         merges.mergeAllSegments();
+        journal.flushRows(rows);
     }
 
     private void writeBuffer() {
@@ -310,10 +315,10 @@ public final class ExtentDatabase implements Database, ChunkReader {
                         return;
                     }
                     buffer = layers.freezeBuffer();
-                    truncation = journal.createTruncation();
-                    journalBytes.set(0);
+                    truncation = journal.switchLog(layers.getActiveBuffer().log);
                 }
                 writeSegment(buffer, truncation);
+                journal.releasePreviousLog(rows);
                 context.bufferBytes.addAndGet(-buffer.getHeapBytes());
             });
         }
@@ -322,20 +327,22 @@ public final class ExtentDatabase implements Database, ChunkReader {
 
     /** A copy arrives in key order, so it extends one segment and needs no merge. */
     private void writeSegment(EntryBuffer buffer, WriteBatch truncation) {
-        ByteString firstKey = buffer.getEntries().getFirst().getKey();
+        BufferSnapshot entries = new BufferSnapshot(buffer.selectAllSlots());
+        BufferedDocuments documents = entries.getDocuments();
+        ByteString firstKey = UnsafeByteOperations.unsafeWrap(documents.copyKey(0));
         Segment previous = lastWrittenSegment;
         if (previous != null
                 && Keys.compareKeys(firstKey, lastWrittenKey) > 0
                 && !SegmentWriter.haveEqualHashes(firstKey, lastWrittenKey)
                 && merges.tryReserveSegments(List.of(previous))) {
             try {
-                lastWrittenSegment = store.writeBuffer(buffer, previous, truncation);
+                lastWrittenSegment = store.writeBuffer(entries, buffer.getRemovedCount(), previous, truncation);
             } finally {
                 merges.releaseSegments(List.of(previous));
             }
         } else {
-            lastWrittenSegment = store.writeBuffer(buffer, null, truncation);
+            lastWrittenSegment = store.writeBuffer(entries, buffer.getRemovedCount(), null, truncation);
         }
-        lastWrittenKey = buffer.getEntries().getLast().getKey();
+        lastWrittenKey = UnsafeByteOperations.unsafeWrap(documents.copyKey(documents.getDocumentCount() - 1));
     }
 }

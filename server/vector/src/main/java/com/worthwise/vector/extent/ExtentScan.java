@@ -1,25 +1,20 @@
 package com.worthwise.vector.extent;
 
-import com.google.protobuf.ByteString;
 import com.worthwise.index.PlaneEstimator;
 import com.worthwise.index.QueryVector;
 import com.worthwise.protocol.ChunkHash;
-import com.worthwise.vector.rows.VectorRows;
-import it.unimi.dsi.fastutil.doubles.DoubleHeapPriorityQueue;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One search of the slices of a workspace. It estimates every score from the sign plane, refines the promising ones
- * with the second plane where their records are on disk, and scores the records that still have a real chance.
+ * The search of one slice. It visits the vectors in the order of their estimates from the sign plane, while they have a
+ * real chance. Those in memory are scored at once. The others are refined with the second plane, and read in batches.
  */
 final class ExtentScan {
     // In standard errors of an estimate.
@@ -32,75 +27,164 @@ final class ExtentScan {
     /** The reads that the second plane spares, for each vector that the sign plane selects. */
     private static final double SPARED_READ_SHARE = 0.2;
 
+    private static final long EXPECTED_VISITS_PER_CANDIDATE = 12;
+
     private final QueryVector query;
     private final PlaneEstimator estimator;
-    private final boolean exact;
     private final ScanTarget target;
+    private final Slice slice;
+    private final List<MatchFinder> finders = new ArrayList<>();
 
-    /** A chunk that left its document and returned can have a live vector in two layers. */
-    private final Set<Map.Entry<ByteString, ChunkHash>> offeredChunks = new HashSet<>();
+    /** The vectors of the slice are numbered consecutively. For each source, the number after that of its last one. */
+    private final int[] sourceEnds;
 
-    /** A lower bound on the vectors that pass the filter, which is exact below the candidate count. */
-    private long matchCount;
+    private final Set<EntryReference.Chunk> offeredChunks = new HashSet<>();
+    private final BestScores offeredScores;
 
-    ExtentScan(QueryVector query, boolean exact, ScanTarget target) {
-        this.query = query;
-        estimator = new PlaneEstimator(query);
-        this.exact = exact;
-        this.target = target;
-    }
+    /** The failed evaluations of liveness and filter, less the successful ones. */
+    private int mismatchExcess;
 
-    boolean isExact() {
-        return exact;
-    }
-
-    boolean isExhausted() {
-        return matchCount < target.getCandidateCount();
-    }
+    /** A vector whose record is on disk. */
+    private record Contender(MatchFinder finder, int vectorIndex, float estimate, float upperBound) {}
 
     /** Scans the documents of {@code slice} with the unsigned hashes from {@code firstHash} through {@code lastHash}. */
-    void scanSlice(Slice slice, long firstHash, long lastHash) {
+    ExtentScan(QueryVector query, ScanTarget target, Slice slice, long firstHash, long lastHash) {
+        this.query = query;
+        estimator = new PlaneEstimator(query);
+        this.target = target;
+        this.slice = slice;
+        offeredScores = new BestScores(target.getCandidateCount());
+        sourceEnds = new int[slice.sources.size()];
+        for (VectorSource source : slice.sources) {
+            sourceEnds[finders.size()] = getSourceStart(finders.size()) + source.vectorCount;
+            finders.add(new MatchFinder(slice, source, target, firstHash, lastHash));
+        }
+    }
+
+    /** Offers the target the vectors that may be among its best, or all that match if {@code exact} is set. */
+    void scanSlice(boolean exact) {
         target.checkDeadline();
-        offeredChunks.clear();
-        List<SourceScan> scans = new ArrayList<>(slice.sources.size());
+        if (exact) {
+            scoreAllMatches();
+        } else {
+            scoreBestEstimates();
+        }
         long uncachedBytes = 0;
-        // The oldest layer is the largest, so it gives a good bound soonest.
-        for (VectorSource source : slice.sources.reversed()) {
-            scans.add(new SourceScan(slice, source, firstHash, lastHash));
+        for (VectorSource source : slice.sources) {
             uncachedBytes +=
                     source.hasVectorsInMemory() ? 0 : source.getExtent().getSizeBytes(Extent.Section.RECORDS);
         }
-        List<Contender> contenders = new ArrayList<>();
-        if (exact) {
-            scans.forEach(scan -> scan.addAllMatches(contenders));
-            matchCount += contenders.size();
-        } else {
-            selectContenders(slice, scans, contenders);
-        }
-        // The first batch predicts the final bound from its estimates, which leaves few reads for the second.
-        int scoredCount = scoreContenders(slice, contenders, exact ? null : new BestScores(target.getCandidateCount()));
-        scoreContenders(slice, contenders.subList(scoredCount, contenders.size()), null);
         slice.proposeRecords(uncachedBytes);
     }
 
-    /** Adds the vectors that may be among the best to {@code contenders}, in descending order of their upper bounds. */
-    private void selectContenders(Slice slice, List<SourceScan> scans, List<Contender> contenders) {
-        BestScores bestEstimates = new BestScores(target.getCandidateCount());
-        scans.forEach(scan -> scan.estimateScores(bestEstimates));
-        matchCount += bestEstimates.getSize();
-        float bound = Math.max(
-                target.getMinScore(),
-                bestEstimates.getBound() - SELECTION_BIAS * estimator.getStandardError(1, bestEstimates.getBound()));
-        float signMargin = SIGN_MARGIN * estimator.getStandardError(1, bound);
-        float twoPlaneMargin = TWO_PLANE_MARGIN * estimator.getStandardError(2, bound);
-        scans.forEach(scan -> scan.selectVectors(bound - signMargin));
+    private void scoreAllMatches() {
+        List<Contender> contenders = new ArrayList<>();
+        for (MatchFinder finder : finders) {
+            for (int index = 0; index < finder.source.vectorCount; index++) {
+                contenders.add(new Contender(finder, index, 0, Float.POSITIVE_INFINITY));
+            }
+            scoreContenders(contenders, null);
+            contenders.clear();
+        }
+    }
+
+    private void scoreBestEstimates() {
+        int[] distances = new int[getSourceStart(finders.size())];
+        for (int index = 0; index < finders.size(); index++) {
+            finders.get(index).source.computeSignDistances(estimator, distances, getSourceStart(index));
+        }
+        DistanceOrder order = new DistanceOrder(distances, EXPECTED_VISITS_PER_CANDIDATE * target.getCandidateCount());
+        // It repeats only if contenders that were expected to fill the target turn out to be duplicates.
+        do {
+            List<Contender> contenders = refineEstimates(visitVectors(order), distances);
+            // The first batch predicts the final bound from its estimates, which leaves few reads for the second.
+            int scoredCount = scoreContenders(contenders, offeredScores.createCopy());
+            scoreContenders(contenders.subList(scoredCount, contenders.size()), null);
+        } while (order.hasNext() && target.getMinScore() == Float.NEGATIVE_INFINITY);
+    }
+
+    /** Scores the promising vectors that are in memory, and returns the numbers of the other promising ones. */
+    private IntList visitVectors(DistanceOrder order) {
+        IntList unreadNumbers = new IntArrayList();
+        BestScores prediction = offeredScores.createCopy();
+        float bound = Float.NEGATIVE_INFINITY;
+        float error = estimator.getStandardError(1, 0);
+        for (; order.hasNext(); order.skipIndex()) {
+            if (Math.max(target.getMinScore(), prediction.getBound()) > bound) {
+                bound = Math.max(target.getMinScore(), prediction.getBound());
+                error = estimator.getStandardError(1, bound);
+            }
+            float estimate = estimator.estimateFromSigns(order.peekMinDistance());
+            if (estimate + SIGN_MARGIN * error < bound) {
+                break;
+            }
+            int sourceIndex = findSourceIndex(order.peekIndex());
+            int vectorIndex = order.peekIndex() - getSourceStart(sourceIndex);
+            MatchFinder finder = finders.get(sourceIndex);
+            if (finder.isKnownMismatch(vectorIndex)) {
+                continue;
+            }
+            if (finder.source.hasVectorsInMemory()) {
+                prediction.addScore(scoreCachedVector(finder, vectorIndex));
+            } else if (estimate - SELECTION_BIAS * error <= bound) {
+                unreadNumbers.add(order.peekIndex());
+            } else if (finder.findMatch(vectorIndex) != null) {
+                prediction.addScore(estimate - SELECTION_BIAS * error);
+                unreadNumbers.add(order.peekIndex());
+            }
+        }
+        return unreadNumbers;
+    }
+
+    /** Returns the score if the vector was offered, and otherwise negative infinity. */
+    private float scoreCachedVector(MatchFinder finder, int vectorIndex) {
+        // Scoring is cheaper than matching, so it comes first unless most vectors fail to match.
+        if (mismatchExcess > 0 && findMatch(finder, vectorIndex) == null) {
+            return Float.NEGATIVE_INFINITY;
+        }
+        VectorBytes vector = slice.getCachedVector(finder.source, vectorIndex);
+        float score = vector.computeScore(query);
+        Slice.Location location = score < target.getMinScore() ? null : findMatch(finder, vectorIndex);
+        return location != null && offerVector(location, vector, score) ? score : Float.NEGATIVE_INFINITY;
+    }
+
+    private Slice.@Nullable Location findMatch(MatchFinder finder, int vectorIndex) {
+        Slice.Location location = finder.findMatch(vectorIndex);
+        mismatchExcess += location == null ? 1 : -1;
+        return location;
+    }
+
+    /** Returns the vectors with {@code numbers}, in descending order of their upper bounds. */
+    private List<Contender> refineEstimates(IntList numbers, int[] distances) {
+        int[] countsBySource = new int[finders.size()];
+        numbers.forEach(number -> countsBySource[findSourceIndex(number)]++);
+        for (int index = 0; index < countsBySource.length; index++) {
+            if (countsBySource[index] > 0) {
+                slice.requestSecondPlane(
+                        finders.get(index).source,
+                        SPARED_READ_SHARE * countsBySource[index] * SectionCache.READ_COST_BYTES);
+            }
+        }
         slice.readRequestedSections();
-        scans.forEach(scan -> scan.addSelectedVectors(signMargin, twoPlaneMargin, contenders));
+        List<Contender> contenders = new ArrayList<>(numbers.size());
+        numbers.forEach(number -> {
+            int sourceIndex = findSourceIndex(number);
+            int vectorIndex = number - getSourceStart(sourceIndex);
+            MemorySegment secondPlane = finders.get(sourceIndex).source.secondPlane;
+            float estimate = secondPlane == null
+                    ? estimator.estimateFromSigns(distances[number])
+                    : estimator.estimateFromTwoPlanes(distances[number], secondPlane, vectorIndex);
+            float margin = secondPlane == null
+                    ? SIGN_MARGIN * estimator.getStandardError(1, estimate)
+                    : TWO_PLANE_MARGIN * estimator.getStandardError(2, estimate);
+            contenders.add(new Contender(finders.get(sourceIndex), vectorIndex, estimate, estimate + margin));
+        });
         contenders.sort((left, right) -> Float.compare(right.upperBound, left.upperBound));
+        return contenders;
     }
 
     /** Scores the leading {@code contenders} that can exceed the bound, with one batch of reads, and returns their number. */
-    private int scoreContenders(Slice slice, List<Contender> contenders, @Nullable BestScores prediction) {
+    private int scoreContenders(List<Contender> contenders, @Nullable BestScores prediction) {
         List<Slice.Location> unreadLocations = new ArrayList<>();
         int count = 0;
         for (Contender contender : contenders) {
@@ -109,178 +193,45 @@ final class ExtentScan {
                 break;
             }
             count++;
-            CurrentHeader header = contender.scan.findMatchingHeader(contender.vectorIndex);
-            if (header == null) {
+            if (contender.finder.source.hasVectorsInMemory()) {
+                scoreCachedVector(contender.finder, contender.vectorIndex);
                 continue;
             }
-            Slice.Location location = new Slice.Location(contender.scan.source, contender.vectorIndex, header);
-            float score = contender.estimate;
-            if (location.source().hasVectorsInMemory()) {
-                score = scoreVector(location, slice.getCachedVector(location));
-            } else {
+            Slice.Location location = contender.finder.findMatch(contender.vectorIndex);
+            if (location != null) {
                 unreadLocations.add(location);
-            }
-            if (prediction != null) {
-                prediction.addScore(score);
+                if (prediction != null) {
+                    prediction.addScore(contender.estimate);
+                }
             }
         }
-        slice.readVectors(unreadLocations, this::scoreVector);
+        slice.readVectors(
+                unreadLocations, (location, vector) -> offerVector(location, vector, vector.computeScore(query)));
         return count;
     }
 
-    private float scoreVector(Slice.Location location, byte[] vector) {
-        float score = query.scoreCode(vector, VectorRows.CODE_OFFSET, vector.length);
-        if (score >= target.getMinScore()) {
-            ChunkHash hash = VectorRows.getHash(vector);
-            ByteString key = location.header().getKey();
-            if (location.header().keepsVector(location.source(), hash) && offeredChunks.add(Map.entry(key, hash))) {
-                target.offerCandidate(score, key, hash, location.header().getVersion());
-            }
+    private boolean offerVector(Slice.Location location, VectorBytes vector, float score) {
+        ChunkHash hash = vector.getHash();
+        EntryReference header = location.header();
+        if (score < target.getMinScore()
+                || !header.keepsVector(location.source(), hash)
+                || !offeredChunks.add(new EntryReference.Chunk(header, hash))) {
+            return false;
         }
-        return score;
+        target.offerCandidate(score, header.getKey(), hash, header.getVersion());
+        offeredScores.addScore(score);
+        return true;
     }
 
-    private record Contender(SourceScan scan, int vectorIndex, float estimate, float upperBound) {}
-
-    /** The highest {@code capacity} of some scores. */
-    private static final class BestScores {
-        private final int capacity;
-        private final DoubleHeapPriorityQueue heap = new DoubleHeapPriorityQueue();
-        private float bound = Float.NEGATIVE_INFINITY;
-
-        BestScores(int capacity) {
-            this.capacity = capacity;
-        }
-
-        int getSize() {
-            return heap.size();
-        }
-
-        /** Returns the lowest of them, or negative infinity while there are fewer. */
-        float getBound() {
-            return bound;
-        }
-
-        void addScore(float score) {
-            if (score > bound) {
-                if (heap.size() == capacity) {
-                    heap.dequeueDouble();
-                }
-                heap.enqueue((double) score);
-                bound = heap.size() == capacity ? (float) heap.firstDouble() : bound;
-            }
-        }
+    private int getSourceStart(int sourceIndex) {
+        return sourceIndex == 0 ? 0 : sourceEnds[sourceIndex - 1];
     }
 
-    /** The part of one source that belongs to the slice. Liveness and the filter are evaluated on demand. */
-    private final class SourceScan {
-        private final Slice slice;
-        private final VectorSource source;
-        private final int startIndex;
-        private final int endIndex;
-
-        private final BitSet mismatchedVectors = new BitSet();
-        private final @Nullable CurrentHeader[] matchingHeaders;
-        private final Long2ObjectOpenHashMap<Boolean> matchesByAccessId = new Long2ObjectOpenHashMap<>();
-        private final IntArrayList selectedIndexes = new IntArrayList();
-        private int[] signDistances = {};
-
-        // The last result of findDocumentIndex, and the range of its vectors.
-        private int lastDocumentIndex;
-        private int lastStartIndex;
-        private int lastEndIndex;
-
-        SourceScan(Slice slice, VectorSource source, long firstHash, long lastHash) {
-            this.slice = slice;
-            this.source = source;
-            DocumentList documents = source.documents;
-            startIndex = documents.getFirstVectorIndex(documents.findDocument(firstHash));
-            endIndex = lastHash == -1
-                    ? source.vectorCount
-                    : documents.getFirstVectorIndex(documents.findDocument(lastHash + 1));
-            matchingHeaders = new CurrentHeader[documents.getDocumentCount()];
+    private int findSourceIndex(int vectorNumber) {
+        int low = 0;
+        for (int count = sourceEnds.length; count > 1; count -= count / 2) {
+            low += sourceEnds[low + count / 2 - 1] <= vectorNumber ? count / 2 : 0;
         }
-
-        void addAllMatches(List<Contender> contenders) {
-            for (int index = startIndex; index < endIndex; index++) {
-                if (findMatchingHeader(index) != null) {
-                    contenders.add(new Contender(this, index, 0, Float.POSITIVE_INFINITY));
-                }
-            }
-        }
-
-        void estimateScores(BestScores bestEstimates) {
-            signDistances = source.computeSignDistances(estimator);
-            for (int index = startIndex; index < endIndex; index++) {
-                float estimate = estimator.estimateFromSigns(signDistances[index]);
-                if (estimate > bestEstimates.getBound() && findMatchingHeader(index) != null) {
-                    bestEstimates.addScore(estimate);
-                }
-            }
-        }
-
-        void selectVectors(float minEstimate) {
-            for (int index = startIndex; index < endIndex; index++) {
-                if (estimator.estimateFromSigns(signDistances[index]) >= minEstimate && !mismatchedVectors.get(index)) {
-                    selectedIndexes.add(index);
-                }
-            }
-            if (!source.hasVectorsInMemory() && !selectedIndexes.isEmpty()) {
-                slice.requestSecondPlane(
-                        source, SPARED_READ_SHARE * selectedIndexes.size() * SectionCache.READ_COST_BYTES);
-            }
-        }
-
-        void addSelectedVectors(float signMargin, float twoPlaneMargin, List<Contender> contenders) {
-            MemorySegment secondPlane = source.secondPlane;
-            for (int position = 0; position < selectedIndexes.size(); position++) {
-                int index = selectedIndexes.getInt(position);
-                float estimate = secondPlane == null
-                        ? estimator.estimateFromSigns(signDistances[index])
-                        : estimator.estimateFromTwoPlanes(signDistances[index], secondPlane, index);
-                contenders.add(new Contender(
-                        this, index, estimate, estimate + (secondPlane == null ? signMargin : twoPlaneMargin)));
-            }
-        }
-
-        /** Returns null if the vector has ended or its document fails the filter. */
-        @Nullable
-        CurrentHeader findMatchingHeader(int vectorIndex) {
-            int documentIndex = findDocumentIndex(vectorIndex);
-            if (matchingHeaders[documentIndex] == null && !mismatchedVectors.get(vectorIndex)) {
-                CurrentHeader found = slice.findHeader(source, documentIndex);
-                if (found != null && matchesFilter(found)) {
-                    matchingHeaders[documentIndex] = found;
-                } else {
-                    mismatchedVectors.set(lastStartIndex, lastEndIndex);
-                }
-            }
-            CurrentHeader header = matchingHeaders[documentIndex];
-            return header != null && header.mayKeepVector(source, vectorIndex) ? header : null;
-        }
-
-        private int findDocumentIndex(int vectorIndex) {
-            if (vectorIndex < lastStartIndex || vectorIndex >= lastEndIndex) {
-                DocumentList documents = source.documents;
-                int low = 0;
-                for (int count = matchingHeaders.length; count > 1; count -= count / 2) {
-                    low += documents.getFirstVectorIndex(low + count / 2) <= vectorIndex ? count / 2 : 0;
-                }
-                lastDocumentIndex = low;
-                lastStartIndex = documents.getFirstVectorIndex(low);
-                lastEndIndex = documents.getFirstVectorIndex(low + 1);
-            }
-            return lastDocumentIndex;
-        }
-
-        private boolean matchesFilter(CurrentHeader header) {
-            DocumentList documents = header.source().documents;
-            if (!header.source().equals(source)) {
-                return target.matchesAccess(documents.getAccess(header.documentIndex()));
-            }
-            return matchesByAccessId.computeIfAbsent(
-                    documents.getAccessId(header.documentIndex()),
-                    (long _) -> target.matchesAccess(documents.getAccess(header.documentIndex())));
-        }
+        return low;
     }
 }

@@ -1,11 +1,12 @@
 package com.worthwise.vector.extent;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.protocol.ChunkHash;
 import com.worthwise.protocol.Keys;
 import com.worthwise.runtime.disk.DiskException;
+import com.worthwise.runtime.disk.WriteBatch;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +20,7 @@ final class LayerSet {
     private boolean closed;
 
     /** Immutable layers, whose files stay readable until it is closed. */
-    record View(List<EntryBuffer> buffers, List<Segment> segments) implements AutoCloseable {
+    record View(List<BufferSnapshot> buffers, List<Segment> segments) implements AutoCloseable {
         MergingCursor openCursor() {
             return new MergingCursor(
                     Stream.<Layer>concat(buffers.stream(), segments.stream()).toList());
@@ -43,19 +44,14 @@ final class LayerSet {
         return MergePolicy.isCollectionDue(segments, buffers.getFirst().getRemovedCount());
     }
 
-    /** Adds {@code entries}, which end {@code removedCount} vectors, and returns the growth in heap bytes. */
-    synchronized long addEntries(List<DocumentEntry> entries, long removedCount) {
-        EntryBuffer active = buffers.getFirst();
-        long previousBytes = active.getHeapBytes();
-        active.countRemovals(removedCount);
-        for (DocumentEntry entry : entries) {
-            active.addEntry(entry);
-            if (entry.isWorkspaceDeletion()) {
-                segments.forEach(segment ->
-                        active.countRemovals(segment.findWorkspace(entry.key).countVectors()));
-            }
-        }
-        return active.getHeapBytes() - previousBytes;
+    /** Only the replica's writer may use the result. */
+    synchronized EntryBuffer getActiveBuffer() {
+        return buffers.getFirst();
+    }
+
+    /** Applies {@code batch} to the active buffer, and returns the mutations of the rows. */
+    synchronized WriteBatch applyBatch(WriteBatch batch) {
+        return BatchRouter.applyBatch(batch, buffers.getFirst(), segments);
     }
 
     /** Directs later entries to a new buffer, and returns the previous one. */
@@ -73,47 +69,34 @@ final class LayerSet {
 
     /** Returns a view that is valid for the keys that start with {@code prefix}. */
     synchronized View createView(ByteString prefix) {
+        ByteString workspaceKey = Keys.findWorkspaceKey(prefix);
         return new View(
-                buffers.stream().map(buffer -> buffer.copyPrefix(prefix)).toList(), referenceSegments());
+                buffers.stream()
+                        .map(buffer -> new BufferSnapshot(
+                                workspaceKey == null
+                                        ? buffer.selectAllSlots()
+                                        : buffer.selectWorkspace(workspaceKey.toByteArray(), true)))
+                        .toList(),
+                referenceSegments());
     }
 
-    /**
-     * Returns a view of the segments of one workspace. Adds its buffered documents that start with one of the ascending
-     * {@code prefixes} to {@code documents}, in key order.
-     */
-    synchronized View createWorkspaceView(
-            byte[] workspaceKey, List<ByteString> prefixes, List<DocumentEntry> documents) {
-        boolean deleted = false;
-        for (int index = 0; index < buffers.size() && !deleted; index++) {
-            deleted = buffers.get(index).deletesWorkspace(workspaceKey);
-            for (ByteString prefix : prefixes) {
-                for (DocumentEntry entry : buffers.get(index).selectPrefix(prefix)) {
-                    if (entry.key.length > workspaceKey.length) {
-                        documents.add(entry);
-                    }
-                }
+    /** Returns a view of the segments of one workspace, and passes each buffer that is valid for it to {@code visitor}. */
+    synchronized View createWorkspaceView(byte[] workspaceKey, Consumer<EntryBuffer> visitor) {
+        for (EntryBuffer buffer : buffers) {
+            visitor.accept(buffer);
+            if (buffer.deletesWorkspace(workspaceKey)) {
+                return new View(List.of(), List.of());
             }
         }
-        if (buffers.size() > 1) {
-            EntryBuffer merged = new EntryBuffer();
-            documents.reversed().forEach(merged::addEntry);
-            documents.clear();
-            documents.addAll(merged.getEntries());
-        }
-        return new View(List.of(), deleted ? List.of() : referenceSegments());
+        return new View(List.of(), referenceSegments());
     }
 
-    /** Returns the live vector with {@code hash} if a buffer has it. */
+    /** Returns the live vector with {@code hash}, an empty array if it has ended, or null if only a segment can tell. */
     synchronized byte @Nullable [] findBufferedVector(byte[] documentKey, ChunkHash hash) {
         for (EntryBuffer buffer : buffers) {
-            DocumentEntry entry = buffer.findEntry(documentKey);
-            byte[] vector = entry == null ? null : entry.findVector(hash);
-            boolean ended = entry != null && entry.version != DocumentEntry.NO_HEADER && !entry.inheritsHash(hash);
-            if (vector != null
-                    || ended
-                    || buffer.deletesWorkspace(Keys.getWorkspaceKey(UnsafeByteOperations.unsafeWrap(documentKey))
-                            .toByteArray())) {
-                return vector;
+            byte[] vector = buffer.findVector(documentKey, hash);
+            if (vector != null || buffer.endsVector(documentKey, hash)) {
+                return vector == null ? new byte[0] : vector;
             }
         }
         return null;

@@ -1,40 +1,51 @@
 package com.worthwise.vector.extent;
 
-import java.util.Map;
-import java.util.Queue;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.ConcurrentHashMap;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.LinkedBlockingDeque;
 
-/** Reuses the large arrays of reads, which would otherwise be most of what searches allocate. Thread-safe. */
+/** Reuses the arrays of reads, which would otherwise be most of what searches allocate. Thread-safe. */
 final class ReadBuffers {
-    private static final int MIN_POOLED_BYTES = 8 << 10;
-    private static final int MAX_POOLED_BYTES = 480 << 10;
-    private static final int MAX_IDLE_BYTES_PER_SIZE = 2 << 20;
+    // With their headers, they fill a region of the collector.
+    private final Pool smallPool = new Pool((128 << 10) - 64, 48);
+    private final Pool largePool = new Pool((1 << 20) - 64, 10);
 
-    private final Map<Integer, Queue<byte[]>> idleBuffersBySize = new ConcurrentHashMap<>();
-
-    /** Returns an array of at least {@code sizeBytes}, with any content. */
-    byte[] acquireBuffer(int sizeBytes) {
-        if (!isPooled(sizeBytes)) {
-            return new byte[sizeBytes];
-        }
-        int roundedBytes = Math.min(MAX_POOLED_BYTES, 2 * Integer.highestOneBit(sizeBytes - 1));
-        byte[] buffer = getIdleBuffers(roundedBytes).poll();
-        return buffer == null ? new byte[roundedBytes] : buffer;
-    }
-
-    void releaseBuffer(byte[] buffer) {
-        if (isPooled(buffer.length)) {
-            getIdleBuffers(buffer.length).offer(buffer);
+    /** The most recently used array comes first, because it is most likely in the processor's cache. */
+    private record Pool(int arrayBytes, Deque<byte[]> idleArrays) {
+        Pool(int arrayBytes, int maxIdleCount) {
+            this(arrayBytes, new LinkedBlockingDeque<>(maxIdleCount));
         }
     }
 
-    private static boolean isPooled(int sizeBytes) {
-        return sizeBytes > MIN_POOLED_BYTES && sizeBytes <= MAX_POOLED_BYTES;
-    }
+    /** Hands out consecutive ranges of pooled arrays, which are valid until it is closed. For one thread. */
+    final class Allocator implements AutoCloseable {
+        private final List<byte[]> arrays = new ArrayList<>();
+        private byte[] current = {};
+        private int usedBytes;
 
-    private Queue<byte[]> getIdleBuffers(int sizeBytes) {
-        return idleBuffersBySize.computeIfAbsent(
-                sizeBytes, _ -> new ArrayBlockingQueue<>(MAX_IDLE_BYTES_PER_SIZE / Math.max(sizeBytes, 64 << 10)));
+        /** Returns a buffer of {@code sizeBytes}, with any content, whose position is its offset in its array. */
+        ByteBuffer allocateBuffer(int sizeBytes) {
+            if (sizeBytes > largePool.arrayBytes) {
+                return ByteBuffer.allocate(sizeBytes);
+            }
+            if (usedBytes + sizeBytes > current.length) {
+                Pool pool = sizeBytes <= smallPool.arrayBytes && arrays.size() < 4 ? smallPool : largePool;
+                byte[] idle = pool.idleArrays.pollFirst();
+                current = idle == null ? new byte[pool.arrayBytes] : idle;
+                arrays.add(current);
+                usedBytes = 0;
+            }
+            usedBytes += sizeBytes;
+            return ByteBuffer.wrap(current, usedBytes - sizeBytes, sizeBytes);
+        }
+
+        @Override
+        public void close() {
+            for (byte[] array : arrays) {
+                (array.length == smallPool.arrayBytes ? smallPool : largePool).idleArrays.offerFirst(array);
+            }
+        }
     }
 }

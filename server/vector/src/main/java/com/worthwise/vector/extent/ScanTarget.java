@@ -7,7 +7,7 @@ import com.worthwise.protocol.ChunkHash;
 public interface ScanTarget {
     int getCandidateCount();
 
-    /** Returns the score below which a candidate is of no use. */
+    /** Returns the score below which a candidate is of no use, or negative infinity until it has its candidate count. */
     float getMinScore();
 
     boolean matchesAccess(ByteString encodedAccess);

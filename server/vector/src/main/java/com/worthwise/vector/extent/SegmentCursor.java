@@ -40,8 +40,7 @@ final class SegmentCursor implements EntryCursor {
         byte[] hash = Arrays.copyOfRange(targetKey, workspaceKey.size(), workspaceKey.size() + Long.BYTES);
         StoredDocuments loaded =
                 loadDocuments(range.findExtent(ByteBuffer.wrap(hash).getLong()));
-        moveToDocument(DocumentList.findFirstIndex(
-                loaded.getDocumentCount(), index -> Arrays.compareUnsigned(loaded.copyKey(index), targetKey) >= 0));
+        moveToDocument(loaded.findKey(targetKey));
     }
 
     @Override
@@ -123,7 +122,7 @@ final class SegmentCursor implements EntryCursor {
             System.arraycopy(window, start, bytes, copiedBytes, count);
             copiedBytes += count;
         }
-        extent.verifyBlocks(offset, bytes, sizeBytes);
+        extent.verifyBlocks(offset, bytes, 0, sizeBytes);
         return bytes;
     }
 }

@@ -74,9 +74,10 @@ final class SegmentStore {
      * Replaces the frozen {@code buffer} by a new segment, or by a new part of {@code prefix}, which must be the newest
      * segment and hold lower keys only. {@code mutations} commit with the manifest.
      */
-    Segment writeBuffer(EntryBuffer buffer, @Nullable Segment prefix, WriteBatch mutations) {
+    Segment writeBuffer(Layer buffer, long bufferRemovedCount, @Nullable Segment prefix, WriteBatch mutations) {
         boolean oldest = layers.getSegments().size() == (prefix == null ? 0 : 1);
-        long removedCount = buffer.getRemovedCount() + (prefix == null ? 0 : prefix.descriptor.getRemovedCount());
+        long removedCount =
+                Math.max(0, bufferRemovedCount) + (prefix == null ? 0 : prefix.descriptor.getRemovedCount());
         Function<SegmentFile, Segment> write =
                 file -> writePart(file, prefix, buffer.openCursor(), oldest, _ -> removedCount);
         Segment segment = prefix == null ? openFile(lastFileId.incrementAndGet(), write) : write.apply(prefix.file);

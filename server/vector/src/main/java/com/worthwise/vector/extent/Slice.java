@@ -1,9 +1,9 @@
 package com.worthwise.vector.extent;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -18,7 +18,7 @@ final class Slice implements AutoCloseable {
     private static final int MAX_BATCH_BYTES = 2 << 20;
 
     /** A vector that may be live, with the {@code header} of its document. */
-    record Location(VectorSource source, int vectorIndex, CurrentHeader header) {
+    record Location(VectorSource source, int vectorIndex, EntryReference header) {
         long getOffset() {
             return source.getExtent().getRecordOffset(vectorIndex);
         }
@@ -29,14 +29,19 @@ final class Slice implements AutoCloseable {
 
     private final WorkspaceView view;
     private final ExtentContext context;
-    private final List<List<VectorSource>> sourcesByLayer = new ArrayList<>();
+
+    /** For each layer, the index after its last source. */
+    private final IntArrayList layerEnds = new IntArrayList();
+
     private final List<SectionCache.CachedSection> pinnedSections = new ArrayList<>();
     private final List<ExtentContext.BlockRead> sectionReads = new ArrayList<>();
+    private final ReadBuffers.Allocator sectionBuffers;
     private int finishedReadCount;
 
     /** Reused, so a vector that this slice provides is valid until the next one. */
     private byte @Nullable [] lastVector;
 
+    private long[] firstDocumentHashes = {};
     private long recordReadCost;
     private int cachedVectorCount;
     private int scannedCount;
@@ -44,6 +49,7 @@ final class Slice implements AutoCloseable {
     Slice(WorkspaceView view) {
         this.view = view;
         context = view.context;
+        sectionBuffers = context.createAllocator();
     }
 
     /** Makes the heads, and optionally the sign planes, available. It reads those that are not cached in one batch. */
@@ -59,22 +65,27 @@ final class Slice implements AutoCloseable {
             }
         }
         readRequestedSections();
-        sourcesByLayer.add(List.of(new VectorSource(0, view.bufferedDocuments, null)));
+        for (BufferedDocuments documents : view.bufferedDocuments) {
+            sources.add(new VectorSource(layerEnds.size(), documents, null));
+            layerEnds.add(sources.size());
+        }
         for (List<Extent> extents : extentsBySegment) {
-            List<VectorSource> layer = new ArrayList<>(extents.size());
             for (Extent extent : extents) {
                 MemorySegment head = sections.remove();
                 VectorSource source = new VectorSource(
-                        sourcesByLayer.size(), new StoredDocuments(view.workspaceKey, head.asByteBuffer()), extent);
+                        layerEnds.size(), new StoredDocuments(view.workspaceKey, head.asByteBuffer()), extent);
                 source.signPlane = withSignPlanes && extent.hasPlanes() ? sections.remove() : null;
                 source.records = extent.hasPlanes()
                         ? findCachedSection(extent, Extent.Section.RECORDS)
                         : head.asSlice(extent.documentBytes());
-                layer.add(source);
+                sources.add(source);
             }
-            sourcesByLayer.add(layer);
+            layerEnds.add(sources.size());
         }
-        sourcesByLayer.forEach(sources::addAll);
+        firstDocumentHashes = new long[sources.size()];
+        for (int index = view.bufferedDocuments.size(); index < sources.size(); index++) {
+            firstDocumentHashes[index] = sources.get(index).getExtent().firstDocumentHash();
+        }
     }
 
     /**
@@ -107,88 +118,71 @@ final class Slice implements AutoCloseable {
         finishedReadCount = sectionReads.size();
     }
 
-    /** Returns the newest header of the document at {@code documentIndex} of {@code holder}, or null if it has none. */
-    @Nullable
-    CurrentHeader findHeader(VectorSource holder, int documentIndex) {
-        long hash = holder.documents.getDocumentHash(documentIndex);
-        for (int layerIndex = 0; layerIndex < sourcesByLayer.size(); layerIndex++) {
-            if (layerIndex == holder.layerIndex
-                    && holder.documents.getVersion(documentIndex) != DocumentEntry.NO_HEADER) {
-                return new CurrentHeader(holder, documentIndex);
-            }
-            VectorSource source = findSource(layerIndex, hash);
+    /** Returns the entries with {@code documentHash}, which must belong to this slice, the newest first. */
+    List<EntryReference> listEntries(long documentHash) {
+        List<EntryReference> entries = new ArrayList<>(4);
+        for (int layerIndex = 0; layerIndex < layerEnds.size(); layerIndex++) {
+            VectorSource source = findSource(layerIndex, documentHash);
             DocumentList documents = source.documents;
-            for (int index = documents.findDocument(hash);
-                    index < documents.getDocumentCount() && documents.getDocumentHash(index) == hash;
+            for (int index = documents.findDocument(documentHash);
+                    index < documents.getDocumentCount() && documents.getDocumentHash(index) == documentHash;
                     index++) {
-                if (documents.getVersion(index) != DocumentEntry.NO_HEADER
-                        && documents.getDocumentKey(index).equals(holder.documents.getDocumentKey(documentIndex))) {
-                    return new CurrentHeader(source, index);
-                }
+                entries.add(new EntryReference(source, index));
             }
         }
-        return null;
+        return entries;
     }
 
-    int getLayerCount() {
-        return sourcesByLayer.size();
+    /** Returns the only source of a layer that can have {@code documentHash}. */
+    private VectorSource findSource(int layerIndex, long documentHash) {
+        int low = layerIndex == 0 ? 0 : layerEnds.getInt(layerIndex - 1);
+        for (int count = layerEnds.getInt(layerIndex) - low; count > 1; count -= count / 2) {
+            low += Long.compareUnsigned(firstDocumentHashes[low + count / 2], documentHash) <= 0 ? count / 2 : 0;
+        }
+        return sources.get(low);
     }
 
-    /** Returns the only source of a layer that can have {@code documentHash}, which must belong to this slice. */
-    VectorSource findSource(int layerIndex, long documentHash) {
-        List<VectorSource> layer = sourcesByLayer.get(layerIndex);
-        return layer.size() == 1
-                ? layer.getFirst()
-                : layer.get(DocumentList.findFirstIndex(
-                        layer.size() - 1,
-                        index -> Long.compareUnsigned(
-                                        layer.get(index + 1).getExtent().firstDocumentHash(), documentHash)
-                                > 0));
-    }
-
-    byte[] getCachedVector(Location location) {
+    /** {@code source} must have its vectors in memory. */
+    VectorBytes getCachedVector(VectorSource source, int vectorIndex) {
         cachedVectorCount++;
-        VectorSource source = location.source;
-        return source.records == null
-                ? source.getBufferedVector(location.vectorIndex)
-                : copyVector(source.getExtent(), source.records, location.vectorIndex);
+        if (source.records == null) {
+            return ((BufferedDocuments) source.documents).getVector(vectorIndex);
+        }
+        lastVector = source.getExtent().copyVector(source.records, vectorIndex, lastVector);
+        return new VectorBytes(lastVector, 0, lastVector.length);
     }
 
-    private byte[] copyVector(Extent extent, MemorySegment records, int index) {
-        lastVector = extent.copyVector(records, index, lastVector);
-        return lastVector;
-    }
-
-    /** Reads the vectors at {@code locations} from disk, passes them to {@code consumer}, and empties the list. */
-    void readVectors(List<Location> locations, BiConsumer<Location, byte[]> consumer) {
+    /** Reads the vectors at {@code locations} from disk, and passes them to {@code consumer}. */
+    void readVectors(List<Location> locations, BiConsumer<Location, VectorBytes> consumer) {
         context.metrics.readVectors.increment(locations.size());
-        locations.sort(Comparator.<Location>comparingInt(location -> location.source.layerIndex)
-                .thenComparingLong(Location::getOffset));
+        locations.sort((left, right) -> left.source.layerIndex == right.source.layerIndex
+                ? Long.compare(left.getOffset(), right.getOffset())
+                : left.source.layerIndex - right.source.layerIndex);
         for (int start = 0; start < locations.size(); ) {
-            List<List<Location>> groups = new ArrayList<>();
-            List<ExtentContext.BlockRead> reads = new ArrayList<>();
-            for (int batchBytes = 0; start < locations.size() && batchBytes < MAX_BATCH_BYTES; ) {
-                List<Location> group = selectAdjacentLocations(locations, start);
-                Extent extent = group.getFirst().source.getExtent();
-                int sizeBytes = (group.getLast().vectorIndex - group.getFirst().vectorIndex + 1) * extent.recordBytes();
-                groups.add(group);
-                reads.add(context.prepareRead(extent, group.getFirst().getOffset(), sizeBytes));
-                recordReadCost += SectionCache.READ_COST_BYTES + sizeBytes;
-                batchBytes += sizeBytes;
-                start += group.size();
-            }
-            context.readBlocks(reads);
-            for (int index = 0; index < reads.size(); index++) {
-                ExtentContext.BlockRead read = reads.get(index);
-                int firstIndex = groups.get(index).getFirst().vectorIndex;
-                for (Location location : groups.get(index)) {
-                    consumer.accept(
-                            location, copyVector(read.extent, read.getBytes(), location.vectorIndex - firstIndex));
+            try (ReadBuffers.Allocator buffers = context.createAllocator()) {
+                List<List<Location>> groups = new ArrayList<>();
+                List<ExtentContext.BlockRead> reads = new ArrayList<>();
+                for (int batchBytes = 0; start < locations.size() && batchBytes < MAX_BATCH_BYTES; ) {
+                    List<Location> group = selectAdjacentLocations(locations, start);
+                    Extent extent = group.getFirst().source.getExtent();
+                    int sizeBytes =
+                            (group.getLast().vectorIndex - group.getFirst().vectorIndex + 1) * extent.recordBytes();
+                    groups.add(group);
+                    reads.add(new ExtentContext.BlockRead(
+                            extent, group.getFirst().getOffset(), buffers.allocateBuffer(sizeBytes)));
+                    recordReadCost += SectionCache.READ_COST_BYTES + sizeBytes;
+                    batchBytes += sizeBytes;
+                    start += group.size();
                 }
-                read.releaseBuffer();
+                context.readBlocks(reads);
+                for (int index = 0; index < reads.size(); index++) {
+                    int firstIndex = groups.get(index).getFirst().vectorIndex;
+                    for (Location location : groups.get(index)) {
+                        consumer.accept(location, reads.get(index).getVector(location.vectorIndex - firstIndex));
+                    }
+                }
             }
         }
-        locations.clear();
     }
 
     /** Proposes the uncached records to the cache, given that reads like this slice's spread over {@code totalBytes}. */
@@ -205,7 +199,7 @@ final class Slice implements AutoCloseable {
     @Override
     public void close() {
         pinnedSections.forEach(SectionCache.CachedSection::unpin);
-        sectionReads.forEach(ExtentContext.BlockRead::releaseBuffer);
+        sectionBuffers.close();
         context.metrics.cachedVectors.increment(cachedVectorCount);
         context.metrics.scannedSignCodes.increment(scannedCount);
     }
@@ -228,7 +222,8 @@ final class Slice implements AutoCloseable {
         if (cached != null) {
             return cached;
         }
-        sectionReads.add(context.prepareRead(extent, extent.getOffset(section), extent.getSizeBytes(section)));
+        sectionReads.add(new ExtentContext.BlockRead(
+                extent, extent.getOffset(section), sectionBuffers.allocateBuffer(extent.getSizeBytes(section))));
         return sectionReads.getLast().getBytes();
     }
 

@@ -1,10 +1,8 @@
 package com.worthwise.vector.extent;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.protocol.ChunkHash;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +21,7 @@ import java.util.Objects;
  */
 final class StoredDocuments implements DocumentList {
     private static final int ID_OFFSET = Long.BYTES + 2 * Integer.BYTES;
+    private static final int INTERPOLATION_RADIUS = 8;
 
     private final ByteString workspaceKey;
     private final ByteBuffer bytes;
@@ -80,16 +79,34 @@ final class StoredDocuments implements DocumentList {
         return section;
     }
 
-    DocumentEntry decodeEntry(int documentIndex, List<byte[]> vectors) {
-        List<ChunkHash> hashes = new ArrayList<>();
-        for (int index = 0; index < getInheritedCount(documentIndex); index++) {
-            hashes.add(getInheritedHash(documentIndex, index));
+    /** Hashes are uniform, so it starts at the interpolated index, which takes fewer cache misses than bisection. */
+    @Override
+    public int findDocument(long documentHash) {
+        if (documentCount <= INTERPOLATION_RADIUS) {
+            return findDocument(documentHash, 0, documentCount);
         }
-        return new DocumentEntry(
-                copyKey(documentIndex), getVersion(documentIndex), getAccess(documentIndex), hashes, vectors);
+        long first = getDocumentHash(0) >>> 1;
+        double share =
+                (double) ((documentHash >>> 1) - first) / (double) ((getDocumentHash(documentCount - 1) >>> 1) - first);
+        int low = Math.clamp((long) (share * documentCount), 0, documentCount);
+        int high = low;
+        for (int step = INTERPOLATION_RADIUS;
+                low > 0 && Long.compareUnsigned(getDocumentHash(low - 1), documentHash) >= 0;
+                step *= 2) {
+            high = low - 1;
+            low = Math.max(0, low - step);
+        }
+        for (int step = INTERPOLATION_RADIUS;
+                high < documentCount && Long.compareUnsigned(getDocumentHash(high), documentHash) < 0;
+                step *= 2) {
+            low = high + 1;
+            high = Math.min(documentCount, high + step);
+        }
+        return findDocument(documentHash, low, high);
     }
 
-    byte[] copyKey(int documentIndex) {
+    @Override
+    public byte[] copyKey(int documentIndex) {
         int idOffset = getDocumentOffset(documentIndex) + ID_OFFSET;
         int idBytes = getHashesOffset(documentIndex) - idOffset;
         byte[] key = new byte[workspaceKey.size() + Long.BYTES + idBytes];
@@ -107,11 +124,6 @@ final class StoredDocuments implements DocumentList {
     @Override
     public long getDocumentHash(int documentIndex) {
         return bytes.getLong(Integer.BYTES + documentIndex * Long.BYTES);
-    }
-
-    @Override
-    public ByteString getDocumentKey(int documentIndex) {
-        return UnsafeByteOperations.unsafeWrap(copyKey(documentIndex));
     }
 
     @Override

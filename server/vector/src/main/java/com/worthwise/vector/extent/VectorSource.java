@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The buffered documents or one extent of a {@link Slice}, with the sections that are in memory. */
 final class VectorSource {
-    /** 0 for the buffer, and higher for each older segment. */
+    /** Higher for each older layer. */
     final int layerIndex;
 
     final DocumentList documents;
@@ -41,21 +41,19 @@ final class VectorSource {
         return extent == null || records != null;
     }
 
-    /** Returns a value of {@link VectorRows}. The source must be the buffer. */
-    byte[] getBufferedVector(int vectorIndex) {
-        return ((BufferedDocuments) documents).getVectors().get(vectorIndex);
-    }
-
-    int[] computeSignDistances(PlaneEstimator estimator) {
-        int[] distances = new int[vectorCount];
+    /** Writes the distance of each vector to {@code distances}, from {@code startIndex} on. */
+    void computeSignDistances(PlaneEstimator estimator, int[] distances, int startIndex) {
         if (signPlane != null) {
-            estimator.computeSignDistances(signPlane, distances);
+            estimator.computeSignDistances(signPlane, distances, startIndex, vectorCount);
         } else if (records != null && vectorCount > 0) {
             estimator.computeSignDistances(
-                    records.asSlice(VectorRows.CODE_OFFSET), getExtent().recordBytes(), distances);
+                    records.asSlice(VectorRows.CODE_OFFSET),
+                    getExtent().recordBytes(),
+                    distances,
+                    startIndex,
+                    vectorCount);
         } else if (documents instanceof BufferedDocuments buffered) {
-            estimator.computeSignDistances(buffered.getVectors(), VectorRows.CODE_OFFSET, distances);
+            buffered.computeSignDistances(estimator, distances, startIndex);
         }
-        return distances;
     }
 }

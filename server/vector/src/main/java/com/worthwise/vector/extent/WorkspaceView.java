@@ -5,6 +5,7 @@ import com.worthwise.index.QueryVector;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The layers of one workspace at one instant, for one thread. */
 public final class WorkspaceView implements AutoCloseable {
@@ -17,27 +18,37 @@ public final class WorkspaceView implements AutoCloseable {
     /** See {@link SectionCache#recordSearch}. */
     final double logRate;
 
-    final BufferedDocuments bufferedDocuments;
+    /** The documents of each buffer that has any, the newest buffer first. */
+    final List<BufferedDocuments> bufferedDocuments = new ArrayList<>(2);
 
     /** The extents of each segment that has any, the newest segment first. */
     final List<Segment.ExtentRange> ranges = new ArrayList<>();
 
     private final LayerSet.View view;
 
-    /** The view is valid for the documents whose keys start with one of {@code prefixes}, which must ascend. */
+    /** The view is valid for the documents with the distinct {@code documentHashes}, or for all if that is null. */
     WorkspaceView(
             ExtentContext context,
             LayerSet layers,
             ByteString workspaceKey,
-            List<ByteString> prefixes,
+            long @Nullable [] documentHashes,
             double logRate) {
         this.context = context;
         this.workspaceKey = workspaceKey;
         this.logRate = logRate;
         byte[] key = workspaceKey.toByteArray();
-        List<DocumentEntry> entries = new ArrayList<>();
-        view = layers.createWorkspaceView(key, prefixes, entries);
-        bufferedDocuments = new BufferedDocuments(workspaceKey, entries);
+        List<EntryBuffer.Selection> selections = new ArrayList<>(2);
+        view = layers.createWorkspaceView(
+                key,
+                buffer -> selections.add(
+                        documentHashes == null
+                                ? buffer.selectWorkspace(key, false)
+                                : buffer.selectDocuments(key, documentHashes)));
+        for (EntryBuffer.Selection selection : selections) {
+            if (!selection.fields().isEmpty()) {
+                bufferedDocuments.add(new BufferedDocuments(selection, key.length));
+            }
+        }
         for (Segment segment : view.segments()) {
             Segment.ExtentRange range = segment.findWorkspace(key);
             if (!range.isEmpty()) {
@@ -54,21 +65,20 @@ public final class WorkspaceView implements AutoCloseable {
      * if fewer than its candidate count pass its filter.
      */
     public boolean findCandidates(QueryVector query, boolean exact, ScanTarget target) {
-        ExtentScan scan = new ExtentScan(query, exact, target);
         List<Extent> extents = listExtents();
         extents.sort((left, right) -> Long.compareUnsigned(left.firstDocumentHash(), right.firstDocumentHash()));
         long firstHash = 0;
         long sliceBytes = 0;
         for (Extent extent : extents) {
             if (sliceBytes >= MAX_SLICE_BYTES && extent.firstDocumentHash() != firstHash) {
-                scanSlice(scan, firstHash, extent.firstDocumentHash() - 1);
+                scanSlice(query, exact, target, firstHash, extent.firstDocumentHash() - 1);
                 firstHash = extent.firstDocumentHash();
                 sliceBytes = 0;
             }
             sliceBytes += extent.getSizeBytes(Extent.Section.HEAD) + extent.signPlaneBytes();
         }
-        scanSlice(scan, firstHash, -1);
-        return scan.isExhausted();
+        scanSlice(query, exact, target, firstHash, -1);
+        return target.getMinScore() == Float.NEGATIVE_INFINITY;
     }
 
     long getSizeBytes() {
@@ -77,7 +87,9 @@ public final class WorkspaceView implements AutoCloseable {
 
     /** Returns the number of vectors, including ended ones that no merge has dropped yet. */
     public long countVectors() {
-        return bufferedDocuments.getFirstVectorIndex(bufferedDocuments.getDocumentCount())
+        return bufferedDocuments.stream()
+                        .mapToLong(documents -> documents.getFirstVectorIndex(documents.getDocumentCount()))
+                        .sum()
                 + ranges.stream().mapToLong(Segment.ExtentRange::countVectors).sum();
     }
 
@@ -106,15 +118,15 @@ public final class WorkspaceView implements AutoCloseable {
         return extents;
     }
 
-    private void scanSlice(ExtentScan scan, long firstHash, long lastHash) {
+    private void scanSlice(QueryVector query, boolean exact, ScanTarget target, long firstHash, long lastHash) {
         List<List<Extent>> extentsBySegment = new ArrayList<>(ranges.size());
         for (Segment.ExtentRange range : ranges) {
             extentsBySegment.add(
                     range.segment().listExtents(range.findExtent(firstHash), range.findExtent(lastHash) + 1));
         }
         try (Slice slice = new Slice(this)) {
-            slice.loadExtents(extentsBySegment, !scan.isExact());
-            scan.scanSlice(slice, firstHash, lastHash);
+            slice.loadExtents(extentsBySegment, !exact);
+            new ExtentScan(query, target, slice, firstHash, lastHash).scanSlice(exact);
         }
     }
 }

@@ -26,6 +26,7 @@ public final class VectorMetrics {
     public final Counter extentReads;
     public final Counter extentReadBytes;
     public final Counter segmentWrittenBytes;
+    public final Counter journalWrittenBytes;
     public final Counter cacheEvictions;
     public final Counter indexLoads;
     public final Counter residualPlaneLoads;
@@ -61,6 +62,7 @@ public final class VectorMetrics {
         extentReadBytes = registerCounter("extents.read_bytes", "Bytes of those reads");
         segmentWrittenBytes =
                 registerCounter("extents.written_bytes", "Bytes written to segment files, merges included");
+        journalWrittenBytes = registerCounter("journal.written_bytes", "Bytes written to journal files");
         cacheEvictions = registerCounter("cache.evictions", "Sections of extents evicted for more useful ones");
         registerGauge("cache.bytes", "Bytes of the cached sections of extents, off the heap", cacheBytes);
         indexLoads = registerCounter("index.loads", "Workspaces whose sign codes were loaded");

@@ -16,7 +16,7 @@ public final class VectorTables {
     /** The vectors of row format 1. It is empty after the migration. */
     public static final Table VERSION_1_VECTORS = new Table("vectors", Table.Layout.SCANNED_VALUES);
 
-    /** Sequence number to a {@code JournalRecord}. */
+    /** The ID of each journal file to its {@code JournalPosition}. */
     public static final Table JOURNAL = new Table("journal", Table.Layout.QUEUE);
 
     /** One row, with the {@code SegmentManifest}. */

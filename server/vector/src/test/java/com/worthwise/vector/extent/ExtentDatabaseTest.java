@@ -3,6 +3,7 @@ package com.worthwise.vector.extent;
 import static com.worthwise.vector.extent.ModeledDatabase.createKey;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.protocol.Keys;
@@ -46,6 +47,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class ExtentDatabaseTest {
     private static final String ADDRESS = "node:1";
+    private static final String JOURNAL_DIRECTORY = ModeledDatabase.PATH + "/journal";
 
     private Simulation simulation = new Simulation(1);
     private SimulatedNode node;
@@ -75,7 +77,13 @@ class ExtentDatabaseTest {
                 node.crashAtDiskOperation(random.nextInt(1, 60));
             }
             if (states.size() == 1 || step % 100 == 0) {
-                replica.assertWorkspace(pickWorkspace(random), "ann");
+                // A scheduled power loss can also interrupt the check's reads. The next step then checks the restart.
+                Throwable failure = catchThrowable(() -> replica.assertWorkspace(pickWorkspace(random), "ann"));
+                if (node.isRunning()) {
+                    assertThat(failure).isNull();
+                } else {
+                    assertThat(failure).hasMessageContaining("has stopped");
+                }
             }
         }
         assertThat(crashCount).isGreaterThan(3);
@@ -176,6 +184,57 @@ class ExtentDatabaseTest {
     }
 
     @Test
+    void journalIsWrittenOnlyForAFlushAndDeletedWithItsBuffer() {
+        startReplica(0, 8 << 20);
+        replica.importDocuments("w", 5);
+        assertThat(replica.metrics.journalWrittenBytes.count()).isZero();
+
+        replica.database.flush();
+        assertThat(node.getDisk().listDirectory(JOURNAL_DIRECTORY)).hasSize(1);
+        Map<ByteString, ModeledDatabase.Document> documents = replica.documents;
+        startReplica(0, 8 << 20);
+        replica.documents.putAll(documents);
+        replica.assertWorkspace("w", "*");
+
+        settleAndMeasureBytes();
+        assertThat(node.getDisk().listDirectory(JOURNAL_DIRECTORY)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"overwritten", "truncated", "deleted"})
+    void damagedJournalIsDetected(String damage) {
+        startReplica(0, 8 << 20);
+        replica.importDocuments("w", 5);
+        replica.database.flush();
+        try (DiskFile file = node.getDisk().openFile(JOURNAL_DIRECTORY + "/1")) {
+            switch (damage) {
+                case "overwritten" -> file.write(file.getSizeBytes() - 20, ByteBuffer.allocate(4));
+                case "truncated" -> file.truncate(file.getSizeBytes() - 1);
+                default -> node.getDisk().deletePath(JOURNAL_DIRECTORY + "/1");
+            }
+        }
+
+        assertThatThrownBy(() -> startReplica(0, 8 << 20))
+                .isInstanceOfSatisfying(
+                        DiskException.class,
+                        failure -> assertThat(failure.getKind()).isEqualTo(DiskException.Kind.CORRUPT));
+    }
+
+    @Test
+    void checkpointIncludesBufferedVectors() {
+        startReplica(0, 50_000);
+        replica.importDocuments("w", 100);
+        replica.database.createCheckpoint("copy");
+        ModeledDatabase copy = new ModeledDatabase(replica.context, "copy");
+        copy.documents.putAll(replica.documents);
+
+        replica.deleteWorkspace("w");
+        settleAndMeasureBytes();
+
+        copy.assertWorkspace("w", "*");
+    }
+
+    @Test
     void migrationKeepsEveryVectorThroughAPowerLossAtAnyStep() {
         node = simulation.startNode(ADDRESS, Settings.DEFAULTS);
         Map<ByteString, ModeledDatabase.Document> documents = new HashMap<>();
@@ -250,6 +309,10 @@ class ExtentDatabaseTest {
         byte[] key = VectorRows.createKey(createKey("w", 7), ModeledDatabase.createHash(1000));
         assertThat(replica.database.getValue(VectorTables.VECTORS, key)).isEqualTo(ModeledDatabase.createValue(1000));
         assertThat(replica.metrics.extentReads.count()).isZero();
+
+        settleAndMeasureBytes();
+        assertThat(replica.database.getValue(VectorTables.VECTORS, key)).isEqualTo(ModeledDatabase.createValue(1000));
+        assertThat(replica.metrics.extentReads.count()).isEqualTo(1);
     }
 
     @Test

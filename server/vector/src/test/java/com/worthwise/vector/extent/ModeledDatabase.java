@@ -10,7 +10,6 @@ import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.runtime.disk.Disk;
-import com.worthwise.runtime.disk.Table;
 import com.worthwise.runtime.disk.WriteBatch;
 import com.worthwise.runtime.format.RowFormat;
 import com.worthwise.runtime.format.StoredFormat;
@@ -39,8 +38,6 @@ import java.util.stream.IntStream;
 final class ModeledDatabase {
     static final String PATH = "replica";
     static final VectorCodec CODEC = new VectorCodec(128);
-    static final List<Table> ROW_TABLES =
-            ExtentDatabase.listRowTables(List.of(VectorTables.DOCUMENTS, VectorTables.SAMPLES));
 
     /** {@code storedSeeds} are those of {@code chunkSeeds} whose vectors were written. */
     record Document(long version, String reader, Set<Integer> chunkSeeds, Set<Integer> storedSeeds) {
@@ -80,7 +77,7 @@ final class ModeledDatabase {
         this.context = context;
         metrics = context.metrics;
         RowFormat format = new RowFormat(StoredFormat.VECTOR_ROWS, Map.of(1, new ExtentMigration(CODEC, 20_000)));
-        database = new ExtentDatabase(context, format.openDatabase(context.disk, path, ROW_TABLES), path);
+        database = new ExtentDatabase(context, format, path, List.of(VectorTables.DOCUMENTS, VectorTables.SAMPLES));
     }
 
     /** The first 20 documents have equal hashes in pairs. */

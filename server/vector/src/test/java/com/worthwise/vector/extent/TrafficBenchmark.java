@@ -57,8 +57,7 @@ public final class TrafficBenchmark {
                 () -> chunkCount * cacheBytesPerChunk,
                 (long) (BUFFER_BYTES_PER_CHUNK * (double) chunkCount),
                 metrics);
-        database = new ExtentDatabase(
-                context, disk.openDatabase(ModeledDatabase.PATH, ModeledDatabase.ROW_TABLES), ModeledDatabase.PATH);
+        database = new ModeledDatabase(context, ModeledDatabase.PATH).database;
     }
 
     public static void main(String[] arguments) {
