@@ -63,7 +63,7 @@ public final class Node {
         }
         List<StoreFactory> stores = new ArrayList<>();
         if (roles.contains(Role.TEXT)) {
-            stores.add(new TextStoreFactory(environment.getDisk().createValueCache()));
+            stores.add(new TextStoreFactory(environment));
         }
         if (roles.contains(Role.METADATA)) {
             stores.add(new MetadataStoreFactory());

@@ -9,6 +9,8 @@ import com.worthwise.protocol.message.GetChunkTextsResponse;
 import com.worthwise.protocol.message.GetMetadataRequest;
 import com.worthwise.protocol.message.GetMetadataResponse;
 import com.worthwise.protocol.message.ReplicaRequest;
+import com.worthwise.protocol.message.SearchKeywordsRequest;
+import com.worthwise.protocol.message.SearchKeywordsResponse;
 import com.worthwise.protocol.message.SearchVectorsRequest;
 import com.worthwise.protocol.message.SearchVectorsResponse;
 import com.worthwise.protocol.message.StoreReplicaStatus;
@@ -28,6 +30,10 @@ public final class StoreMethods {
     /** Text store. */
     public static final RpcMethod<GetChunkTextsRequest, GetChunkTextsResponse> GET_CHUNK_TEXTS =
             new RpcMethod<>(602, "get_chunk_texts", GetChunkTextsRequest.parser(), GetChunkTextsResponse.parser());
+
+    /** Text store. */
+    public static final RpcMethod<SearchKeywordsRequest, SearchKeywordsResponse> SEARCH_KEYWORDS =
+            new RpcMethod<>(640, "search_keywords", SearchKeywordsRequest.parser(), SearchKeywordsResponse.parser());
 
     /** Vector store. */
     public static final RpcMethod<SearchVectorsRequest, SearchVectorsResponse> SEARCH_VECTORS =

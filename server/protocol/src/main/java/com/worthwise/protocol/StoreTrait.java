@@ -28,7 +28,7 @@ public enum StoreTrait {
     SCANS;
 
     private static final Map<Role, Set<StoreTrait>> TRAITS_BY_STORE = new EnumMap<>(Map.of(
-            Role.TEXT, Set.of(),
+            Role.TEXT, Set.of(TITLES, ACCESS_FIELDS),
             Role.METADATA, Set.of(TITLES, ACCESS_FIELDS),
             Role.VECTOR, Set.of(ACCESS_FIELDS, CHUNK_ROWS, OWNER, PENDING_CHUNKS, SCANS)));
 

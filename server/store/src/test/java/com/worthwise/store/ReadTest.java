@@ -26,7 +26,6 @@ import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.disk.WriteBatch;
 import com.worthwise.runtime.rpc.RpcStatus;
 import com.worthwise.runtime.settings.Settings;
-import com.worthwise.simulator.SimulatedValueCache;
 import com.worthwise.store.ChangeBatch.DocumentChange;
 import com.worthwise.store.text.TextStoreFactory;
 import java.util.Collections;
@@ -78,7 +77,7 @@ class ReadTest {
         StoreCluster cluster = new StoreCluster(1, Settings.DEFAULTS, createShard(Role.TEXT, ALL_KEYS, 1));
         cluster.log.putDocument(X, "text");
         cluster.waitUntilInSync();
-        TextStoreFactory factory = new TextStoreFactory(new SimulatedValueCache());
+        TextStoreFactory factory = new TextStoreFactory(cluster.getNode(1));
         byte[] row = cluster.getHandle(1).getDatabase().getValue(factory.getDocumentTable(), X.toByteArray());
         cluster.log.patchTitle(X, "patched");
         Change patched = Objects.requireNonNull(cluster.log.getPartition(X).findDocument(X));

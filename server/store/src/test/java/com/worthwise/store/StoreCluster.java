@@ -42,7 +42,6 @@ import com.worthwise.runtime.rpc.RpcMethod;
 import com.worthwise.runtime.rpc.Transport;
 import com.worthwise.runtime.settings.Settings;
 import com.worthwise.simulator.SimulatedNode;
-import com.worthwise.simulator.SimulatedValueCache;
 import com.worthwise.simulator.Simulation;
 import com.worthwise.store.metadata.MetadataStoreFactory;
 import com.worthwise.store.text.TextStoreFactory;
@@ -140,7 +139,7 @@ final class StoreCluster {
         StoreService service = new StoreService(
                 context,
                 List.of(
-                        new ObservedFactory(new TextStoreFactory(new SimulatedValueCache())),
+                        new ObservedFactory(new TextStoreFactory(context.environment())),
                         new ObservedFactory(new MetadataStoreFactory())));
         handles.remove(replicaId);
         nodes.put(replicaId, node);
@@ -365,6 +364,11 @@ final class StoreCluster {
         @Override
         public List<Table> getDetailTables() {
             return delegate.getDetailTables();
+        }
+
+        @Override
+        public List<Table> getLocalTables() {
+            return delegate.getLocalTables();
         }
 
         @Override

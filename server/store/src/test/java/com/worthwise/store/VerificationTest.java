@@ -17,7 +17,7 @@ import com.worthwise.runtime.disk.Table;
 import com.worthwise.runtime.disk.WriteBatch;
 import com.worthwise.runtime.rpc.RpcStatus;
 import com.worthwise.runtime.settings.Settings;
-import com.worthwise.simulator.SimulatedValueCache;
+import com.worthwise.simulator.Simulation;
 import com.worthwise.store.metadata.MetadataStoreFactory;
 import com.worthwise.store.text.TextStoreFactory;
 import java.util.List;
@@ -27,9 +27,10 @@ import org.junit.jupiter.api.Test;
 
 class VerificationTest {
     private static final List<ByteString> KEYS = createKeys(WORKSPACE, 20);
-    private static final Table TEXT_DOCUMENTS = new TextStoreFactory(new SimulatedValueCache()).getDocumentTable();
-    private static final Table PAGES =
-            new TextStoreFactory(new SimulatedValueCache()).getDetailTables().getFirst();
+    private static final StoreFactory TEXT_FACTORY =
+            new TextStoreFactory(new Simulation(1).startNode("unused:1", Settings.DEFAULTS));
+    private static final Table TEXT_DOCUMENTS = TEXT_FACTORY.getDocumentTable();
+    private static final Table PAGES = TEXT_FACTORY.getDetailTables().getFirst();
     private static final Table METADATA = new MetadataStoreFactory().getDocumentTable();
 
     private final StoreCluster cluster = new StoreCluster(

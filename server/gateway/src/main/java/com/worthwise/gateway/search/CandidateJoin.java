@@ -43,6 +43,10 @@ final class CandidateJoin {
     /** The least time for a read, so that a scan that ends just before the deadline is not wasted. */
     private static final long MIN_READ_MILLIS = 100;
 
+    /** What a hit on the title of a document without chunks refers to. */
+    private static final ChunkList ONE_EMPTY_CHUNK =
+            new ChunkList.Builder(new byte[0]).addChunk(0, 0).build();
+
     private final ShardPlan plan;
     private final SearchContext context;
     private final DocumentFilter filter;
@@ -51,7 +55,6 @@ final class CandidateJoin {
     private final boolean hasSeveralShards;
     private final Map<ByteString, DocumentState> documentsByKey = new HashMap<>();
     private final Set<Long> missingShardIds = new HashSet<>();
-    private final List<Hit> hits = new ArrayList<>();
     private final List<Freshness> freshnessLimits = new ArrayList<>();
     private @Nullable CheckVersionsResponse latestCheck;
     private long latestCheckMillis;
@@ -94,6 +97,11 @@ final class CandidateJoin {
             this.document = document;
         }
 
+        /** Returns false for the title of a document without chunks. */
+        boolean needsText() {
+            return !candidate.getChunkHash().isEmpty();
+        }
+
         /** Missing text at a replica that has reached the pinned version means that a later edit removed it. */
         boolean isLagging() {
             return chunkIndex >= 0
@@ -111,11 +119,6 @@ final class CandidateJoin {
         context = plan.context();
         hasSeveralShards = plan.listShards(Role.METADATA).size() > 1
                 || plan.listShards(Role.TEXT).size() > 1;
-    }
-
-    /** Returns the hits of all rounds, in no particular order. */
-    List<Hit> getHits() {
-        return hits;
     }
 
     /** Returns the freshness of each text or metadata shard that lagged or failed at the cost of a candidate. */
@@ -143,8 +146,8 @@ final class CandidateJoin {
         return Objects.requireNonNull(latestCheck).getLogTimeMillis() + context.getNowMillis() - latestCheckMillis;
     }
 
-    /** Adds the hits among {@code candidates}. It fails without the version map, or with MOVED or OVERLOADED. */
-    CompletableFuture<?> joinCandidates(List<Candidate> candidates) {
+    /** Returns the hits among {@code candidates}, in their order. It fails without the version map, or with MOVED or OVERLOADED. */
+    CompletableFuture<List<Hit>> joinCandidates(List<Candidate> candidates) {
         List<DocumentState> newDocuments = new ArrayList<>();
         List<ChunkState> chunks = new ArrayList<>(candidates.size());
         for (Candidate candidate : candidates) {
@@ -160,7 +163,7 @@ final class CandidateJoin {
         return CompletableFuture.allOf(
                         checkVersions(newDocuments),
                         readMetadata(newDocuments, readDeadlineMillis, false),
-                        readTexts(chunks, readDeadlineMillis, false))
+                        readTexts(selectItems(chunks, ChunkState::needsText), readDeadlineMillis, false))
                 .thenCompose(_ -> readMetadata(
                         selectItems(newDocuments, DocumentState::isLagging),
                         getReadDeadlineMillis(MAX_LAG_WAIT_MILLIS),
@@ -173,7 +176,11 @@ final class CandidateJoin {
                             getReadDeadlineMillis(MAX_LAG_WAIT_MILLIS),
                             true);
                 })
-                .thenRun(() -> chunks.forEach(this::decideChunk));
+                .thenApply(_ -> {
+                    List<Hit> hits = new ArrayList<>(chunks.size());
+                    chunks.forEach(chunk -> decideChunk(chunk, hits));
+                    return hits;
+                });
     }
 
     private CompletableFuture<?> checkVersions(List<DocumentState> documents) {
@@ -310,28 +317,31 @@ final class CandidateJoin {
 
     private static void locateChunk(ChunkState chunk) {
         ChunkList visibleChunks = chunk.document.visibleChunks;
-        if (visibleChunks != null) {
+        if (visibleChunks != null && chunk.needsText()) {
             chunk.chunkIndex = visibleChunks.findChunk(ChunkHash.fromBytes(chunk.candidate.getChunkHash()));
         }
     }
 
-    private void decideChunk(ChunkState chunk) {
+    private void decideChunk(ChunkState chunk, List<Hit> hits) {
         DocumentState document = chunk.document;
         if (document.visibleChunks != null && chunk.chunkIndex >= 0 && !chunk.text.isEmpty()) {
-            hits.add(new Hit(
-                    document.key,
-                    document.row,
-                    document.visibleChunks,
-                    chunk.chunkIndex,
-                    chunk.text,
-                    chunk.candidate.getScore()));
+            hits.add(new Hit(chunk.candidate, document.row, document.visibleChunks, chunk.chunkIndex, chunk.text));
+            return;
+        }
+        // A row that does not pass the filter has no chunks either, but also no title.
+        if (!chunk.needsText()
+                && document.visibleChunks != null
+                && document.visibleChunks.getChunkCount() == 0
+                && !document.row.getTitleAndAttributes().isEmpty()) {
+            hits.add(new Hit(chunk.candidate, document.row, ONE_EMPTY_CHUNK, 0, ByteString.EMPTY));
             return;
         }
         boolean lagging = document.isLagging() || chunk.isLagging();
         if (lagging) {
             freshnessLimits.add(Objects.requireNonNull(document.isLagging() ? document.freshness : chunk.freshness));
         }
-        boolean unanswered = document.liveVersion > 0 && (document.freshness == null || chunk.freshness == null);
+        boolean unanswered = document.liveVersion > 0
+                && (document.freshness == null || (chunk.needsText() && chunk.freshness == null));
         context.metrics()
                 .countEvent(
                         lagging || unanswered

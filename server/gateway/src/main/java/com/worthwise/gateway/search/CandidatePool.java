@@ -1,8 +1,6 @@
 package com.worthwise.gateway.search;
 
-import com.google.protobuf.ByteString;
 import com.worthwise.protocol.message.Candidate;
-import com.worthwise.protocol.message.SearchVectorsResponse;
 import com.worthwise.protocol.message.ShardDescriptor;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -13,30 +11,28 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The candidates of one search from all vector shards, handed out once each and in descending score. */
+/** The candidates of one search from all shards of a store, handed out once each and in descending score. */
 final class CandidatePool {
-    private static final Comparator<Candidate> BY_DESCENDING_SCORE =
+    static final Comparator<Candidate> BY_DESCENDING_SCORE =
             (left, right) -> Float.compare(right.getScore(), left.getScore());
 
     private final Set<ChunkKey> seenChunks = new HashSet<>();
     private final List<Candidate> unusedCandidates = new ArrayList<>();
     private final Map<Long, OpenShard> openShardsById = new LinkedHashMap<>();
 
-    private record ChunkKey(ByteString documentKey, ByteString chunkHash) {}
-
     /** A shard that has more candidates, none of them above {@code lowestScore}. */
     record OpenShard(ShardDescriptor shard, int requestedCount, float lowestScore) {}
 
-    void addResponse(ShardDescriptor shard, int requestedCount, SearchVectorsResponse response) {
+    void addScan(ShardDescriptor shard, int requestedCount, ShardScanner.Scan scan) {
         float lowestScore = Float.POSITIVE_INFINITY;
-        for (Candidate candidate : response.getCandidatesList()) {
+        for (Candidate candidate : scan.candidates()) {
             lowestScore = candidate.getScore();
-            if (seenChunks.add(new ChunkKey(candidate.getDocumentKey(), candidate.getChunkHash()))) {
+            if (seenChunks.add(ChunkKey.fromCandidate(candidate))) {
                 unusedCandidates.add(candidate);
             }
         }
         unusedCandidates.sort(BY_DESCENDING_SCORE);
-        if (response.getExhausted()) {
+        if (scan.exhausted()) {
             closeShard(shard);
         } else {
             openShardsById.put(shard.getShardId(), new OpenShard(shard, requestedCount, lowestScore));

@@ -6,16 +6,25 @@ import com.worthwise.gateway.http.AttributeJson;
 import com.worthwise.gateway.http.JsonOutput;
 import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.message.Candidate;
 import com.worthwise.protocol.message.DocumentHeader;
 import com.worthwise.protocol.message.DocumentMetadata;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 
-/** A chunk that passed every check, with the metadata row that is pinned for its document. */
-record Hit(
-        ByteString documentKey, DocumentMetadata row, ChunkList chunks, int chunkIndex, ByteString text, float score) {
+/** A candidate that passed every check, with the metadata row that is pinned for its document. */
+record Hit(Candidate candidate, DocumentMetadata row, ChunkList chunks, int chunkIndex, ByteString text) {
+    DocumentHeader parseHeader() {
+        try {
+            return DocumentHeader.parseFrom(row.getTitleAndAttributes());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     static void writeFields(JsonGenerator json, Hit hit) throws IOException {
-        DocumentHeader header = DocumentHeader.parseFrom(hit.row.getTitleAndAttributes());
-        json.writeStringField("document_id", Keys.getDocumentId(hit.documentKey));
+        DocumentHeader header = hit.parseHeader();
+        json.writeStringField("document_id", Keys.getDocumentId(hit.candidate.getDocumentKey()));
         json.writeNumberField("version", hit.row.getVersion());
         json.writeNumberField("chunk_index", hit.chunkIndex);
         json.writeStringField("chunk_hash", hit.chunks.getHash(hit.chunkIndex).toString());
@@ -23,6 +32,6 @@ record Hit(
         json.writeNumberField("start_byte", hit.chunks.getStartByte(hit.chunkIndex));
         JsonOutput.writeTextField(json, "text", hit.text);
         AttributeJson.writeAttributesField(json, header.getAttributesList());
-        json.writeNumberField("score", Math.clamp(hit.score, -1f, 1f));
+        json.writeNumberField("score", Math.clamp(hit.candidate.getScore(), -1f, 1f));
     }
 }

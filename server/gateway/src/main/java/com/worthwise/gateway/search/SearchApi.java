@@ -9,9 +9,11 @@ import com.worthwise.gateway.http.ApiRequest;
 import com.worthwise.gateway.http.ErrorCode;
 import com.worthwise.gateway.metrics.GatewayMetrics;
 import com.worthwise.gateway.partition.PartitionReader;
+import com.worthwise.keyword.QueryTerms;
 import com.worthwise.protocol.HeapSizes;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.ReadConfirmation;
+import com.worthwise.protocol.message.SearchKeywordsRequest;
 import com.worthwise.protocol.message.SearchVectorsRequest;
 import com.worthwise.routing.NodeContext;
 import com.worthwise.routing.PartitionRoute;
@@ -24,6 +26,8 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** {@code POST W/search}. Thread-safe. */
@@ -31,7 +35,9 @@ public final class SearchApi {
     /** The pause between executions while {@code min_version} is not reached for a reason other than the vector store. */
     private static final Duration MIN_VERSION_POLL_INTERVAL = Duration.ofMillis(50);
 
-    private static final int MAX_INLINE_HIT_COUNT = 100;
+    static final int MAX_INLINE_HIT_COUNT = 100;
+
+    private static final int MAX_INLINE_QUERY_BYTES = 512;
 
     private final SearchContext context;
     private final SearchForwarder forwarder;
@@ -94,39 +100,85 @@ public final class SearchApi {
 
     private CompletableFuture<HttpResponse> runSearch(
             SearchContext routedContext, ApiRequest request, SearchQuery query, long deadlineMillis) {
-        SearchVectorsRequest.Builder template = SearchVectorsRequest.newBuilder()
-                .setWorkspaceKey(request.createWorkspaceKey())
-                .setFilter(query.buildFilter())
-                .setModel(model)
-                .setExact(query.isExact());
+        ByteString workspaceKey = request.createWorkspaceKey();
         // Taken before the embedding, so that any append meanwhile serves as the read barrier.
         SearchContext searchContext = query.getMinVersion() > 0
                 ? routedContext
-                : routedContext.withConfirmation(context.router().createReadConfirmation(template.getWorkspaceKey()));
+                : routedContext.withConfirmation(context.router().createReadConfirmation(workspaceKey));
         Admission admission = request.getAdmission();
         // Parsing has charged the filter, but not its serialized copies.
-        admission.reserveBytes(HeapSizes.estimateBytes(template.getFilter()) / 2 + 2L * Float.BYTES * dimensions);
+        admission.reserveBytes(HeapSizes.estimateBytes(query.buildFilter()) / 2 + 2L * Float.BYTES * dimensions);
         throttle.admitSearch(admission.isLightWorkspace(), context.getNowMillis());
-        return resolveVector(query, deadlineMillis)
-                .thenCompose(vector -> executeAndRecordSearch(
-                        searchContext,
-                        query,
-                        template.setQueryVector(encodeVector(vector)).build(),
-                        deadlineMillis))
+        return prepareRanking(query, workspaceKey, deadlineMillis)
+                .thenCompose(createRanking ->
+                        executeAndRecordSearch(searchContext, query, workspaceKey, createRanking, deadlineMillis))
                 .whenComplete((_, _) -> throttle.releaseSearch())
                 .thenCompose(result -> createResponse(result, admission));
     }
 
     private CompletableFuture<SearchResult> executeAndRecordSearch(
-            SearchContext searchContext, SearchQuery query, SearchVectorsRequest template, long deadlineMillis) {
+            SearchContext searchContext,
+            SearchQuery query,
+            ByteString workspaceKey,
+            Function<ShardPlan, Ranking> createRanking,
+            long deadlineMillis) {
         long startMillis = context.getNowMillis();
-        return executeSearch(searchContext, query, template, deadlineMillis, null)
+        return executeSearch(searchContext, query, workspaceKey, createRanking, deadlineMillis, null)
                 .thenApply(result -> {
                     if (!result.partial() && !query.isExact() && query.getMinVersion() == 0) {
                         long nowMillis = context.getNowMillis();
                         throttle.recordResult(nowMillis - startMillis, nowMillis);
                     }
                     return result;
+                });
+    }
+
+    /** Embeds or analyzes the query. The result creates the ranking of each execution. */
+    private CompletableFuture<Function<ShardPlan, Ranking>> prepareRanking(
+            SearchQuery query, ByteString workspaceKey, long deadlineMillis) {
+        return switch (query.getMode()) {
+            case VECTOR ->
+                prepareVectorRanking(query, workspaceKey, deadlineMillis).thenApply(vectors -> vectors::apply);
+            case KEYWORD ->
+                prepareKeywordRanking(query, workspaceKey, deadlineMillis).thenApply(keywords -> keywords::apply);
+            case HYBRID ->
+                prepareVectorRanking(query, workspaceKey, deadlineMillis)
+                        .thenCombine(
+                                prepareKeywordRanking(query, workspaceKey, deadlineMillis),
+                                (vectors, keywords) ->
+                                        plan -> new FusedRanking(vectors.apply(plan), keywords.apply(plan)));
+        };
+    }
+
+    private CompletableFuture<Function<ShardPlan, ShardRanking>> prepareVectorRanking(
+            SearchQuery query, ByteString workspaceKey, long deadlineMillis) {
+        return resolveVector(query, deadlineMillis).thenApply(vector -> {
+            SearchVectorsRequest template = SearchVectorsRequest.newBuilder()
+                    .setWorkspaceKey(workspaceKey)
+                    .setFilter(query.buildFilter())
+                    .setModel(model)
+                    .setExact(query.isExact())
+                    .setQueryVector(encodeVector(vector))
+                    .build();
+            return plan -> new ShardRanking(plan, query, new VectorScanner(plan, query, template), deadlineMillis);
+        });
+    }
+
+    private CompletableFuture<Function<ShardPlan, ShardRanking>> prepareKeywordRanking(
+            SearchQuery query, ByteString workspaceKey, long deadlineMillis) {
+        ByteString text = Objects.requireNonNull(query.getText());
+        Executor executor = text.size() <= MAX_INLINE_QUERY_BYTES
+                ? Runnable::run
+                : context.environment().getWorkerExecutor();
+        return CompletableFuture.supplyAsync(() -> QueryTerms.analyzeQuery(text), executor)
+                .thenApply(terms -> {
+                    SearchKeywordsRequest template = SearchKeywordsRequest.newBuilder()
+                            .setWorkspaceKey(workspaceKey)
+                            .setFilter(query.buildFilter())
+                            .addAllTerms(terms.getTerms())
+                            .build();
+                    return plan ->
+                            new ShardRanking(plan, query, new KeywordScanner(plan, query, template), deadlineMillis);
                 });
     }
 
@@ -141,14 +193,15 @@ public final class SearchApi {
     private CompletableFuture<SearchResult> executeSearch(
             SearchContext searchContext,
             SearchQuery query,
-            SearchVectorsRequest template,
+            ByteString workspaceKey,
+            Function<ShardPlan, Ranking> createRanking,
             long deadlineMillis,
             @Nullable SearchResult earlierResult) {
         return ShardPlan.runWithPlan(
                         searchContext,
-                        template.getWorkspaceKey(),
+                        workspaceKey,
                         deadlineMillis,
-                        plan -> new SearchExecution(plan, query, template, deadlineMillis).start())
+                        plan -> new SearchExecution(plan, query, createRanking.apply(plan), deadlineMillis).start())
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
                         earlierResult == null ? failure : createNotSearchableError(query, earlierResult)))
                 .thenCompose(result -> {
@@ -161,7 +214,8 @@ public final class SearchApi {
                     }
                     Duration delay = Duration.ofMillis(Math.min(remainingMillis, MIN_VERSION_POLL_INTERVAL.toMillis()));
                     return Futures.createDelay(context.environment().getTimer(), delay)
-                            .thenCompose(_ -> executeSearch(searchContext, query, template, deadlineMillis, result));
+                            .thenCompose(_ -> executeSearch(
+                                    searchContext, query, workspaceKey, createRanking, deadlineMillis, result));
                 });
     }
 

@@ -3,9 +3,9 @@ package com.worthwise.gateway.search;
 import com.worthwise.gateway.metrics.GatewayMetrics;
 import com.worthwise.gateway.partition.PartitionReader;
 import com.worthwise.protocol.message.ReadConfirmation;
-import com.worthwise.protocol.message.Role;
 import com.worthwise.routing.PartitionRouter;
 import com.worthwise.runtime.NodeEnvironment;
+import com.worthwise.runtime.rpc.RpcMethod;
 import java.time.Duration;
 import java.util.Map;
 
@@ -18,7 +18,7 @@ record SearchContext(
         GatewayMetrics metrics,
         Duration hedgeDelay,
         CheckTimer checkTimer,
-        Map<Role, ReadLatencies> latenciesByStore,
+        Map<String, ReadLatencies> latenciesByMethod,
         boolean prefersLocalReplicas,
         ReadConfirmation confirmation) {
     /** Returns the context of a search that was routed to this node for its replicas. */
@@ -31,7 +31,7 @@ record SearchContext(
                 metrics,
                 hedgeDelay,
                 checkTimer,
-                latenciesByStore,
+                latenciesByMethod,
                 true,
                 confirmation);
     }
@@ -46,14 +46,14 @@ record SearchContext(
                 metrics,
                 hedgeDelay,
                 checkTimer,
-                latenciesByStore,
+                latenciesByMethod,
                 prefersLocalReplicas,
                 newConfirmation);
     }
 
-    ReadLatencies getLatencies(Role store) {
-        return latenciesByStore.computeIfAbsent(
-                store, _ -> new ReadLatencies(environment.getClock(), hedgeDelay, hedgeDelay.multipliedBy(4)));
+    ReadLatencies getLatencies(RpcMethod<?, ?> method) {
+        return latenciesByMethod.computeIfAbsent(
+                method.name(), _ -> new ReadLatencies(environment.getClock(), hedgeDelay, hedgeDelay.multipliedBy(4)));
     }
 
     long getNowMillis() {

@@ -11,6 +11,7 @@ import com.worthwise.protocol.message.AttributeValue;
 import com.worthwise.protocol.message.DocumentFilter;
 import java.io.IOException;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +31,9 @@ final class SearchQuery {
     private final DocumentFilter.Builder filter = DocumentFilter.newBuilder().addPrincipals("*");
     private @Nullable ByteString text;
     private float @Nullable [] vector;
+    private SearchMode mode = SearchMode.VECTOR;
     private int topK = 10;
+    private int maxHitsPerDocument = MAX_TOP_K;
     private long minVersion;
     private boolean exact;
     private long timeoutMillis = 2000;
@@ -44,6 +47,10 @@ final class SearchQuery {
     static SearchQuery parseRequest(ApiRequest request, int dimensions) {
         SearchQuery query = new SearchQuery(dimensions, new SearchMemory(request.getAdmission()));
         request.parseBody(query::readField);
+        if (query.mode != SearchMode.VECTOR && query.text == null) {
+            throw ApiException.ofInvalidRequest(
+                    "mode " + query.mode.name().toLowerCase(Locale.ROOT) + " requires query");
+        }
         if ((query.text == null) == (query.vector == null)) {
             throw ApiException.ofInvalidRequest("exactly one of query and vector is required");
         }
@@ -66,6 +73,14 @@ final class SearchQuery {
 
     SearchMemory getMemory() {
         return memory;
+    }
+
+    SearchMode getMode() {
+        return mode;
+    }
+
+    int getMaxHitsPerDocument() {
+        return maxHitsPerDocument;
     }
 
     int getTopK() {
@@ -94,6 +109,8 @@ final class SearchQuery {
             }
             case "vector" -> vector = readVector(input);
             case "top_k" -> topK = (int) input.readInteger(name, 1, MAX_TOP_K);
+            case "mode" -> mode = SearchMode.parseName(input.readString(name, MAX_QUERY_BYTES));
+            case "max_hits_per_document" -> maxHitsPerDocument = (int) input.readInteger(name, 1, MAX_TOP_K);
             case "principals" ->
                 filter.clearPrincipals().addAllPrincipals(input.readPrincipals(name, MAX_PRINCIPAL_COUNT));
             case "filter" -> {

@@ -3,6 +3,7 @@ package com.worthwise.gateway.search;
 import com.worthwise.protocol.message.Freshness;
 import com.worthwise.protocol.message.ShardDescriptor;
 import com.worthwise.runtime.rpc.RpcException;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,4 +17,8 @@ record ShardAnswer<R>(
         ShardDescriptor shard,
         @Nullable R response,
         Freshness freshness,
-        @Nullable RpcException failure) {}
+        @Nullable RpcException failure) {
+    <T> ShardAnswer<T> mapResponse(Function<R, T> mapper) {
+        return new ShardAnswer<>(shard, response == null ? null : mapper.apply(response), freshness, failure);
+    }
+}

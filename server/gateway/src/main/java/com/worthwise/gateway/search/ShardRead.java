@@ -74,7 +74,7 @@ final class ShardRead<Q extends MessageLite, R extends MessageLite> {
         selector = context.selector();
         startMillis = context.getNowMillis();
         nextRefreshMillis = startMillis + DESCRIPTOR_REFRESH_MILLIS;
-        latencies = context.getLatencies(shard.getStore());
+        latencies = context.getLatencies(request.method());
         List<Replica> ordered = selector.orderReplicas(shard, plan.workspaceKey(), latencies);
         if (context.prefersLocalReplicas()) {
             selector.preferReplica(ordered, context.environment().getAddress());

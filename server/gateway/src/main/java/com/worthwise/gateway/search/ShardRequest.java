@@ -12,6 +12,8 @@ import com.worthwise.protocol.message.GetMetadataRequest;
 import com.worthwise.protocol.message.GetMetadataResponse;
 import com.worthwise.protocol.message.ReadTarget;
 import com.worthwise.protocol.message.Role;
+import com.worthwise.protocol.message.SearchKeywordsRequest;
+import com.worthwise.protocol.message.SearchKeywordsResponse;
 import com.worthwise.protocol.message.SearchVectorsRequest;
 import com.worthwise.protocol.message.SearchVectorsResponse;
 import com.worthwise.runtime.rpc.RpcMethod;
@@ -31,6 +33,14 @@ record ShardRequest<Q extends MessageLite, R extends MessageLite>(
                 target -> template.toBuilder().setTarget(target).build(),
                 SearchVectorsResponse::getFreshness,
                 template.getExact());
+    }
+
+    static ShardRequest<SearchKeywordsRequest, SearchKeywordsResponse> forKeywords(SearchKeywordsRequest template) {
+        return new ShardRequest<>(
+                StoreMethods.SEARCH_KEYWORDS,
+                target -> template.toBuilder().setTarget(target).build(),
+                SearchKeywordsResponse::getFreshness,
+                false);
     }
 
     /** Returns a read that asks a shard of {@code store} for nothing but its freshness. */

@@ -25,11 +25,11 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The text store of one replica. An apply reads at most the small document row, and a search only the text table. A change
+ * The rows of one text replica. An apply reads at most the document row, and the join of a search only the text table. A change
  * writes only the rows whose version it changes, so a patch leaves the text rows as they are, and a delta the base.
  *
  * <pre>
- * documents: document key -> row prefix | text version (8 bytes) | base version (8 bytes) | [block count (4 bytes)]
+ * documents: document key -> row prefix | {@link TextLayout}
  * pages:     document key -> {@link TextRow} of the base text
  *            document key | 0 -> {@link TextRow} of the delta, if the two versions differ
  *            document key | 1 | block index (2 bytes) -> {@link TextRow} of one block of a long base text
@@ -118,6 +118,9 @@ final class TextStore implements Store {
             report.addMismatched(document.getKey(), "the text or the chunk list differs");
         } else if (stored.textVersion() != expected.textVersion() || stored.baseVersion() != expected.baseVersion()) {
             report.addMismatched(document.getKey(), "stored=" + stored + " log=" + expected);
+        } else if (TextLayout.hasMetadata(documentRow)
+                && !TextLayout.parseMetadata(documentRow).equals(TextLayout.selectMetadata(document))) {
+            report.addMismatched(document.getKey(), "the title, attributes or readers differ");
         }
     }
 

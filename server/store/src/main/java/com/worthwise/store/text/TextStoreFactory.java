@@ -8,6 +8,8 @@ import com.worthwise.protocol.message.Freshness;
 import com.worthwise.protocol.message.GetChunkTextsResponse;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.Role;
+import com.worthwise.runtime.Clock;
+import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.disk.Table;
 import com.worthwise.runtime.disk.ValueCache;
 import com.worthwise.runtime.format.RowFormat;
@@ -23,11 +25,13 @@ import java.util.Map;
 
 /** Plugs the text store into the replica runtime. */
 public final class TextStoreFactory implements StoreFactory {
+    private final Clock clock;
+    /** All replicas of the node share it. */
     private final ValueCache chunkCache;
 
-    /** All replicas of the node share {@code chunkCache}. */
-    public TextStoreFactory(ValueCache chunkCache) {
-        this.chunkCache = chunkCache;
+    public TextStoreFactory(NodeEnvironment environment) {
+        clock = environment.getClock();
+        chunkCache = environment.getDisk().createValueCache();
     }
 
     @Override
@@ -55,15 +59,22 @@ public final class TextStoreFactory implements StoreFactory {
         transport.registerHandler(
                 StoreMethods.GET_CHUNK_TEXTS,
                 request -> admission.submitRead(
-                        TextStore.class, request.getTarget(), new ChunkRead(request.getChunksList())));
+                        SearchableTextStore.class, request.getTarget(), new ChunkRead(request.getChunksList())));
+        transport.registerHandler(
+                StoreMethods.SEARCH_KEYWORDS,
+                request -> admission.submitRead(
+                        SearchableTextStore.class,
+                        request.getTarget(),
+                        new KeywordRead(request, clock, clock.getMonotonicMillis() + request.getTimeoutMillis())));
     }
 
     @Override
     public Store openStore(ReplicaHandle replica) {
-        return new TextStore(replica.getDatabase(), chunkCache, () -> BaseRowEraser.eraseBaseRows(replica));
+        return new SearchableTextStore(replica, chunkCache);
     }
 
-    private record ChunkRead(List<ChunkReference> chunks) implements ReadOperation<TextStore, GetChunkTextsResponse> {
+    private record ChunkRead(List<ChunkReference> chunks)
+            implements ReadOperation<SearchableTextStore, GetChunkTextsResponse> {
         @Override
         public ByteString getFirstKey() {
             return chunks.isEmpty() ? ByteString.EMPTY : chunks.getFirst().getDocumentKey();
@@ -80,10 +91,10 @@ public final class TextStoreFactory implements StoreFactory {
         }
 
         @Override
-        public GetChunkTextsResponse readRows(TextStore store, Freshness freshness) {
+        public GetChunkTextsResponse readRows(SearchableTextStore store, Freshness freshness) {
             return GetChunkTextsResponse.newBuilder()
                     .setFreshness(freshness)
-                    .addAllTexts(store.readChunks(chunks))
+                    .addAllTexts(store.getRows().readChunks(chunks))
                     .build();
         }
     }

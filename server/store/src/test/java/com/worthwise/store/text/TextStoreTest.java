@@ -108,7 +108,8 @@ class TextStoreTest {
     void migrationDividesALongBaseTextAsANewWriteDoes() {
         applyChange(createChange(LONG_TEXT, false));
         byte[] key = KEY.toByteArray();
-        byte[] documentRow = database.getValue(TextStore.DOCUMENTS, key);
+        // The metadata that follows the layout comes from the backfill.
+        byte[] documentRow = Arrays.copyOf(database.getValue(TextStore.DOCUMENTS, key), TextLayout.METADATA_OFFSET);
         int rowCount = countTextRows();
         WriteBatch oldRows = new WriteBatch();
         oldRows.deleteRange(TextStore.TEXTS, key, new byte[0]);

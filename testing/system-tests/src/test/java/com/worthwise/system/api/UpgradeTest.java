@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -77,6 +78,7 @@ class UpgradeTest {
                 List<Document> documents = readDocuments(api, expected);
                 documents.forEach(document -> checkDocument(api, document));
                 documents.forEach(document -> checkChunksAreHits(api, document, true));
+                documents.forEach(document -> checkChunksAreKeywordHits(api, document));
                 checkClusterState(api, expected);
 
                 embedder.setDocumentRate(null);
@@ -103,6 +105,7 @@ class UpgradeTest {
                             .isEqualTo(document.getState());
                     checkChunksAreHits(api, document, false);
                     checkChunksAreHits(api, document, true);
+                    checkChunksAreKeywordHits(api, document);
                 }
                 verifyStores(api);
             } finally {
@@ -175,6 +178,34 @@ class UpgradeTest {
             for (String field : List.of("document_id", "version", "title", "attributes")) {
                 assertThat(hit.path(field)).isEqualTo(fields.required(field));
             }
+        }
+    }
+
+    /** Finds every chunk by its text, and the document by its title, also while the embedder is stalled. */
+    private static void checkChunksAreKeywordHits(ApiClient api, Document document) {
+        JsonNode fields = document.actual.body();
+        TestWorkspace workspace = new TestWorkspace(
+                api, document.expected.required("workspace_id").asText());
+        Function<JsonNode, Reply> search = query -> workspace.searchDocuments(Map.of(
+                "mode",
+                "keyword",
+                "query",
+                query,
+                "principals",
+                fields.required("readers"),
+                "filter",
+                Map.of("name", document.expected.required("document_id")),
+                "min_version",
+                fields.required("version"),
+                "timeout_ms",
+                60_000));
+        for (JsonNode chunk : fields.path("chunks")) {
+            assertThat(search.apply(chunk.required("text")).listHitValues("text"))
+                    .contains(chunk.required("text").asText());
+        }
+        if (!document.getState().isNull()) {
+            assertThat(search.apply(fields.required("title")).listHitValues("document_id"))
+                    .containsOnly(document.expected.required("document_id").asText());
         }
     }
 

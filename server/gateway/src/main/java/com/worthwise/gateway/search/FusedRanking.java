@@ -1,0 +1,134 @@
+package com.worthwise.gateway.search;
+
+import com.worthwise.protocol.message.Candidate;
+import com.worthwise.protocol.message.Role;
+import com.worthwise.runtime.Futures;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The ranking of a hybrid search: the mean of a chunk's scaled vector and keyword scores.
+ *
+ * <p>Both kinds of score end at 1 for a perfect match. Each is scaled so that 1 stays 1, and the lowest of its first candidates,
+ * the baseline, becomes 0, which is also what a chunk outside those candidates gets. A ranking therefore decides only as far as
+ * its best chunks stand out from its others. Candidates of later rounds are below the baselines, and so follow the first ones.
+ */
+final class FusedRanking implements Ranking {
+    /** The candidates of each source beyond the requested count. They set its baseline. */
+    private static final int EXTRA_CANDIDATE_COUNT = 30;
+
+    private final List<Source> sources;
+    private final Set<ChunkKey> fusedChunks = new HashSet<>();
+    private final Deque<Candidate> unusedCandidates = new ArrayDeque<>();
+    private int roundSize;
+
+    private static final class Source {
+        final ShardRanking ranking;
+        final Set<ChunkKey> takenChunks = new HashSet<>();
+        float baseline = Float.NaN;
+
+        Source(ShardRanking ranking) {
+            this.ranking = ranking;
+        }
+    }
+
+    FusedRanking(ShardRanking vectors, ShardRanking keywords) {
+        sources = List.of(new Source(vectors), new Source(keywords));
+    }
+
+    @Override
+    public CompletableFuture<?> start(int count) {
+        roundSize = count + EXTRA_CANDIDATE_COUNT;
+        return CompletableFuture.allOf(
+                        sources.getFirst().ranking.start(roundSize),
+                        sources.getLast().ranking.start(roundSize))
+                .thenCompose(_ -> refill());
+    }
+
+    @Override
+    public List<Candidate> takeCandidates(int maxCount) {
+        List<Candidate> taken = new ArrayList<>();
+        while (taken.size() < maxCount && !unusedCandidates.isEmpty()) {
+            taken.add(unusedCandidates.removeFirst());
+        }
+        return taken;
+    }
+
+    @Override
+    public CompletableFuture<?> refill() {
+        int count = roundSize;
+        roundSize *= 2;
+        return Futures.collectResults(sources.stream()
+                        .map(source -> readCandidates(source.ranking, count, new ArrayList<>())
+                                .thenApply(candidates -> scaleScores(source, candidates)))
+                        .toList())
+                .thenAccept(this::fuseCandidates);
+    }
+
+    @Override
+    public boolean isExhausted() {
+        return unusedCandidates.isEmpty() && sources.stream().allMatch(source -> source.ranking.isExhausted());
+    }
+
+    @Override
+    public boolean acceptsHit(Hit hit) {
+        ChunkKey chunk = ChunkKey.fromCandidate(hit.candidate());
+        return sources.stream()
+                .anyMatch(source -> source.takenChunks.contains(chunk) && source.ranking.acceptsHit(hit));
+    }
+
+    @Override
+    public List<ShardRanking> listSources() {
+        return sources.stream().map(source -> source.ranking).toList();
+    }
+
+    private static CompletableFuture<List<Candidate>> readCandidates(
+            ShardRanking ranking, int count, List<Candidate> candidates) {
+        candidates.addAll(ranking.takeCandidates(count - candidates.size()));
+        return candidates.size() == count || ranking.isExhausted()
+                ? CompletableFuture.completedFuture(candidates)
+                : ranking.refill().thenCompose(_ -> readCandidates(ranking, count, candidates));
+    }
+
+    private List<Candidate> scaleScores(Source source, List<Candidate> candidates) {
+        if (Float.isNaN(source.baseline) && !candidates.isEmpty()) {
+            // Chunks that an exhausted keyword ranking lacks have no term of the query, and so a score of 0.
+            boolean hasAllMatches = source.ranking.isExhausted() && source.ranking.getStore() == Role.TEXT;
+            source.baseline = hasAllMatches ? 0 : Math.min(candidates.getLast().getScore(), 0.99f);
+        }
+        List<Candidate> scaled = new ArrayList<>(candidates.size());
+        for (Candidate candidate : candidates) {
+            source.takenChunks.add(ChunkKey.fromCandidate(candidate));
+            float score = (candidate.getScore() - source.baseline) / (1 - source.baseline);
+            scaled.add(candidate.toBuilder().setScore(score / sources.size()).build());
+        }
+        return scaled;
+    }
+
+    private void fuseCandidates(List<List<Candidate>> scaledRankings) {
+        Map<ChunkKey, Candidate> candidatesByChunk = new LinkedHashMap<>();
+        for (List<Candidate> candidates : scaledRankings) {
+            candidates.forEach(candidate ->
+                    candidatesByChunk.merge(ChunkKey.fromCandidate(candidate), candidate, FusedRanking::addScores));
+        }
+        candidatesByChunk.keySet().removeIf(chunk -> !fusedChunks.add(chunk));
+        candidatesByChunk.values().stream()
+                .sorted(CandidatePool.BY_DESCENDING_SCORE)
+                .forEach(unusedCandidates::add);
+    }
+
+    /** Below the baselines, a sum would penalize a chunk for being in both rankings. */
+    private static Candidate addScores(Candidate left, Candidate right) {
+        float maxScore = Math.max(left.getScore(), right.getScore());
+        return left.toBuilder()
+                .setScore(Math.max(maxScore, left.getScore() + right.getScore()))
+                .build();
+    }
+}

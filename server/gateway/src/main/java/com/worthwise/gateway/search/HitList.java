@@ -1,0 +1,42 @@
+package com.worthwise.gateway.search;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The hits of one search, with at most {@code max_hits_per_document} of each document. */
+final class HitList {
+    private final int maxHitsPerDocument;
+    private final List<Hit> hits = new ArrayList<>();
+    private final Map<ByteString, Integer> hitCountsByDocument = new HashMap<>();
+
+    HitList(int maxHitsPerDocument) {
+        this.maxHitsPerDocument = maxHitsPerDocument;
+    }
+
+    boolean isDocumentFull(ByteString documentKey) {
+        return hitCountsByDocument.getOrDefault(documentKey, 0) >= maxHitsPerDocument;
+    }
+
+    /** Ignores {@code hit} if its document is full, so add the better hits first. */
+    void addHit(Hit hit) {
+        ByteString documentKey = hit.candidate().getDocumentKey();
+        if (!isDocumentFull(documentKey)) {
+            hitCountsByDocument.merge(documentKey, 1, Integer::sum);
+            hits.add(hit);
+        }
+    }
+
+    int getHitCount() {
+        return hits.size();
+    }
+
+    /** Returns at most {@code count} hits, in descending score. */
+    List<Hit> listBestHits(int count) {
+        hits.sort(Comparator.comparing(Hit::candidate, CandidatePool.BY_DESCENDING_SCORE));
+        return hits.subList(0, Math.min(hits.size(), count));
+    }
+}

@@ -1,0 +1,102 @@
+package com.worthwise.gateway.search;
+
+import com.worthwise.keyword.Bm25;
+import com.worthwise.keyword.QueryTerms;
+import com.worthwise.protocol.message.Role;
+import com.worthwise.protocol.message.SearchKeywordsRequest;
+import com.worthwise.protocol.message.SearchKeywordsResponse;
+import com.worthwise.protocol.message.ShardDescriptor;
+import com.worthwise.runtime.Futures;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Searches text shards by keyword. With several shards it first sums their statistics, so that their scores are comparable. */
+final class KeywordScanner implements ShardScanner {
+    private final ShardPlan plan;
+    private final SearchQuery query;
+    /** The shards that returned no statistics. They are not asked again. */
+    private final Map<Long, ShardAnswer<SearchKeywordsResponse>> missingAnswersByShardId = new HashMap<>();
+
+    private SearchKeywordsRequest template;
+
+    /** {@code template} holds the workspace, the terms and the filter. */
+    KeywordScanner(ShardPlan plan, SearchQuery query, SearchKeywordsRequest template) {
+        this.plan = plan;
+        this.query = query;
+        this.template = template;
+    }
+
+    @Override
+    public Role getStore() {
+        return Role.TEXT;
+    }
+
+    @Override
+    public boolean prefersShortScans() {
+        return false;
+    }
+
+    @Override
+    public CompletableFuture<List<ShardAnswer<Scan>>> scanShards(
+            List<ShardDescriptor> shards, int candidateCount, long deadlineMillis) {
+        CompletableFuture<?> statistics = CompletableFuture.completedFuture(null);
+        if (shards.size() > 1 && !template.hasStatistics()) {
+            long halfwayMillis = (plan.context().getNowMillis() + deadlineMillis) / 2;
+            statistics = readShards(shards, 0, halfwayMillis).thenAccept(this::sumStatistics);
+        }
+        return statistics
+                .thenCompose(_ -> readShards(shards, candidateCount, deadlineMillis))
+                .thenApply(answers -> answers.stream()
+                        .map(answer -> answer.mapResponse(
+                                response -> new Scan(response.getCandidatesList(), response.getExhausted())))
+                        .toList());
+    }
+
+    /** The join checks the text by its hash, but the shard can have matched a title that has since been replaced. */
+    @Override
+    public boolean acceptsHit(Hit hit) {
+        if (hit.row().getVersion() == hit.candidate().getVersion()) {
+            return true;
+        }
+        QueryTerms terms = new QueryTerms(template.getTermsList());
+        return terms.matchesText(hit.parseHeader().getTitleBytes()) || terms.matchesText(hit.text());
+    }
+
+    private CompletableFuture<List<ShardAnswer<SearchKeywordsResponse>>> readShards(
+            List<ShardDescriptor> shards, int candidateCount, long deadlineMillis) {
+        SearchKeywordsRequest request = template.toBuilder()
+                .setCandidateCount(candidateCount)
+                .setTimeoutMillis(
+                        (int) Math.max(1, deadlineMillis - plan.context().getNowMillis()))
+                .build();
+        List<CompletableFuture<ShardAnswer<SearchKeywordsResponse>>> reads = new ArrayList<>();
+        for (ShardDescriptor shard : shards) {
+            ShardAnswer<SearchKeywordsResponse> missing = missingAnswersByShardId.get(shard.getShardId());
+            reads.add(
+                    missing != null
+                            ? CompletableFuture.completedFuture(missing)
+                            : plan.readShard(
+                                    shard, ShardRequest.forKeywords(request), query.getMinVersion(), deadlineMillis));
+        }
+        return Futures.collectResults(reads);
+    }
+
+    private void sumStatistics(List<ShardAnswer<SearchKeywordsResponse>> answers) {
+        for (ShardAnswer<SearchKeywordsResponse> answer : answers) {
+            SearchKeywordsResponse response = answer.response();
+            if (response == null) {
+                missingAnswersByShardId.put(answer.shard().getShardId(), answer);
+            } else {
+                template = template.toBuilder()
+                        .setStatistics(
+                                template.hasStatistics()
+                                        ? Bm25.addStatistics(template.getStatistics(), response.getStatistics())
+                                        : response.getStatistics())
+                        .build();
+            }
+        }
+    }
+}

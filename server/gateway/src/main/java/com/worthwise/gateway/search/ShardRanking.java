@@ -1,0 +1,166 @@
+package com.worthwise.gateway.search;
+
+import com.worthwise.gateway.http.ApiException;
+import com.worthwise.gateway.http.ErrorCode;
+import com.worthwise.gateway.metrics.GatewayMetrics;
+import com.worthwise.protocol.ShardTables;
+import com.worthwise.protocol.message.Candidate;
+import com.worthwise.protocol.message.Role;
+import com.worthwise.protocol.message.ShardDescriptor;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/** The candidates of all shards of one store, merged by score. */
+final class ShardRanking implements Ranking {
+    private static final int MAX_SCAN_CANDIDATE_COUNT = 65_536;
+    private static final int REFILL_FACTOR = 4;
+
+    private final ShardPlan plan;
+    private final SearchContext context;
+    private final SearchQuery query;
+    private final ShardScanner scanner;
+    private final long deadlineMillis;
+    private final List<ShardDescriptor> shards;
+    private final CandidatePool pool = new CandidatePool();
+    private final List<ShardAnswer<?>> scans = new ArrayList<>();
+    private boolean incomplete;
+
+    ShardRanking(ShardPlan plan, SearchQuery query, ShardScanner scanner, long deadlineMillis) {
+        this.plan = plan;
+        this.query = query;
+        this.scanner = scanner;
+        this.deadlineMillis = deadlineMillis;
+        context = plan.context();
+        shards = plan.listShards(scanner.getStore());
+    }
+
+    @Override
+    public CompletableFuture<?> start(int count) {
+        int candidateCount = scanner.prefersShortScans()
+                ? CandidateCounts.computeFirstCount(count, shards.size())
+                : CandidateCounts.computeFullCount(count);
+        // With several shards, a quarter of the time is kept for joining what the responsive ones returned.
+        long scanDeadlineMillis = shards.size() == 1 || query.getMinVersion() > 0
+                ? deadlineMillis
+                : deadlineMillis - getRemainingMillis() / 4;
+        return scanShards(shards, candidateCount, scanDeadlineMillis).thenCompose(answers -> {
+            requireAnyResponse(answers);
+            return completeShortScans(count, scanDeadlineMillis);
+        });
+    }
+
+    @Override
+    public List<Candidate> takeCandidates(int maxCount) {
+        return pool.takeCandidates(maxCount);
+    }
+
+    @Override
+    public CompletableFuture<?> refill() {
+        CandidatePool.OpenShard open = Objects.requireNonNull(pool.findBestOpenShard());
+        if (open.requestedCount() >= MAX_SCAN_CANDIDATE_COUNT || getRemainingMillis() <= 0) {
+            incomplete = true;
+            pool.closeShard(open.shard());
+            return CompletableFuture.completedFuture(null);
+        }
+        context.metrics().countEvent(GatewayMetrics.Event.REFILL);
+        int candidateCount = Math.min(MAX_SCAN_CANDIDATE_COUNT, REFILL_FACTOR * open.requestedCount());
+        return scanShards(List.of(open.shard()), candidateCount, deadlineMillis - getRemainingMillis() / 4);
+    }
+
+    @Override
+    public boolean isExhausted() {
+        return pool.isExhausted();
+    }
+
+    @Override
+    public boolean acceptsHit(Hit hit) {
+        return scanner.acceptsHit(hit);
+    }
+
+    @Override
+    public List<ShardRanking> listSources() {
+        return List.of(this);
+    }
+
+    Role getStore() {
+        return scanner.getStore();
+    }
+
+    /** Every scan counts, because metadata that is pinned after the first one can hide what a later one finds. */
+    List<ShardAnswer<?>> getScans() {
+        return scans;
+    }
+
+    /** Returns true if a shard did not answer, or has candidates that will not be read. */
+    boolean isIncomplete() {
+        return incomplete;
+    }
+
+    boolean hasOutdatedShard() {
+        for (ShardDescriptor shard : shards) {
+            if (plan.isOutdated(shard)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Asks again, in parallel, each shard that has more of the best {@code count} than its first scan returned. */
+    private CompletableFuture<?> completeShortScans(int count, long scanDeadlineMillis) {
+        int fullCount = CandidateCounts.computeFullCount(count);
+        List<ShardDescriptor> shortShards = new ArrayList<>();
+        for (CandidatePool.OpenShard open : pool.listLimitingShards(count)) {
+            if (open.requestedCount() < fullCount) {
+                context.metrics().countEvent(GatewayMetrics.Event.REFILL);
+                shortShards.add(open.shard());
+            }
+        }
+        return shortShards.isEmpty()
+                ? CompletableFuture.completedFuture(null)
+                : scanShards(shortShards, fullCount, scanDeadlineMillis);
+    }
+
+    private CompletableFuture<List<ShardAnswer<ShardScanner.Scan>>> scanShards(
+            List<ShardDescriptor> scannedShards, int candidateCount, long scanDeadlineMillis) {
+        query.getMemory().reserveCandidates(candidateCount * scannedShards.size(), plan.workspaceKey());
+        return scanner.scanShards(scannedShards, candidateCount, scanDeadlineMillis)
+                .thenApply(answers -> {
+                    answers.forEach(answer -> addScan(answer, candidateCount));
+                    return answers;
+                });
+    }
+
+    private void addScan(ShardAnswer<ShardScanner.Scan> answer, int candidateCount) {
+        scans.add(answer);
+        ShardScanner.Scan scan = answer.response();
+        if (scan == null) {
+            incomplete = true;
+            pool.closeShard(answer.shard());
+        } else {
+            pool.addScan(answer.shard(), candidateCount, scan);
+        }
+    }
+
+    private void requireAnyResponse(List<ShardAnswer<ShardScanner.Scan>> answers) {
+        for (ShardAnswer<ShardScanner.Scan> answer : answers) {
+            if (answer.response() != null) {
+                return;
+            }
+        }
+        RpcException failure = answers.isEmpty() ? null : answers.getFirst().failure();
+        throw new ApiException(
+                failure != null && failure.getStatus() == RpcStatus.OVERLOADED
+                        ? ErrorCode.OVERLOADED
+                        : ErrorCode.UNAVAILABLE,
+                "no " + ShardTables.formatRole(getStore()) + " shard of the workspace answered in time"
+                        + (failure == null ? "" : ": " + failure.getMessage()));
+    }
+
+    private long getRemainingMillis() {
+        return deadlineMillis - context.getNowMillis();
+    }
+}

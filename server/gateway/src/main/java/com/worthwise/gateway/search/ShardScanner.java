@@ -1,0 +1,27 @@
+package com.worthwise.gateway.search;
+
+import com.worthwise.protocol.message.Candidate;
+import com.worthwise.protocol.message.Role;
+import com.worthwise.protocol.message.ShardDescriptor;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Requests candidates from the shards of one store, for one execution of a search. */
+interface ShardScanner {
+    /** A shard's candidates, in descending score. {@code exhausted} is true if it has no others. */
+    record Scan(List<Candidate> candidates, boolean exhausted) {}
+
+    Role getStore();
+
+    /** Returns true if the shards should first be asked for their expected share of the hits only. */
+    boolean prefersShortScans();
+
+    /** Returns one answer for each of {@code shards}. The first call names all shards of the workspace. */
+    CompletableFuture<List<ShardAnswer<Scan>>> scanShards(
+            List<ShardDescriptor> shards, int candidateCount, long deadlineMillis);
+
+    /** As {@link Ranking#acceptsHit}. */
+    default boolean acceptsHit(Hit hit) {
+        return true;
+    }
+}

@@ -1,0 +1,70 @@
+package com.worthwise.keyword;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.protocol.ChunkHash;
+import com.worthwise.protocol.ChunkList;
+import com.worthwise.protocol.DocumentText;
+import com.worthwise.protocol.message.MetadataRow;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/** A live document with its text. {@code metadata} needs no chunk list. */
+public record KeywordDocument(ByteString key, long version, MetadataRow metadata, DocumentText text) {
+    /** An occurrence in the title counts as this many in the text. */
+    private static final int TITLE_WEIGHT = 2;
+
+    /** The rest of a title counts for the first chunk only, so that a long title cannot multiply a document's terms. */
+    private static final int MAX_REPEATED_TITLE_BYTES = 256;
+
+    /** The unit of ranking. {@code hash} is empty for the title of a document without text. */
+    record Chunk(ByteString hash, byte[] title, Supplier<byte[]> textReader) {
+        void visitTerms(TextAnalyzer.TermVisitor visitor) {
+            TextAnalyzer.visitTerms(textReader.get(), visitor);
+            for (int count = 0; count < TITLE_WEIGHT; count++) {
+                TextAnalyzer.visitTerms(title, visitor);
+            }
+        }
+    }
+
+    /** Returns the distinct chunks, in text order. */
+    List<Chunk> listChunks() {
+        byte[] title = metadata.getHeader().getTitleBytes().toByteArray();
+        ChunkList chunkList = text.getChunks();
+        if (chunkList.getChunkCount() == 0) {
+            return title.length == 0 ? List.of() : List.of(new Chunk(ByteString.EMPTY, title, () -> new byte[0]));
+        }
+        byte[] repeatedTitle = truncateTitle(title);
+        Set<ChunkHash> hashes = new HashSet<>();
+        List<Chunk> chunks = new ArrayList<>();
+        for (int index = 0; index < chunkList.getChunkCount(); index++) {
+            int chunkIndex = index;
+            ChunkHash hash = chunkList.getHash(index);
+            if (hashes.add(hash)) {
+                chunks.add(new Chunk(
+                        hash.toBytes(), index == 0 ? title : repeatedTitle, () -> text.readChunk(chunkIndex)));
+            }
+        }
+        return chunks;
+    }
+
+    /** Truncates at a space or, without one, at the start of a character. */
+    private static byte[] truncateTitle(byte[] title) {
+        if (title.length <= MAX_REPEATED_TITLE_BYTES) {
+            return title;
+        }
+        int characterStart = 0;
+        for (int end = MAX_REPEATED_TITLE_BYTES; end > 0; end--) {
+            if (title[end] == ' ') {
+                return Arrays.copyOf(title, end);
+            }
+            if (characterStart == 0 && (title[end] & 0xC0) != 0x80) {
+                characterStart = end;
+            }
+        }
+        return Arrays.copyOf(title, characterStart);
+    }
+}

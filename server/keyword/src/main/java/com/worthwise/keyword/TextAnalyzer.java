@@ -1,0 +1,135 @@
+package com.worthwise.keyword;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.lucene.util.BitUtil;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Divides UTF-8 text into words at ASCII spaces and punctuation, and passes them to a {@link WordAnalyzer}. Its filters cost
+ * many times as much as a lookup, so the terms of recent short words are cached. Thread-safe.
+ */
+final class TextAnalyzer {
+    private static final int MAX_CACHED_WORD_BYTES = 2 * Long.BYTES;
+    private static final int CACHE_INDEX_BITS = 16;
+    /** Two-way set-associative, about 4 MiB when full. Entries are immutable, so a race only loses one. */
+    private static final @Nullable CachedTerm[] CACHE = new CachedTerm[1 << CACHE_INDEX_BITS];
+
+    private static final byte SEPARATOR = 0;
+    private static final byte CONNECTOR = 1;
+    private static final byte WORD_PART = 2;
+    private static final byte[] BYTE_CLASSES = classifyBytes();
+
+    interface TermVisitor {
+        /** {@code term} must not be modified. {@code hash} is its {@link Arrays#hashCode(byte[])}. */
+        void visitTerm(byte[] term, int hash);
+    }
+
+    private interface WordVisitor {
+        void visitWord(int start, int end);
+    }
+
+    /** One term of the word whose bytes are {@code head} and {@code tail}. */
+    private record CachedTerm(
+            long head,
+            long tail,
+            byte[] term,
+            int hash,
+            @Nullable CachedTerm next) {}
+
+    private TextAnalyzer() {}
+
+    /** Visits every occurrence of a term in the text or title of a document, in no particular order. */
+    static void visitTerms(byte[] text, TermVisitor visitor) {
+        visitWords(text, (start, end) -> {
+            for (CachedTerm term = findTerms(text, start, end); term != null; term = term.next) {
+                visitor.visitTerm(term.term, term.hash);
+            }
+        });
+    }
+
+    /** Returns the terms in text order, without using the cache. */
+    static List<byte[]> listTerms(byte[] text, WordAnalyzer analyzer) {
+        List<byte[]> terms = new ArrayList<>();
+        visitWords(text, (start, end) -> terms.addAll(analyzer.listTerms(decodeWord(text, start, end))));
+        return terms;
+    }
+
+    private static void visitWords(byte[] text, WordVisitor visitor) {
+        int position = 0;
+        while (position < text.length) {
+            int start = position++;
+            if (BYTE_CLASSES[text[start] & 0xFF] != WORD_PART) {
+                continue;
+            }
+            while (position < text.length && BYTE_CLASSES[text[position] & 0xFF] != SEPARATOR) {
+                position++;
+            }
+            int end = position;
+            while (BYTE_CLASSES[text[end - 1] & 0xFF] == CONNECTOR) {
+                end--;
+            }
+            visitor.visitWord(start, end);
+        }
+    }
+
+    private static @Nullable CachedTerm findTerms(byte[] text, int start, int end) {
+        if (end - start > MAX_CACHED_WORD_BYTES) {
+            return analyzeWord(decodeWord(text, start, end), 0, 0);
+        }
+        // A word has no zero byte, so these identify it.
+        long head = packBytes(text, start, Math.min(end, start + Long.BYTES));
+        long tail = packBytes(text, start + Long.BYTES, end);
+        int slot = (int) (HashCommon.murmurHash3(head + 31 * tail) >>> (Long.SIZE - CACHE_INDEX_BITS)) & ~1;
+        CachedTerm recent = CACHE[slot];
+        if (recent != null && recent.head == head && recent.tail == tail) {
+            return recent;
+        }
+        CachedTerm terms = CACHE[slot + 1];
+        if (terms != null && terms.head == head && terms.tail == tail) {
+            return terms;
+        }
+        terms = analyzeWord(decodeWord(text, start, end), head, tail);
+        CACHE[slot] = terms;
+        CACHE[slot + 1] = recent;
+        return terms;
+    }
+
+    private static @Nullable CachedTerm analyzeWord(String word, long head, long tail) {
+        CachedTerm terms = null;
+        for (byte[] term : WordAnalyzer.FOR_DOCUMENTS.listTerms(word)) {
+            terms = new CachedTerm(head, tail, term, Arrays.hashCode(term), terms);
+        }
+        return terms;
+    }
+
+    private static long packBytes(byte[] text, int start, int end) {
+        if (start < end && start + Long.BYTES <= text.length) {
+            return (long) BitUtil.VH_BE_LONG.get(text, start) >>> (Long.SIZE - Byte.SIZE * (end - start));
+        }
+        long packed = 0;
+        for (int index = start; index < end; index++) {
+            packed = packed << Byte.SIZE | (text[index] & 0xFF);
+        }
+        return packed;
+    }
+
+    private static String decodeWord(byte[] text, int start, int end) {
+        return new String(text, start, end - start, StandardCharsets.UTF_8);
+    }
+
+    private static byte[] classifyBytes() {
+        byte[] classes = new byte[256];
+        for (int value = 0; value < classes.length; value++) {
+            if (value >= 0x80 || Character.isLetterOrDigit(value)) {
+                classes[value] = WORD_PART;
+            } else if ("-_.'".indexOf(value) >= 0) {
+                classes[value] = CONNECTOR;
+            }
+        }
+        return classes;
+    }
+}

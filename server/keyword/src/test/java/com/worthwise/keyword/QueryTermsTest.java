@@ -1,0 +1,92 @@
+package com.worthwise.keyword;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class QueryTermsTest {
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            ROADMAP          | our roadmap.
+            planning         | She plans ahead
+            resume           | Résumé
+            Zoë              | ask zoe\u0308
+            strasse          | Hauptweg oder Straße
+            ΟΔΟΣ             | η οδός
+            москва           | МОСКВА
+            ann              | Ann's page
+            ann              | “Ann’s page”
+            O'Brien          | by O’Brien
+            later            | now—later
+            CVE-2021-44228   | (cve-2021-44228)
+            44228            | CVE-2021-44228
+            proj123          | see https://example.com/browse/PROJ-123?x=1
+            getusername      | calls getUserName()
+            user name        | calls getUserName()
+            getUserName      | getusername
+            retry            | max_retry_count
+            v1.2.3           | released v1.2.3.
+            abc              | ＡＢＣ
+            東京             | 明日は東京都に行きます
+            猫               | 我的猫很可爱
+            サーバー         | Webサーバーの設定
+            검색             | 문서를 검색합니다.
+            api              | API를 호출
+            IT               | ask IT first
+            """)
+    void matchesVariant(String query, String text) {
+        assertThat(matchesText(query, text)).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            the plan   | the budget
+            marker12   | marker13
+            東京       | 京都の東
+            ?!         | what?!
+            road       | roadmap
+            """)
+    void ignoresDifferentWord(String query, String text) {
+        assertThat(matchesText(query, text)).isFalse();
+    }
+
+    @Test
+    void limitsTermCount() {
+        String query = IntStream.range(0, 1000).mapToObj(index -> "w" + index).collect(Collectors.joining(" "));
+        assertThat(QueryTerms.analyzeQuery(ByteString.copyFromUtf8(query)).getTerms())
+                .hasSize(QueryTerms.MAX_TERM_COUNT);
+    }
+
+    @Test
+    void cachedAnalysisEqualsUncachedAnalysis() {
+        SplittableRandom random = new SplittableRandom(1);
+        int[] alphabet =
+                "aabbeeiinngsSTU019  -_.'\0/éΣ東京サー한😀\u0301".codePoints().toArray();
+        for (int round = 0; round < 5000; round++) {
+            int[] codePoints = random.ints(random.nextInt(400), 0, alphabet.length)
+                    .map(index -> alphabet[index])
+                    .toArray();
+            byte[] text = new String(codePoints, 0, codePoints.length).getBytes(StandardCharsets.UTF_8);
+            List<String> terms = new ArrayList<>();
+            TextAnalyzer.visitTerms(text, (term, _) -> terms.add(new String(term, StandardCharsets.UTF_8)));
+            assertThat(terms.stream().sorted().toList())
+                    .isEqualTo(TextAnalyzer.listTerms(text, WordAnalyzer.FOR_DOCUMENTS).stream()
+                            .map(term -> new String(term, StandardCharsets.UTF_8))
+                            .sorted()
+                            .toList());
+        }
+    }
+
+    private static boolean matchesText(String query, String text) {
+        return QueryTerms.analyzeQuery(ByteString.copyFromUtf8(query)).matchesText(ByteString.copyFromUtf8(text));
+    }
+}

@@ -1,0 +1,168 @@
+package com.worthwise.system.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.worthwise.launcher.ClusterFile;
+import com.worthwise.launcher.FakeEmbedderControl;
+import com.worthwise.system.ClusterExtension;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@ExtendWith(ClusterExtension.class)
+class KeywordSearchApiTest {
+    private final ApiClient client;
+    private final TestWorkspace workspace;
+    private final FakeEmbedderControl embedder;
+
+    KeywordSearchApiTest(ClusterFile cluster, FakeEmbedderControl embedder) {
+        client = ApiClient.connectToGateway(cluster, 0);
+        workspace = client.createWorkspace();
+        this.embedder = embedder;
+    }
+
+    @AfterEach
+    void restoreEmbedder() throws Exception {
+        embedder.updateConfig("{\"documents\": {\"max_inputs_per_second\": null}, \"queries\": {\"error_rate\": 0}}");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"keyword", "hybrid"})
+    void ranksWholeIdentifierFirst(String mode) {
+        workspace.writeOperations(
+                60,
+                index -> workspace.createOperation("put", "d" + index, "text", "Patched CVE-2021-" + (44200 + index)));
+
+        Reply reply = workspace.searchLatest(Map.of("mode", mode, "query", "cve-2021-44228"));
+        assertThat(reply.listHitValues("document_id"))
+                .hasSize(10)
+                .startsWith("d28")
+                .doesNotHaveDuplicates();
+        assertThat(reply.listHitValues("score")).map(Double::valueOf).isSortedAccordingTo(Comparator.reverseOrder());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"keyword", "hybrid"})
+    void documentWithOnlyATitleGivesOneEmptyHit(String mode) {
+        workspace
+                .putDocument("page", "{'title': 'Quarterly budget', 'text': ''}")
+                .requireSuccess();
+        workspace
+                .putDocument("hidden", "{'title': 'Secret budget', 'text': '', 'readers': ['ann']}")
+                .requireSuccess();
+
+        Reply reply = workspace.searchLatest(Map.of("mode", mode, "query", "budgets"));
+        assertThat(reply.listHitValues("title")).containsExactly("Quarterly budget");
+        assertThat(reply.listHitValues("text")).containsExactly("");
+        assertThat(reply.listHitValues("chunk_index")).containsExactly("0");
+
+        workspace
+                .putDocument("page", "{'title': 'Quarterly budget', 'text': 'numbers'}")
+                .requireSuccess();
+        assertThat(workspace
+                        .searchLatest(Map.of("mode", mode, "query", "budgets"))
+                        .listHitValues("text"))
+                .containsExactly("numbers");
+    }
+
+    @Test
+    void followsPatchesAndDeletes() {
+        workspace
+                .putDocument("page", "{'title': 'Apollo', 'text': 'launch notes'}")
+                .requireSuccess();
+        assertThat(findDocuments("'query': 'apollo'")).containsExactly("page");
+
+        workspace
+                .patchDocument("page", "{'title': 'Gemini', 'attributes': {'year': 1965}}")
+                .requireSuccess();
+        assertThat(findDocuments("'query': 'apollo'")).isEmpty();
+        assertThat(findDocuments("'query': 'gemini', 'filter': {'year': {'lt': 1966}}"))
+                .containsExactly("page");
+        assertThat(findDocuments("'query': 'gemini', 'filter': {'year': {'lt': 1965}}"))
+                .isEmpty();
+
+        workspace.patchDocument("page", "{'readers': ['ann']}").requireSuccess();
+        assertThat(findDocuments("'query': 'launch'")).isEmpty();
+        assertThat(findDocuments("'query': 'launch', 'principals': ['ann']")).containsExactly("page");
+
+        workspace.deleteDocument("page").requireSuccess();
+        assertThat(findDocuments("'query': 'launch', 'principals': ['ann']")).isEmpty();
+    }
+
+    @Test
+    void needsNoEmbedder() throws Exception {
+        embedder.setDocumentRate(0);
+        embedder.updateConfig("{\"queries\": {\"error_rate\": 1}}");
+        workspace.putText("page", "written during the outage");
+
+        assertThat(findDocuments("'query': 'outage'")).containsExactly("page");
+        workspace
+                .searchDocuments("{'mode': 'hybrid', 'query': 'outage', 'timeout_ms': 300}")
+                .requireProblem(503, "unavailable", "embedder");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"vector", "keyword", "hybrid"})
+    void limitsHitsPerDocumentAndStillReturnsTopK(String mode) {
+        for (int page = 0; page < 6; page++) {
+            String words = "apple ".repeat(110 - 20 * page) + "other ".repeat(20 * page + 5);
+            workspace.putText(
+                    "d" + page,
+                    IntStream.range(0, page == 0 ? 300 : 4)
+                            .mapToObj(index -> words + "item" + index)
+                            .collect(Collectors.joining("\n\n")));
+        }
+
+        assertThat(workspace
+                        .searchLatest(Map.of("mode", mode, "query", "apple", "max_hits_per_document", 2))
+                        .listHitValues("document_id"))
+                .containsExactly("d0", "d0", "d1", "d1", "d2", "d2", "d3", "d3", "d4", "d4");
+        assertThat(workspace
+                        .searchLatest(Map.of("mode", mode, "query", "apple", "max_hits_per_document", 1))
+                        .listHitValues("document_id"))
+                .containsExactly("d0", "d1", "d2", "d3", "d4", "d5");
+    }
+
+    @Test
+    void scoresIgnoreOtherWorkspaces() {
+        workspace.putText("a", "apple banana");
+        workspace.putText("b", "banana cherry date");
+        String search = "{'mode': 'keyword', 'query': 'apple banana'}";
+        List<String> scores = workspace.searchLatest(search).listHitValues("score");
+
+        for (int count = 0; count < 20; count++) {
+            TestWorkspace other = client.createWorkspace();
+            other.putText("a", "apple apple");
+            other.searchLatest(search);
+        }
+        assertThat(workspace.searchLatest(search).listHitValues("score"))
+                .hasSize(2)
+                .isEqualTo(scores);
+    }
+
+    @Test
+    void queryWithoutTermsHasNoHits() {
+        workspace.putText("page", "what?!");
+        assertThat(findDocuments("'query': '?!'")).isEmpty();
+    }
+
+    @Test
+    void rejectsInvalidFields() {
+        workspace.searchDocuments("{'mode': 'fuzzy', 'query': 'a'}").requireInvalid("mode", "fuzzy");
+        workspace.searchDocuments("{'mode': 1, 'query': 'a'}").requireInvalid("mode");
+        workspace.searchDocuments("{'mode': 'keyword'}").requireInvalid("keyword", "query");
+        workspace.searchDocuments("{'mode': 'hybrid'}").requireInvalid("hybrid", "query");
+        workspace.searchDocuments("{'query': 'a', 'max_hits_per_document': 0}").requireInvalid("max_hits_per_document");
+    }
+
+    private List<String> findDocuments(String fields) {
+        return workspace.searchLatest("{'mode': 'keyword', " + fields + "}").listHitValues("document_id");
+    }
+}
