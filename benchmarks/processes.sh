@@ -1,14 +1,11 @@
 # Starts nodes under a memory limit, and their embedder. The caller sets $root and $data_directory first.
 source "$root/bin/environment.sh"
+source "$root/benchmarks/cgroups.sh"
 select_jdk
 worthwise=$root/bin/worthwise
 config_file=$data_directory/worthwise.properties
 process_ids=()
 cgroups=()
-
-get_cgroup() {
-  echo "/sys/fs/cgroup/$1$(sed -n "s/^[0-9]*:$1://p" /proc/self/cgroup)"
-}
 
 stop_processes() {
   {
@@ -31,12 +28,6 @@ SETTINGS
   export WORTHWISE_API_KEY
 }
 
-# A page that is already cached stays charged to another cgroup, so the nodes would read it for free.
-evict_data_directory() {
-  sync --file-system "$data_directory"
-  find "$data_directory" -type f -exec dd if={} iflag=nocache count=0 status=none \;
-}
-
 start_embedder() {
   "$JAVA_HOME/bin/java" "@$root/bin/node-jvm.options" -Xmx2g -cp "$root/target/lib/*" \
     com.worthwise.embedder.fake.FakeEmbedderMain --listen "$1" --dimensions 768 >"$data_directory/embedder.log" 2>&1 &
@@ -45,19 +36,10 @@ start_embedder() {
 
 # Arguments: name, memory limit in MiB, then options of "worthwise node". It has $node_roles, or all.
 start_node() {
-  local name=$1 limit_mib=$2 parent=${CGROUP_PARENT:-$(get_cgroup memory)} cgroup
-  shift 2
-  [ -w "$parent/cgroup.procs" ] || fail "CGROUP_PARENT=$parent is not a writable cgroup"
-  cgroup=$parent/worthwise-$$-$name
-  mkdir "$cgroup"
+  local name=$1 cgroup
+  cgroup=$(set_memory_limit "worthwise-$$-$name" "$2")
   cgroups+=("$cgroup")
-  if [ -f "$cgroup/memory.max" ]; then
-    echo "${limit_mib}M" >"$cgroup/memory.max"
-    [ ! -f "$cgroup/memory.swap.max" ] || echo 0 >"$cgroup/memory.swap.max"
-  else
-    echo "${limit_mib}M" >"$cgroup/memory.limit_in_bytes"
-    echo 0 >"$cgroup/memory.swappiness"
-  fi
+  shift 2
   (
     echo "$BASHPID" >"$cgroup/cgroup.procs"
     exec "$worthwise" node --roles "${node_roles:-all}" --name "$name" --failure-domain "$name" --data-dir "$data_directory/$name" \

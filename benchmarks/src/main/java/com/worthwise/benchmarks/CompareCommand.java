@@ -26,6 +26,7 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -53,6 +54,7 @@ public final class CompareCommand implements Callable<Integer> {
     private static final int DIMENSIONS = 768;
     private static final double SEARCHES_PER_EDIT = 6.0 / 25;
     private static final int RECALL_SAMPLE_COUNT = 300;
+    private static final long MIN_MEMORY_LIMIT_MIB = 1024;
 
     /** The peers, with the defaults that were tuned for each. See journal/peer-comparison.md. */
     enum PeerKind {
@@ -114,6 +116,12 @@ public final class CompareCommand implements Callable<Integer> {
     @Option(names = "--nodes", paramLabel = "ROLE=N,...", description = "Nodes of the Worthwise cluster.")
     private String nodes = "all=3";
 
+    @Option(
+            names = "--memory-limit",
+            paramLabel = "MIB",
+            description = "Memory of each of the three servers of both systems, page cache included. For postgresql.")
+    private @Nullable Long memoryLimitMib;
+
     @Option(names = "--peer-only", description = "Skip Worthwise, to tune the peer.")
     private boolean runsPeerOnly;
 
@@ -157,6 +165,13 @@ public final class CompareCommand implements Callable<Integer> {
     public Integer call() throws IOException, SQLException, InterruptedException {
         requireRange("--rounds", roundCount, 1, 100);
         index.checkRanges();
+        if (memoryLimitMib != null
+                && (memoryLimitMib < MIN_MEMORY_LIMIT_MIB
+                        || peerKind != PeerKind.POSTGRESQL
+                        || !nodes.equals("all=3"))) {
+            throw new IllegalArgumentException("--memory-limit=" + memoryLimitMib + " must be at least "
+                    + MIN_MEMORY_LIMIT_MIB + ", and needs --peer postgresql and --nodes all=3");
+        }
         RunPlan plan = createPlan(editRate);
         RunPlan peerPlan = createPlan(Objects.requireNonNullElse(peerEditRate, peerKind.editRate));
         PeerHost.requireMicromamba();
@@ -192,12 +207,16 @@ public final class CompareCommand implements Callable<Integer> {
             throws IOException, SQLException, InterruptedException {
         List<Integer> indexedWorkspaces = PeerSetup.findLargeWorkspaces(
                 new Corpus(shape), Objects.requireNonNullElse(indexMinChunkCount, peerKind.indexMinChunkCount));
-        PeerSetup peerSetup = new PeerSetup(chunkCount, DIMENSIONS, indexedWorkspaces, index, peerSettings);
+        PeerSetup peerSetup =
+                new PeerSetup(chunkCount, DIMENSIONS, indexedWorkspaces, index, peerSettings, memoryLimitMib);
+        PeerCgroups cgroups = memoryLimitMib == null
+                ? null
+                : new PeerCgroups(resolveProjectPath("benchmarks/cgroups.sh"), memoryLimitMib);
         BenchmarkSetup setup = new BenchmarkSetup(shape, TrafficShape.REFERENCE, DIMENSIONS);
         printProgress(
                 "Installing and starting the peer; " + indexedWorkspaces.size() + " workspaces get a vector index");
         try (PortRange ports = PortRange.reserveFreeRange();
-                PeerHost host = new PeerHost()) {
+                PeerHost host = new PeerHost(cgroups)) {
             Peer peer = switch (peerKind) {
                 case POSTGRESQL -> new PostgresqlPeer(host, peerSetup, ports.getBasePort());
                 case OPENSEARCH -> new OpenSearchPeer(host, peerSetup, ports.getBasePort());
@@ -207,6 +226,9 @@ public final class CompareCommand implements Callable<Integer> {
                 LoadedCorpus loaded = benchmark.loadCorpus(Worker.SINGLE, PeerDriver.WRITER_COUNT);
                 printProgress("Building the peer's indexes and replicas");
                 peer.finishLoad();
+                if (cgroups != null) {
+                    cgroups.applyLimit();
+                }
                 printProgress("The peer uses %,d bytes per chunk before the edits"
                         .formatted(
                                 driver.readUsage().diskBytes() / loaded.load().chunkCount()));
@@ -219,21 +241,42 @@ public final class CompareCommand implements Callable<Integer> {
     }
 
     private JsonNode measureWorthwise(CorpusShape shape, RunPlan plan) throws IOException, InterruptedException {
-        Process process = new ProcessBuilder(
-                        System.getProperty("worthwise.command"),
-                        "bench",
-                        "--json",
-                        "--nodes=" + nodes,
-                        "--size=" + shape.chunkCount(),
-                        "--seed=" + shape.seed(),
-                        "--dimensions=" + DIMENSIONS,
-                        "--rate=" + plan.editsPerSecond(),
-                        "--searches-per-edit=" + SEARCHES_PER_EDIT,
-                        "--recall-samples=" + plan.recallSampleCount(),
-                        "--warmup=" + plan.warmupMillis() + "ms",
-                        "--duration=" + plan.durationMillis() + "ms")
-                .redirectError(ProcessBuilder.Redirect.INHERIT)
-                .start();
+        if (memoryLimitMib == null) {
+            return runBench(
+                    new ProcessBuilder(resolveProjectPath("bin/worthwise").toString(), "bench", "--nodes=" + nodes),
+                    shape,
+                    plan);
+        }
+        try (PortRange ports = PortRange.reserveFreeRange();
+                PeerHost host = new PeerHost(null)) {
+            ProcessBuilder builder = new ProcessBuilder(
+                    resolveProjectPath("benchmarks/limit-memory").toString(),
+                    host.getDirectory().toString(),
+                    memoryLimitMib.toString());
+            builder.environment().put("BASE_PORT", Integer.toString(ports.getBasePort()));
+            return runBench(builder, shape, plan);
+        }
+    }
+
+    private static Path resolveProjectPath(String relativePath) {
+        return Path.of(System.getProperty("worthwise.root"), relativePath);
+    }
+
+    /** Appends the options of {@code bench} to the command of {@code builder}, runs it and returns its report. */
+    private static JsonNode runBench(ProcessBuilder builder, CorpusShape shape, RunPlan plan)
+            throws IOException, InterruptedException {
+        Collections.addAll(
+                builder.command(),
+                "--json",
+                "--size=" + shape.chunkCount(),
+                "--seed=" + shape.seed(),
+                "--dimensions=" + DIMENSIONS,
+                "--rate=" + plan.editsPerSecond(),
+                "--searches-per-edit=" + SEARCHES_PER_EDIT,
+                "--recall-samples=" + plan.recallSampleCount(),
+                "--warmup=" + plan.warmupMillis() + "ms",
+                "--duration=" + plan.durationMillis() + "ms");
+        Process process = builder.redirectError(ProcessBuilder.Redirect.INHERIT).start();
         Runtime.getRuntime().addShutdownHook(new Thread(process::destroy, "bench-cleanup"));
         JsonNode report = Json.MAPPER.readTree(process.getInputStream().readAllBytes());
         int exitCode = process.waitFor();

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A temporary directory with a peer's programs and data, and the processes that run in it. Both are removed on {@link
@@ -28,12 +29,15 @@ final class PeerHost implements AutoCloseable {
 
     private final boolean isRoot = new UnixSystem().getUid() == 0;
     private final Path directory;
+    private final @Nullable PeerCgroups cgroups;
     private final List<Process> processes = new CopyOnWriteArrayList<>();
 
     /** A running server process, with the directory that holds its copy of the data. */
     record Server(String role, Process process, Path dataDirectory, Path logFile) {}
 
-    PeerHost() throws IOException {
+    /** {@code cgroups} is null without a memory limit. */
+    PeerHost(@Nullable PeerCgroups cgroups) throws IOException {
+        this.cgroups = cgroups;
         directory = Files.createTempDirectory("worthwise-peer-");
         Runtime.getRuntime().addShutdownHook(new Thread(this::close, "peer-cleanup"));
         Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxr-xr-x"));
@@ -47,6 +51,10 @@ final class PeerHost implements AutoCloseable {
                     "micromamba is not on the PATH. It installs the peer from conda-forge; install micromamba first.",
                     e);
         }
+    }
+
+    Path getDirectory() {
+        return directory;
     }
 
     /** Returns the prefix into which the conda-forge {@code packages} were installed. */
@@ -98,7 +106,9 @@ final class PeerHost implements AutoCloseable {
     Server startServer(String role, Path dataDirectory, List<String> command, Map<String, String> environment)
             throws IOException {
         Path logFile = Files.createTempFile(directory, role + "-", ".log");
-        return new Server(role, startProcess(dropPrivileges(command), environment, logFile), dataDirectory, logFile);
+        List<String> wrappedCommand =
+                cgroups == null ? dropPrivileges(command) : cgroups.wrapCommand(dataDirectory, dropPrivileges(command));
+        return new Server(role, startProcess(wrappedCommand, environment, logFile), dataDirectory, logFile);
     }
 
     static void waitUntilReady(List<Server> servers, BooleanSupplier isReady) throws IOException {
@@ -137,6 +147,9 @@ final class PeerHost implements AutoCloseable {
             Polling.waitUntil(Duration.ofSeconds(3), () -> processes.stream().noneMatch(Process::isAlive));
             running.forEach(ProcessHandle::destroyForcibly);
             processes.forEach(process -> process.onExit().join());
+            if (cgroups != null) {
+                Polling.waitUntil(Duration.ofSeconds(10), cgroups::tryDeleteCgroups);
+            }
             new ProcessBuilder("rm", "-rf", directory.toString())
                     .start()
                     .onExit()

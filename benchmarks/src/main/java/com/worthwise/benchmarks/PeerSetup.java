@@ -4,19 +4,22 @@ import com.worthwise.testkit.workload.Corpus;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a peer's schema and tuning depend on.
  *
  * @param indexedWorkspaces the workspaces with their own table and vector index; all others are scanned exactly
  * @param settings overrides of postgresql.conf, or of the settings of every OpenSearch index
+ * @param memoryLimitMib the memory of each server, page cache included, or null without a limit
  */
 record PeerSetup(
         long chunkCount,
         int dimensions,
         List<Integer> indexedWorkspaces,
         IndexOptions index,
-        Map<String, String> settings) {
+        Map<String, String> settings,
+        @Nullable Long memoryLimitMib) {
     static final String SHARED_TABLE = "chunks";
 
     static List<Integer> findLargeWorkspaces(Corpus corpus, long minChunkCount) {

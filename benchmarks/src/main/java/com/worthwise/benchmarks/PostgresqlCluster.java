@@ -122,7 +122,7 @@ final class PostgresqlCluster {
                 Map.of()));
     }
 
-    /** The buffers of each server hold the whole database, if that needs at most a sixth of the memory. */
+    /** Without a memory limit, the buffers of each server hold the whole database, if that needs at most a sixth of the memory. */
     private static String createConfiguration(PeerSetup setup) throws IOException {
         StringBuilder configuration = new StringBuilder();
         try (InputStream input =
@@ -132,6 +132,11 @@ final class PostgresqlCluster {
         long bufferBytes = Math.min(
                 NodeResources.measureMachine(1).machineMemoryBytes() / 6,
                 (512 << 20) + setup.chunkCount() * BUFFER_BYTES_PER_CHUNK);
+        if (setup.memoryLimitMib() != null) {
+            // PostgreSQL's manual recommends a quarter.
+            bufferBytes = (setup.memoryLimitMib() << 20) / 4;
+            configuration.append("autovacuum_work_mem = 32MB\nwal_buffers = 16MB\n");
+        }
         configuration.append("shared_buffers = %dMB\nhnsw.ef_search = %d\n"
                 .formatted(bufferBytes >> 20, Math.min(MAX_EF_SEARCH, setup.index().efSearch)));
         configuration.append("ivfflat.probes = %d\n".formatted(setup.index().ivfProbeCount));
