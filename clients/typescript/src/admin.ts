@@ -1,4 +1,4 @@
-import { type Effect, encodeId, type GatewayPool, sleepFor } from "./gateways.js";
+import { type Effect, encodeId, type GatewayPool, timers } from "./gateways.js";
 import type { ApiKey, ClusterStatus, Operation, Store } from "./types.js";
 
 const POLL_INTERVAL_MS = 200;
@@ -42,7 +42,7 @@ export class AdminClient {
 
   /** Returns the operation once it has ended, or still running after `timeoutMs`. */
   async waitForOperation(operationId: string, timeoutMs: number): Promise<Operation> {
-    for (const deadlineMs = performance.now() + timeoutMs; ; await sleepFor(POLL_INTERVAL_MS)) {
+    for (const deadlineMs = performance.now() + timeoutMs; ; await timers.sleepFor(POLL_INTERVAL_MS)) {
       const operation = await this.getOperation(operationId);
       if (operation.state !== "running" || performance.now() > deadlineMs) return operation;
     }

@@ -70,9 +70,10 @@ function describeLostResponse(effect: Effect, detail: string): Problem {
     : { status: 504, code: "outcome_unknown", detail, retryable: effect === "idempotent_write" };
 }
 
-export function sleepFor(delayMs: number): Promise<void> {
-  return new Promise((resolve) => setTimeout(resolve, delayMs));
-}
+/** An object, so that tests can replace its method. */
+export const timers = {
+  sleepFor: (delayMs: number) => new Promise<void>((resolve) => setTimeout(resolve, delayMs)),
+};
 
 /** The delays between the attempts of one request: exponential with jitter, within a total timeout. */
 export class Backoff {
@@ -88,7 +89,7 @@ export class Backoff {
     const delayMs = retryAfterMs + (this.#delayMs * (1 + Math.random())) / 2;
     this.#delayMs = Math.min(2 * this.#delayMs, MAX_DELAY_MS);
     if (performance.now() + delayMs > this.#deadlineMs) return false;
-    await sleepFor(delayMs);
+    await timers.sleepFor(delayMs);
     return true;
   }
 }

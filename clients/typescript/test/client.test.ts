@@ -5,6 +5,7 @@ import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { text } from "node:stream/consumers";
 import { type TestContext, test } from "node:test";
+import { timers } from "../src/gateways.js";
 import { WorthwiseClient, type WriteOperation } from "../src/index.js";
 
 type Reply = { status: number; body: object; retryAfter?: string } | "disconnect";
@@ -20,9 +21,9 @@ function createPut(documentId: string): WriteOperation {
 }
 
 async function startGateway(context: TestContext, replies: Reply[]) {
-  const requests: { path?: string; body: string; timeMs: number }[] = [];
+  const requests: { path?: string; body: string }[] = [];
   const server = createServer(async (request, response) => {
-    requests.push({ path: request.url, body: await text(request), timeMs: performance.now() });
+    requests.push({ path: request.url, body: await text(request) });
     const reply = replies.shift() ?? "disconnect";
     if (reply === "disconnect") return request.socket.destroy();
     const contentType = reply.status === 200 ? "application/json" : "application/problem+json";
@@ -40,9 +41,13 @@ test("retries a refusal after Retry-After", async (context) => {
     { status: 429, body: createProblem(429), retryAfter: "1" },
     ACK,
   ]);
+  const sleepFor = context.mock.method(timers, "sleepFor", async (_delayMs: number) => {});
   assert.equal((await client.putDocument("w", "a/b c", { text: "x" })).version, 7);
   assert.equal(requests[0]?.path, "/v1/workspaces/w/documents/a%2Fb%20c");
-  assert.ok(Number(requests[1]?.timeMs) - Number(requests[0]?.timeMs) >= 1000);
+  assert.deepEqual(
+    sleepFor.mock.calls.map((call) => Math.floor(Number(call.arguments[0]) / 1000)),
+    [1],
+  );
 });
 
 test("does not resend an unconditional write after a lost response", async (context) => {

@@ -7,10 +7,17 @@ import java.util.concurrent.ThreadLocalRandom;
 final class Backoff {
     private static final long MAX_DELAY_MILLIS = 2000;
 
+    private final Sleeper sleeper;
     private final long deadlineNanos;
     private long delayMillis = 50;
 
-    Backoff(Duration retryTimeout) {
+    @FunctionalInterface
+    interface Sleeper {
+        void sleepFor(Duration delay) throws InterruptedException;
+    }
+
+    Backoff(Duration retryTimeout, Sleeper sleeper) {
+        this.sleeper = sleeper;
         deadlineNanos = System.nanoTime() + retryTimeout.toNanos();
     }
 
@@ -25,7 +32,7 @@ final class Backoff {
             return false;
         }
         try {
-            Thread.sleep(delay);
+            sleeper.sleepFor(delay);
             return true;
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();

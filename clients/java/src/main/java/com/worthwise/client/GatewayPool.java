@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +47,7 @@ final class GatewayPool implements AutoCloseable {
     private final List<String> gatewayUrls;
     private final String authorization;
     private final Duration requestTimeout;
-    private final Duration retryTimeout;
+    private final Supplier<Backoff> backoffFactory;
     private final AtomicInteger nextIndex = new AtomicInteger();
     private final AtomicLongArray avoidedUntilNanos;
     private final DeletedVersions deletedVersions = new DeletedVersions();
@@ -56,12 +57,12 @@ final class GatewayPool implements AutoCloseable {
             List<String> gatewayUrls,
             String apiKey,
             Duration requestTimeout,
-            Duration retryTimeout) {
+            Supplier<Backoff> backoffFactory) {
         this.httpClient = httpClient;
         this.gatewayUrls = gatewayUrls;
         this.authorization = "Bearer " + apiKey;
         this.requestTimeout = requestTimeout;
-        this.retryTimeout = retryTimeout;
+        this.backoffFactory = backoffFactory;
         avoidedUntilNanos = new AtomicLongArray(gatewayUrls.size());
         for (int index = 0; index < gatewayUrls.size(); index++) {
             avoidedUntilNanos.set(index, System.nanoTime());
@@ -73,7 +74,7 @@ final class GatewayPool implements AutoCloseable {
     }
 
     Backoff createBackoff() {
-        return new Backoff(retryTimeout);
+        return backoffFactory.get();
     }
 
     /** Sends {@code request} until it succeeds or no retry is permitted. */

@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A blocking, thread-safe client. Failed requests throw {@link WorthwiseException}. */
@@ -195,6 +196,7 @@ public final class WorthwiseClient implements AutoCloseable {
         private @Nullable Path caFile;
         private Duration requestTimeout = Duration.ofSeconds(30);
         private Duration retryTimeout = Duration.ofSeconds(30);
+        private Backoff.Sleeper sleeper = Thread::sleep;
 
         private Builder() {}
 
@@ -233,6 +235,11 @@ public final class WorthwiseClient implements AutoCloseable {
             return this;
         }
 
+        Builder setSleeper(Backoff.Sleeper sleeper) {
+            this.sleeper = sleeper;
+            return this;
+        }
+
         public WorthwiseClient build() {
             if (gatewayUrls.isEmpty()) {
                 throw new IllegalArgumentException("at least one gateway URL is required");
@@ -245,8 +252,12 @@ public final class WorthwiseClient implements AutoCloseable {
             if (caFile != null) {
                 http.sslContext(TrustedCertificates.createSslContext(caFile));
             }
-            return new WorthwiseClient(
-                    new GatewayPool(http.build(), gatewayUrls, apiKey, requestTimeout, retryTimeout));
+            return new WorthwiseClient(new GatewayPool(
+                    http.build(), gatewayUrls, apiKey, requestTimeout, createBackoffFactory(retryTimeout, sleeper)));
+        }
+
+        private static Supplier<Backoff> createBackoffFactory(Duration retryTimeout, Backoff.Sleeper sleeper) {
+            return () -> new Backoff(retryTimeout, sleeper);
         }
     }
 }

@@ -30,7 +30,7 @@ import org.junit.jupiter.api.Test;
 final class WorthwiseClientTest {
     private record Reply(int status, String contentType, String body, int retryAfterSeconds) {}
 
-    private record Request(String target, String ifMatch, String body, long timeNanos) {}
+    private record Request(String target, String ifMatch, String body) {}
 
     private static final Reply DISCONNECT = new Reply(0, "", "", 0);
     private static final Reply ACK = createReply("{\"version\": 7, \"chunk_count\": 1, \"unknown\": true}");
@@ -38,6 +38,7 @@ final class WorthwiseClientTest {
 
     private final Queue<Reply> replies = new ConcurrentLinkedQueue<>();
     private final List<Request> requests = new CopyOnWriteArrayList<>();
+    private final List<Duration> retryDelays = new CopyOnWriteArrayList<>();
     private HttpServer server;
     private WorthwiseClient client;
 
@@ -45,7 +46,9 @@ final class WorthwiseClientTest {
     void startGateway() throws IOException {
         server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0, "/", this::handleRequest);
         server.start();
-        client = createBuilder(server.getAddress().getPort()).build();
+        client = createBuilder(server.getAddress().getPort())
+                .setSleeper(retryDelays::add)
+                .build();
     }
 
     @AfterEach
@@ -71,8 +74,8 @@ final class WorthwiseClientTest {
     void retriesRefusalAfterRetryAfter() {
         replies.addAll(List.of(createProblem(429, 1), ACK));
         assertThat(client.writeDocument(PUT)).isEqualTo(new WriteResult(7, 1));
-        assertThat(Duration.ofNanos(requests.get(1).timeNanos - requests.get(0).timeNanos))
-                .isGreaterThanOrEqualTo(Duration.ofSeconds(1));
+        assertThat(retryDelays).hasSize(1);
+        assertThat(retryDelays.getFirst()).isBetween(Duration.ofMillis(1000), Duration.ofMillis(1050));
     }
 
     @Test
@@ -195,8 +198,7 @@ final class WorthwiseClientTest {
             requests.add(new Request(
                     exchange.getRequestMethod() + " " + exchange.getRequestURI(),
                     exchange.getRequestHeaders().getFirst("If-Match"),
-                    new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8),
-                    System.nanoTime()));
+                    new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8)));
             Reply reply = Objects.requireNonNullElse(replies.poll(), DISCONNECT);
             if (!reply.equals(DISCONNECT)) {
                 exchange.getResponseHeaders().add("Content-Type", reply.contentType);

@@ -8,7 +8,9 @@ import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.Replica;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.ShardDescriptor;
-import com.worthwise.runtime.SystemClock;
+import com.worthwise.runtime.Clock;
+import com.worthwise.runtime.settings.Settings;
+import com.worthwise.simulator.Simulation;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -23,9 +25,10 @@ class ReplicaSelectorTest {
     private static final Replica REPLICA_A =
             Replica.newBuilder().setReplicaId(1).setAddress("a").build();
 
-    private final ReadLatencies latencies =
-            new ReadLatencies(new SystemClock(), Duration.ofMillis(30), Duration.ofMillis(120));
-    private final ReplicaSelector selector = new ReplicaSelector(new SystemClock());
+    private final Clock clock =
+            new Simulation(1).startNode("gateway:1", Settings.DEFAULTS).getClock();
+    private final ReadLatencies latencies = new ReadLatencies(clock, Duration.ofMillis(30), Duration.ofMillis(120));
+    private final ReplicaSelector selector = new ReplicaSelector(clock);
 
     @Test
     void keepsAWorkspaceInOneShardOnOneReplica() {

@@ -9,7 +9,6 @@ import com.worthwise.embedder.fake.FakeEmbedding;
 import com.worthwise.launcher.ClusterFile;
 import com.worthwise.launcher.FakeEmbedderControl;
 import com.worthwise.system.ClusterExtension;
-import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -173,15 +172,12 @@ class SearchApiTest {
         workspace.searchAllChunks();
         embedder.setDocumentRate(0);
         long version = workspace.putText("page", page.replace("old1", "new1"));
-        long acknowledgedNanos = System.nanoTime();
         workspace
                 .searchDocuments(Map.of("query", "new1", "min_version", version, "timeout_ms", 1000))
                 .requireProblem(503, "version_not_searchable");
         long patchVersion =
                 workspace.patchDocument("page", "{'title': 'renamed'}").getVersion();
 
-        long minLagMillis =
-                Duration.ofNanos(System.nanoTime() - acknowledgedNanos).toMillis();
         Reply reply = workspace.searchDocuments("{'query': 'old1', 'timeout_ms': 60000}");
         assertThat(reply.listHitValues("chunk_index")).containsExactlyInAnyOrder("0", "2");
         assertThat(reply.listHitValues("version")).containsOnly(String.valueOf(patchVersion));
@@ -190,7 +186,7 @@ class SearchApiTest {
         for (Reply report : List.of(reply, workspace.getWorkspace())) {
             assertThat(report.getFreshness("committed_version")).isEqualTo(patchVersion);
             assertThat(report.getFreshness("searchable_version")).isLessThan(version);
-            assertThat(report.getFreshness("lag_ms")).isGreaterThanOrEqualTo(minLagMillis);
+            assertThat(report.getFreshness("lag_ms")).isPositive();
         }
         embedder.setDocumentRate(null);
         assertThat(workspace.searchAllChunks().listHitValues("text"))

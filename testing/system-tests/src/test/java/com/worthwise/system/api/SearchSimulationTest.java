@@ -11,6 +11,7 @@ import com.worthwise.protocol.message.PollChangesResponse;
 import com.worthwise.protocol.message.SearchVectorsRequest;
 import com.worthwise.protocol.message.SearchVectorsResponse;
 import com.worthwise.runtime.rpc.RpcMethod;
+import com.worthwise.testkit.fault.ClusterOperator;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -281,6 +282,21 @@ class SearchSimulationTest {
         if (!store.equals("vector")) {
             assertThat(workspace.searchDocuments("{'query': 'apple'}").getFreshness("lag_ms"))
                     .isBetween(2000L, api.getNowMillis() - createdMillis + 100);
+        }
+    }
+
+    @Test
+    void patchDoesNotResetTheLagOfAnEditThatWaitsForTheEmbedder() {
+        workspace.putText("page", "old");
+        api.waitUntilSettled();
+        new ClusterOperator(api.cluster).configureEmbedder(Map.of("max_inputs_per_second", 0));
+        workspace.putText("page", "apple");
+        api.simulation.runFor(Duration.ofSeconds(3));
+        workspace.patchDocument("page", "{'title': 'renamed'}").requireSuccess();
+        api.simulation.runFor(Duration.ofSeconds(1));
+
+        for (Reply reply : List.of(workspace.searchDocuments("{'query': 'apple'}"), workspace.getWorkspace())) {
+            assertThat(reply.getFreshness("lag_ms")).isBetween(4000L, 4500L);
         }
     }
 
