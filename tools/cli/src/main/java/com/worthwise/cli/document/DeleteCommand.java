@@ -2,12 +2,12 @@ package com.worthwise.cli.document;
 
 import com.worthwise.cli.terminal.WorkspaceCommand;
 import com.worthwise.client.WorthwiseClient;
-import com.worthwise.client.model.DocumentWrite;
 import com.worthwise.client.model.WriteOperation;
 import com.worthwise.client.model.WriteResult;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -19,28 +19,20 @@ public final class DeleteCommand extends WorkspaceCommand {
     @Option(names = "--entire-workspace", description = "Delete the workspace and all of its documents.")
     private boolean entireWorkspace;
 
-    @Option(names = "--if-version", paramLabel = "N", description = "Fail unless the document is at this version.")
-    private @Nullable Long ifVersion;
-
-    @Option(names = "--source-version", paramLabel = "N", description = "Your own counter for the document.")
-    private @Nullable Long sourceVersion;
+    @Mixin
+    private VersionOptions versions = new VersionOptions();
 
     @Override
     protected int runWithClient(WorthwiseClient client) {
         if (entireWorkspace == (documentId != null)) {
             throw createUsageError("give either DOCUMENT_ID or --entire-workspace");
         }
-        if (entireWorkspace && (ifVersion != null || sourceVersion != null)) {
+        if (entireWorkspace && versions.hasCondition()) {
             throw createUsageError("--if-version and --source-version apply to a document, not to --entire-workspace");
         }
         WriteResult result = documentId == null
                 ? client.deleteWorkspace(workspaceId)
-                : client.writeDocument(new WriteOperation(
-                        "delete",
-                        workspaceId,
-                        documentId,
-                        ifVersion,
-                        new DocumentWrite(null, null, null, null, sourceVersion)));
+                : client.writeDocument(versions.addConditions(WriteOperation.delete(workspaceId, documentId)));
         printResult(
                 Map.of("version", result.version()),
                 () -> "Deleted " + (documentId == null ? "workspace " + workspaceId : documentId) + " at version "

@@ -5,10 +5,8 @@ import com.worthwise.client.WorthwiseClient;
 import com.worthwise.client.model.DocumentWrite;
 import com.worthwise.client.model.WriteOperation;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "patch", description = "Change a document's title, readers or attributes.")
@@ -19,11 +17,8 @@ public final class PatchCommand extends WorkspaceCommand {
     @Mixin
     private HeaderOptions header = new HeaderOptions();
 
-    @Option(names = "--if-version", paramLabel = "N", description = "Fail unless the document is at this version.")
-    private @Nullable Long ifVersion;
-
-    @Option(names = "--source-version", paramLabel = "N", description = "Your own counter for the document.")
-    private @Nullable Long sourceVersion;
+    @Mixin
+    private VersionOptions versions = new VersionOptions();
 
     @Override
     protected int runWithClient(WorthwiseClient client) {
@@ -31,12 +26,8 @@ public final class PatchCommand extends WorkspaceCommand {
         if (fields.equals(DocumentWrite.EMPTY)) {
             throw createUsageError("give at least one of --title, --reader and --attributes");
         }
-        long version = client.writeDocument(new WriteOperation(
-                        "patch",
-                        workspaceId,
-                        documentId,
-                        ifVersion,
-                        sourceVersion == null ? fields : fields.withSourceVersion(sourceVersion)))
+        long version = client.writeDocument(
+                        versions.addConditions(WriteOperation.patch(workspaceId, documentId, fields)))
                 .version();
         printResult(Map.of("version", version), () -> "Saved " + documentId + " at version " + version + ".");
         return 0;

@@ -32,21 +32,14 @@ public final class PutCommand extends WorkspaceCommand {
     @Mixin
     private HeaderOptions header = new HeaderOptions();
 
-    @Option(names = "--if-version", paramLabel = "N", description = "Fail unless the document is at this version.")
-    private @Nullable Long ifVersion;
-
-    @Option(names = "--source-version", paramLabel = "N", description = "Your own counter for the document.")
-    private @Nullable Long sourceVersion;
+    @Mixin
+    private VersionOptions versions = new VersionOptions();
 
     @Override
     protected int runWithClient(WorthwiseClient client) throws IOException {
         DocumentWrite fields = header.createFields(readText());
-        WriteResult result = client.writeDocument(new WriteOperation(
-                "put",
-                workspaceId,
-                documentId,
-                ifVersion,
-                sourceVersion == null ? fields : fields.withSourceVersion(sourceVersion)));
+        WriteResult result =
+                client.writeDocument(versions.addConditions(WriteOperation.put(workspaceId, documentId, fields)));
         printResult(
                 result,
                 () -> "Saved " + documentId + " at version " + result.version() + " ("
