@@ -41,8 +41,6 @@ final class PartitionWriteQueue {
     private static final int MAX_REQUEST_BYTES = 1 << 20;
     private static final int MAX_REQUEST_OPERATION_COUNT = 1024;
     private static final int MAX_IN_FLIGHT_REQUEST_COUNT = 16;
-    private static final int MAX_IN_FLIGHT_BULK_REQUEST_COUNT = 8;
-    private static final int MAX_IN_FLIGHT_BULK_BYTES = MAX_IN_FLIGHT_BULK_REQUEST_COUNT * MAX_REQUEST_BYTES;
     private static final Duration DEFERRAL = Duration.ofMillis(100);
     /** A put with less time left is refused instead of deferred. */
     private static final long MIN_DEFERRED_REMAINING_MILLIS = 1000;
@@ -66,7 +64,7 @@ final class PartitionWriteQueue {
     private final HedgePolicy stallPolicy = new HedgePolicy(MIN_STALL_TIMEOUT, MAX_STALL_TIMEOUT);
 
     private final Deque<PendingWrite> singleWrites = new ArrayDeque<>();
-    private final Deque<PendingWrite> bulkWrites = new ArrayDeque<>();
+    private final BulkQueue bulkWrites = new BulkQueue();
 
     /** The highest version that the partition has returned. */
     private final AtomicLong committedVersion = new AtomicLong();
@@ -74,8 +72,6 @@ final class PartitionWriteQueue {
     private volatile long lastResponseMillis = Long.MIN_VALUE;
     private long queuedBytes;
     private int inFlightRequestCount;
-    private int inFlightBulkRequestCount;
-    private long inFlightBulkBytes;
     private boolean holding;
     private @Nullable CompletableFuture<GetPartitionResponse> leaderProbe;
 
@@ -105,7 +101,7 @@ final class PartitionWriteQueue {
     synchronized void addWrite(PendingWrite write) {
         write.setEnqueuedMillis(getNowMillis());
         if (write.isBulk()) {
-            bulkWrites.add(write);
+            bulkWrites.addWrite(write);
         } else {
             singleWrites.add(write);
             throttle.recordEnqueuedWrite();
@@ -117,7 +113,7 @@ final class PartitionWriteQueue {
         boolean probeNeeded;
         boolean requestFull;
         synchronized (this) {
-            int writeCount = singleWrites.size() + bulkWrites.size();
+            int writeCount = singleWrites.size() + bulkWrites.getSize();
             if (writeCount == 0) {
                 return;
             }
@@ -135,7 +131,7 @@ final class PartitionWriteQueue {
     }
 
     void flushQueue() {
-        for (PendingWrite write = pollExpiredWrite(); write != null; write = pollExpiredWrite()) {
+        for (PendingWrite write : removeExpiredWrites()) {
             write.completeWithFailure(createExpiryFailure(write));
         }
         for (List<PendingWrite> writes = takeWrites(); !writes.isEmpty(); writes = takeWrites()) {
@@ -150,53 +146,51 @@ final class PartitionWriteQueue {
                 : new RpcException(RpcStatus.UNAVAILABLE, partition + " has no responsive leader");
     }
 
-    private synchronized @Nullable PendingWrite pollExpiredWrite() {
+    private synchronized List<PendingWrite> removeExpiredWrites() {
         long nowMillis = getNowMillis();
-        if (!singleWrites.isEmpty() && singleWrites.getFirst().isExpired(nowMillis)) {
+        List<PendingWrite> expired = bulkWrites.removeExpiredWrites(nowMillis);
+        while (!singleWrites.isEmpty() && singleWrites.getFirst().isExpired(nowMillis)) {
             throttle.recordFailedWrites(1);
-            return removeWrite(singleWrites);
+            expired.add(singleWrites.removeFirst());
         }
-        return bulkWrites.isEmpty() || !bulkWrites.getFirst().isExpired(nowMillis) ? null : removeWrite(bulkWrites);
+        queuedBytes -= sumBytes(expired);
+        return expired;
     }
 
-    private PendingWrite removeWrite(Deque<PendingWrite> queue) {
-        PendingWrite write = queue.removeFirst();
-        queuedBytes -= write.getSizeBytes();
-        return write;
+    private static long sumBytes(List<PendingWrite> writes) {
+        long sizeBytes = 0;
+        for (PendingWrite write : writes) {
+            sizeBytes += write.getSizeBytes();
+        }
+        return sizeBytes;
     }
 
     /** Returns the writes of the next request, which are all single or all bulk, because the leader refuses a request as a whole. */
     private synchronized List<PendingWrite> takeWrites() {
-        Deque<PendingWrite> queue = findNextQueue();
-        if (queue == null || holding || inFlightRequestCount >= MAX_IN_FLIGHT_REQUEST_COUNT) {
+        if (holding || inFlightRequestCount >= MAX_IN_FLIGHT_REQUEST_COUNT) {
             return List.of();
         }
-        inFlightRequestCount++;
+        boolean bulk = singleWrites.isEmpty();
         List<PendingWrite> writes = new ArrayList<>();
         int sizeBytes = 0;
         int operationCount = 0;
-        while (!queue.isEmpty() && sizeBytes < MAX_REQUEST_BYTES && operationCount < MAX_REQUEST_OPERATION_COUNT) {
-            PendingWrite write = removeWrite(queue);
+        while (sizeBytes < MAX_REQUEST_BYTES && operationCount < MAX_REQUEST_OPERATION_COUNT) {
+            PendingWrite write = bulk ? bulkWrites.pollWrite() : singleWrites.poll();
+            if (write == null) {
+                break;
+            }
             writes.add(write);
             sizeBytes += write.getSizeBytes();
             operationCount += write.getOperations().size();
         }
-        if (writes.getLast().isBulk()) {
-            inFlightBulkRequestCount++;
-            inFlightBulkBytes += sizeBytes;
+        if (!writes.isEmpty()) {
+            queuedBytes -= sizeBytes;
+            inFlightRequestCount++;
+            if (bulk) {
+                bulkWrites.startRequest();
+            }
         }
         return writes;
-    }
-
-    private @Nullable Deque<PendingWrite> findNextQueue() {
-        if (!singleWrites.isEmpty()) {
-            return singleWrites;
-        }
-        return bulkWrites.isEmpty()
-                        || inFlightBulkRequestCount >= MAX_IN_FLIGHT_BULK_REQUEST_COUNT
-                        || inFlightBulkBytes >= MAX_IN_FLIGHT_BULK_BYTES
-                ? null
-                : bulkWrites;
     }
 
     private void sendWrites(List<PendingWrite> writes) {
@@ -215,31 +209,31 @@ final class PartitionWriteQueue {
             stallCheck.cancel();
             synchronized (this) {
                 inFlightRequestCount--;
-                if (writes.getLast().isBulk()) {
-                    inFlightBulkRequestCount--;
-                    inFlightBulkBytes -= writes.stream()
-                            .mapToLong(PendingWrite::getSizeBytes)
-                            .sum();
-                }
                 holding &= failure != null;
             }
+            List<PendingWrite> deferred;
             int singleCount = countSingleWrites(writes);
             if (failure == null) {
                 throttle.recordAnsweredWrites(singleCount, writes.getFirst().getEnqueuedMillis());
                 lastResponseMillis = getNowMillis();
                 stallPolicy.recordLatency(getNowMillis() - sentMillis);
-                handleResponse(writes, response);
+                deferred = handleResponse(writes, response);
             } else {
                 throttle.recordFailedWrites(singleCount);
                 context.router().learnFromFailure(failure);
-                handleFailure(writes, RpcException.fromFailure(failure));
+                deferred = handleFailure(writes, RpcException.fromFailure(failure));
+            }
+            if (singleCount == 0) {
+                finishBulkRequest(writes, deferred);
+            } else if (!deferred.isEmpty()) {
+                timer.schedule(DEFERRAL, () -> resumeSinglePuts(deferred));
             }
             requestFlush();
         });
     }
 
-    /** Bulk writes wait for a full log, so that the gateway's admission, which knows the heaviest workspace, refuses. */
-    private void handleFailure(List<PendingWrite> writes, RpcException failure) {
+    /** Returns the writes to send again later. Bulk writes wait for a full log, so that the gateway's admission, which knows the heaviest workspace, refuses. */
+    private List<PendingWrite> handleFailure(List<PendingWrite> writes, RpcException failure) {
         List<PendingWrite> deferred = new ArrayList<>();
         for (PendingWrite write : writes) {
             if (failure.getStatus() == RpcStatus.OVERLOADED
@@ -250,12 +244,11 @@ final class PartitionWriteQueue {
                 onFailure.accept(write, failure);
             }
         }
-        if (!deferred.isEmpty()) {
-            timer.schedule(DEFERRAL, () -> resumeWrites(deferred));
-        }
+        return deferred;
     }
 
-    private void handleResponse(List<PendingWrite> writes, WriteResponse response) {
+    /** Returns the writes to send again later. */
+    private List<PendingWrite> handleResponse(List<PendingWrite> writes, WriteResponse response) {
         if (response.hasPartition()) {
             context.router().learnDescriptor(response.getPartition());
         }
@@ -290,16 +283,26 @@ final class PartitionWriteQueue {
                 write.completeWithResults(results);
             }
         }
-        if (!deferred.isEmpty()) {
-            timer.schedule(DEFERRAL, () -> resumeWrites(deferred));
+        return deferred;
+    }
+
+    private synchronized void finishBulkRequest(List<PendingWrite> writes, List<PendingWrite> deferred) {
+        queuedBytes += sumBytes(deferred);
+        if (bulkWrites.finishRequest(sumBytes(writes), deferred)) {
+            timer.schedule(DEFERRAL, this::resumeBulkWrites);
         }
     }
 
-    private void resumeWrites(List<PendingWrite> deferred) {
+    private void resumeBulkWrites() {
+        synchronized (this) {
+            bulkWrites.resumeSending();
+        }
+        requestFlush();
+    }
+
+    private void resumeSinglePuts(List<PendingWrite> deferred) {
         for (PendingWrite write : deferred) {
-            if (!write.isBulk()) {
-                throttle.releaseDeferredPut();
-            }
+            throttle.releaseDeferredPut();
             addWrite(write);
         }
         requestFlush();

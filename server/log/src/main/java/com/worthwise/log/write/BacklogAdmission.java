@@ -45,6 +45,8 @@ final class BacklogAdmission {
     private final PartitionState state;
     private final BacklogTracker tracker;
     private final Deque<Reservation> reservations = new ArrayDeque<>();
+    /** At least the version of the latest bulk put. */
+    private long lastBulkVersion;
 
     BacklogAdmission(WriteLimits limits, PartitionState state, BacklogTracker tracker) {
         this.limits = limits;
@@ -56,13 +58,20 @@ final class BacklogAdmission {
     Reservation openReservation(long nowMillis, long hintVersion) {
         long partitionChunkCount = tracker.getChunkCount();
         long version = state.getApplied().getAppliedVersion();
+        long pacedBytes = 0;
         for (Reservation reservation : reservations) {
+            pacedBytes += reservation.pacedBytes;
             partitionChunkCount += reservation.chunkCount;
             version += reservation.operationCount;
         }
         long minVersion = state.getApplied().getAppliedVersion() - limits.maxStoreLagVersions() + 1;
         Reservation reservation = new Reservation(
-                partitionChunkCount, version, tracker.listLaggingRanges(minVersion), nowMillis, hintVersion);
+                partitionChunkCount,
+                version,
+                pacedBytes,
+                tracker.listLaggingRanges(minVersion),
+                nowMillis,
+                hintVersion);
         reservations.addLast(reservation);
         return reservation;
     }
@@ -102,6 +111,7 @@ final class BacklogAdmission {
     final class Reservation {
         private final long earlierChunkCount;
         private final long earlierVersion;
+        private final long earlierPacedBytes;
         private final List<KeyRange> laggingRanges;
         private final long nowMillis;
         private final long hintVersion;
@@ -110,32 +120,46 @@ final class BacklogAdmission {
         private final Map<ByteString, ByteString> chunkListsByDocument = new HashMap<>();
         private final Map<ByteString, WriteOperation> lastOperationsByDocument = new HashMap<>();
         private long chunkCount;
+        private long pacedBytes;
         private int operationCount;
 
         private Reservation(
                 long earlierChunkCount,
                 long earlierVersion,
+                long earlierPacedBytes,
                 List<KeyRange> laggingRanges,
                 long nowMillis,
                 long hintVersion) {
             this.hintVersion = hintVersion;
             this.earlierVersion = earlierVersion;
+            this.earlierPacedBytes = earlierPacedBytes;
             this.nowMillis = nowMillis;
             congestedShards = tracker.listCongestedShards(nowMillis);
             this.earlierChunkCount = earlierChunkCount;
             this.laggingRanges = laggingRanges;
         }
 
-        /** Returns the refusal of {@code operation}, or null after counting it. */
+        /** Returns the refusal of {@code operation}, or null after counting it. It is {@code deferrable} if the gateway can send it again by itself. */
         @Nullable
-        Outcome admitOperation(WriteOperation operation, RowHint hint) {
+        Outcome admitOperation(WriteOperation operation, RowHint hint, boolean deferrable) {
             if (operation.hasPut() && !fitsCongestionWindows(operation)) {
+                return Outcome.STORE_LAGGING;
+            }
+            long operationBytes = BulkWindow.estimatePacedBytes(operation);
+            if (operationBytes > 0
+                    && deferrable
+                    && !tracker.getBulkWindow()
+                            .admitPut(operation, operationBytes, earlierPacedBytes + pacedBytes, nowMillis)) {
                 return Outcome.STORE_LAGGING;
             }
             if (!reserveChunks(operation, hint)) {
                 return Outcome.BACKLOG_FULL;
             }
             operationCount++;
+            pacedBytes += operationBytes;
+            if (operation.hasPut() && operation.getBulk()) {
+                lastBulkVersion = earlierVersion + operationCount;
+            }
             return null;
         }
 
@@ -149,6 +173,10 @@ final class BacklogAdmission {
         private boolean fitsCongestionWindows(WriteOperation put) {
             for (ShardBacklog shard : congestedShards) {
                 CongestionWindow window = shard.getWindow();
+                if (!put.getBulk() && window.getCompletedCount() < lastBulkVersion) {
+                    // Holding the bulk puts may be enough to end the congestion.
+                    continue;
+                }
                 long waitingCount = earlierVersion + operationCount - window.getCompletedCount();
                 long windowMillis =
                         limits.maxStoreLag().toMillis() * (put.getBulk() ? BULK_WINDOW_PERCENT : WINDOW_PERCENT) / 100;

@@ -29,11 +29,17 @@ final class BacklogTracker {
 
     private final NavigableMap<ByteString, ShardBacklog> vectorShardsByStartKey = new TreeMap<>(Keys::compareKeys);
     private final CounterHistory appliedVersions;
+    private final BulkWindow bulkWindow;
     private Map<Long, ShardBacklog> shardsById = new LinkedHashMap<>();
 
     BacklogTracker(AppliedState applied, Duration maxStoreLag) {
         appliedVersions = new CounterHistory(maxStoreLag.toMillis(), applied.getAppliedVersion());
+        bulkWindow = new BulkWindow(applied.getAppliedVersion(), maxStoreLag);
         updateShards(applied);
+    }
+
+    BulkWindow getBulkWindow() {
+        return bulkWindow;
     }
 
     /** Returns the number of distinct hashes in {@code newList} that {@code oldList} lacks. */
@@ -61,6 +67,7 @@ final class BacklogTracker {
         Map<Long, ShardBacklog> previous = shardsById;
         shardsById = new LinkedHashMap<>();
         vectorShardsByStartKey.clear();
+        bulkWindow.retainReplicas(applied.partition().getShardsList());
         for (ShardDescriptor shard : applied.partition().getShardsList()) {
             ShardBacklog backlog = Objects.requireNonNullElseGet(
                     previous.get(shard.getShardId()), () -> new ShardBacklog(shard, applied.getAppliedVersion()));
@@ -80,6 +87,8 @@ final class BacklogTracker {
             backlog.handleReport(report, nowMillis);
             boolean late = report.getAppliedVersion() < appliedVersions.getEarlierValue(nowMillis);
             backlog.getWindow().recordProgress(report.getAppliedVersion(), late, nowMillis);
+            bulkWindow.recordProgress(
+                    report.getReplicaId(), backlog.getShard().getRange(), report.getAppliedVersion(), nowMillis);
         }
     }
 
@@ -92,6 +101,7 @@ final class BacklogTracker {
     void recordWrites(List<Change> changes, long nowMillis) {
         if (!changes.isEmpty()) {
             appliedVersions.recordValue(changes.getLast().getVersion(), nowMillis);
+            bulkWindow.recordWrites(changes, nowMillis);
         }
         for (Change change : changes) {
             if (change.getKind() == Change.Kind.WORKSPACE_DELETION) {

@@ -218,10 +218,11 @@ public final class LeaderWriter {
         int deltaCount = 0;
         try {
             for (QueuedWrite write : writes) {
-                Iterator<RowHint> hints = write.prepared().hints().iterator();
-                for (WriteOperation operation : write.prepared().operations()) {
-                    RowHint hint = hints.next();
-                    Outcome refusal = findRefusal(operation, hint, reservation);
+                PreparedWrite prepared = write.prepared();
+                for (int index = 0; index < prepared.operations().size(); index++) {
+                    WriteOperation operation = prepared.operations().get(index);
+                    RowHint hint = prepared.hints().get(index);
+                    Outcome refusal = findRefusal(operation, hint, !prepared.sharesKeyWithNeighbor(index), reservation);
                     refusals.add(refusal);
                     if (refusal == null) {
                         command.addOperations(operation.toByteString()).addHints(hint);
@@ -264,7 +265,7 @@ public final class LeaderWriter {
     }
 
     private @Nullable Outcome findRefusal(
-            WriteOperation operation, RowHint hint, BacklogAdmission.Reservation reservation) {
+            WriteOperation operation, RowHint hint, boolean deferrable, BacklogAdmission.Reservation reservation) {
         // The state machine checks the range again, because a split can be ordered before this entry.
         if (!KeyRanges.containsKey(state.getApplied().partition().getRange(), operation.getKey())) {
             return Outcome.MOVED;
@@ -272,7 +273,7 @@ public final class LeaderWriter {
         if (operation.hasPut() && context.diskNearlyFull().getAsBoolean()) {
             return Outcome.DISK_FULL;
         }
-        return reservation.admitOperation(operation, hint);
+        return reservation.admitOperation(operation, hint, deferrable);
     }
 
     private <R> CompletableFuture<R> proposeCommand(LogCommand.Builder command, Class<R> resultType) {

@@ -1,5 +1,6 @@
 package com.worthwise.log.write;
 
+import com.google.protobuf.ByteString;
 import com.worthwise.log.message.RowHint;
 import com.worthwise.protocol.message.WriteOperation;
 import java.util.List;
@@ -17,5 +18,13 @@ public record PreparedWrite(List<WriteOperation> operations, List<RowHint> hints
             hintBytes += hint.getSerializedSize();
         }
         return hintBytes;
+    }
+
+    /** The operations of a batch on one document are adjacent, and the gateway cannot resend just one of them. */
+    boolean sharesKeyWithNeighbor(int index) {
+        ByteString key = operations.get(index).getKey();
+        return (index > 0 && key.equals(operations.get(index - 1).getKey()))
+                || (index + 1 < operations.size()
+                        && key.equals(operations.get(index + 1).getKey()));
     }
 }

@@ -5,6 +5,7 @@ import com.worthwise.embedder.Embedder;
 import com.worthwise.embedder.EmbeddingException;
 import com.worthwise.index.AdaptiveEncoder;
 import com.worthwise.index.VectorCodec;
+import com.worthwise.routing.FairQueue;
 import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.Futures;

@@ -6,17 +6,24 @@ import com.worthwise.protocol.message.FetchChangesResponse;
 import com.worthwise.protocol.message.WriteRequest;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Offers three times what one stage can do. The network delays each message by the time of its work. */
 class OverloadSimulationTest {
     private static final int CAPACITY_PER_SECOND = 250;
     private static final int TICKS_PER_SECOND = 10;
     private static final long OPERATION_NANOS = 1_000_000_000 / CAPACITY_PER_SECOND;
+    private static final long BYTE_NANOS = 400;
 
     private final SimulatedApi api =
             new SimulatedApi(3, Map.of("log.initial_partition_count", "1", "store.batch_size", "4KiB"));
@@ -71,19 +78,48 @@ class OverloadSimulationTest {
         long startMillis = api.getNowMillis();
         int batchCount = 40;
         for (int batch = 0; batch < batchCount; batch++) {
-            List<Map<String, Object>> operations = IntStream.range(0, 100)
-                    .mapToObj(_ -> workspace.createOperation("put", "page-" + pageCount++, "text", "apple"))
-                    .toList();
-            CompletableFuture<Reply> reply =
-                    api.client.startRequest("POST", "/v1/batch", Map.of("operations", operations));
+            CompletableFuture<Reply> reply = startBatch(100, "apple");
             workspace.putText("first", "edit " + batch);
-            assertThat(api.client.waitForReply(reply).requireSuccess().path("results"))
-                    .allMatch(result -> result.path("status").asInt() == 200);
+            assertAcknowledged(reply);
             api.simulation.runFor(Duration.ofMillis(100));
         }
 
         long storeMillis = 1000L * pageCount / CAPACITY_PER_SECOND;
         assertThat(api.getNowMillis() - startMillis).isBetween(storeMillis - 2000, storeMillis * 3 / 2);
+    }
+
+    /** One of the two vector replicas is the owner, which embeds for both. */
+    @ParameterizedTest
+    @ValueSource(strings = {"text", "vector-1", "vector-2"})
+    void importOfLargePagesDoesNotDelayAnotherWorkspace(String slowNamePrefix) {
+        TestWorkspace other = new TestWorkspace(api.client, "other");
+        other.putText("page", "apple");
+        api.simulation.runFor(Duration.ofSeconds(2));
+        limitFeed(slowNamePrefix, batch -> batch.getSerializedSize() * BYTE_NANOS);
+
+        List<CompletableFuture<Reply>> batches = startImport();
+        for (int round = 0; round < 4; round++) {
+            api.simulation.runFor(Duration.ofMillis(500));
+            long startMillis = api.getNowMillis();
+            String text = "apple " + round;
+            other.writeOperations(20, index -> other.createOperation("put", "page-" + index, "text", text));
+            assertThat(api.getNowMillis() - startMillis).as("ack").isLessThan(1000);
+            long version = other.putText("page", text);
+            other.searchDocuments(Map.of("query", text, "min_version", version, "timeout_ms", 30_000))
+                    .requireSuccess();
+            assertThat(api.getNowMillis() - startMillis).as("searchable").isLessThan(3000);
+        }
+        batches.forEach(this::assertAcknowledged);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"text", "vector-1"})
+    void replicaThatAppliesNothingDoesNotStopAnImport(String stalledNamePrefix) {
+        workspace.putText("first", "apple");
+        api.waitUntilSettled();
+        api.stallFeed(stalledNamePrefix);
+
+        startImport().forEach(this::assertAcknowledged);
     }
 
     @Test
@@ -95,13 +131,36 @@ class OverloadSimulationTest {
                 .isEqualTo(pageCount);
     }
 
+    /** Sends about 16 MB at once, which does not compress. */
+    private List<CompletableFuture<Reply>> startImport() {
+        byte[] content = new byte[80_000];
+        new SplittableRandom(1).nextBytes(content);
+        String text = Base64.getEncoder().encodeToString(content);
+        return Stream.generate(() -> startBatch(20, text)).limit(10).toList();
+    }
+
+    private CompletableFuture<Reply> startBatch(int putCount, String text) {
+        List<Map<String, Object>> operations = IntStream.range(0, putCount)
+                .mapToObj(_ -> workspace.createOperation("put", "page-" + pageCount++, "text", text))
+                .toList();
+        return api.client.startRequest("POST", "/v1/batch", Map.of("operations", operations));
+    }
+
+    private void assertAcknowledged(CompletableFuture<Reply> batch) {
+        assertThat(api.client.waitForReply(batch).requireSuccess().path("results"))
+                .allMatch(result -> result.path("status").asInt() == 200);
+    }
+
     private void limitTextStore() {
         workspace.putText("first", "apple");
+        limitFeed("text", batch -> batch.getChangesCount() * OPERATION_NANOS);
+    }
+
+    private void limitFeed(String namePrefix, ToLongFunction<FetchChangesResponse> computeNanos) {
         api.simulation.getNetwork().setInterceptor((message, deliver) -> {
             if (message.payload() instanceof FetchChangesResponse batch
-                    && message.receiver().startsWith("text")) {
-                api.simulation.schedule(
-                        Duration.ofNanos(batch.getChangesCount() * OPERATION_NANOS), () -> deliver.accept(batch));
+                    && message.receiver().startsWith(namePrefix)) {
+                api.simulation.schedule(Duration.ofNanos(computeNanos.applyAsLong(batch)), () -> deliver.accept(batch));
             } else {
                 deliver.accept(message.payload());
             }

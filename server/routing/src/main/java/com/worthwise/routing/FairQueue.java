@@ -1,6 +1,7 @@
-package com.worthwise.vector.embedding;
+package com.worthwise.routing;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -9,38 +10,39 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A set of elements that are taken from each workspace in turn, and in queue order within a workspace. */
-final class FairQueue<T> {
+public final class FairQueue<T> {
     private final Function<T, ByteString> workspaceKeyFunction;
     private final LinkedHashMap<ByteString, SequencedSet<T>> queues = new LinkedHashMap<>();
     private int size;
 
-    FairQueue(Function<T, ByteString> workspaceKeyFunction) {
+    public FairQueue(Function<T, ByteString> workspaceKeyFunction) {
         this.workspaceKeyFunction = workspaceKeyFunction;
     }
 
-    int getSize() {
+    public int getSize() {
         return size;
     }
 
-    boolean isEmpty() {
+    public boolean isEmpty() {
         return size == 0;
     }
 
-    void addLast(T element) {
+    public void addLast(T element) {
         size += getOrCreateQueue(element).add(element) ? 1 : 0;
     }
 
     /** Puts {@code element} before the others of its workspace. */
-    void addFirst(T element) {
+    public void addFirst(T element) {
         SequencedSet<T> queue = getOrCreateQueue(element);
         size += queue.contains(element) ? 0 : 1;
         queue.addFirst(element);
     }
 
-    boolean removeElement(T element) {
+    public boolean removeElement(T element) {
         if (size == 0) {
             return false;
         }
@@ -57,19 +59,18 @@ final class FairQueue<T> {
     }
 
     /** Returns the element that {@link #takeNext} would take. The queue must not be empty. */
-    T peekNext() {
+    public T peekNext() {
         return queues.values().iterator().next().getFirst();
     }
 
     /** Returns the first element of one workspace, or null. */
-    @Nullable
-    T peekWorkspace(ByteString workspaceKey) {
+    public @Nullable T peekWorkspace(ByteString workspaceKey) {
         SequencedSet<T> queue = queues.get(workspaceKey);
         return queue == null ? null : queue.getFirst();
     }
 
     /** Takes the first element of the workspace whose turn it is. The queue must not be empty. */
-    T takeNext() {
+    public T takeNext() {
         Map.Entry<ByteString, SequencedSet<T>> entry = Objects.requireNonNull(queues.pollFirstEntry());
         T element = entry.getValue().removeFirst();
         if (!entry.getValue().isEmpty()) {
@@ -80,7 +81,7 @@ final class FairQueue<T> {
     }
 
     /** Moves up to {@code maxCount} elements of the workspace whose turn it is to {@code target}. */
-    void takeTurn(int maxCount, List<T> target) {
+    public void takeTurn(int maxCount, List<T> target) {
         SequencedSet<T> queue = queues.values().iterator().next();
         for (int count = Math.min(maxCount, queue.size()); count > 1; count--) {
             target.add(queue.removeFirst());
@@ -90,9 +91,24 @@ final class FairQueue<T> {
     }
 
     /** Removes and returns the elements of one workspace, in order. */
-    Collection<T> removeWorkspace(ByteString workspaceKey) {
+    public Collection<T> removeWorkspace(ByteString workspaceKey) {
         Collection<T> elements = Objects.requireNonNullElse(queues.remove(workspaceKey), List.of());
         size -= elements.size();
+        return elements;
+    }
+
+    /** Removes and returns each workspace's elements up to the first one that {@code condition} rejects. */
+    public List<T> removeLeadingElements(Predicate<T> condition) {
+        List<T> elements = new ArrayList<>();
+        for (SequencedSet<T> queue : queues.values()) {
+            while (!queue.isEmpty() && condition.test(queue.getFirst())) {
+                elements.add(queue.removeFirst());
+            }
+        }
+        if (!elements.isEmpty()) {
+            size -= elements.size();
+            queues.values().removeIf(Collection::isEmpty);
+        }
         return elements;
     }
 

@@ -1,0 +1,73 @@
+package com.worthwise.gateway.document;
+
+import com.worthwise.protocol.Keys;
+import com.worthwise.routing.FairQueue;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The bulk writes that wait for one partition, taken from each workspace in turn. Not thread-safe.
+ *
+ * <p>The leader prepares a write before it can refuse it. So each refusal halves the bytes that may be in flight, and
+ * each accepted byte adds one.
+ */
+final class BulkQueue {
+    private static final int MAX_IN_FLIGHT_REQUEST_COUNT = 8;
+    private static final long MIN_WINDOW_BYTES = 128 << 10;
+    private static final long MAX_WINDOW_BYTES = 8 << 20;
+
+    private final FairQueue<PendingWrite> writes = new FairQueue<>(write -> Keys.getWorkspaceKey(write.getKey()));
+    private long windowBytes = MAX_WINDOW_BYTES;
+    private long inFlightBytes;
+    private int inFlightRequestCount;
+    private boolean paused;
+
+    int getSize() {
+        return writes.getSize();
+    }
+
+    void addWrite(PendingWrite write) {
+        writes.addLast(write);
+    }
+
+    /** Removes the next write, which then counts as in flight, or returns null if none may be sent. */
+    @Nullable
+    PendingWrite pollWrite() {
+        if (paused
+                || writes.isEmpty()
+                || inFlightRequestCount >= MAX_IN_FLIGHT_REQUEST_COUNT
+                || inFlightBytes >= windowBytes) {
+            return null;
+        }
+        PendingWrite write = writes.takeNext();
+        inFlightBytes += write.getSizeBytes();
+        return write;
+    }
+
+    List<PendingWrite> removeExpiredWrites(long nowMillis) {
+        return writes.removeLeadingElements(write -> write.isExpired(nowMillis));
+    }
+
+    void startRequest() {
+        inFlightRequestCount++;
+    }
+
+    /**
+     * Ends a request of {@code requestBytes}, and puts its {@code deferred} writes first. Returns true if that has paused
+     * the queue until {@link #resumeSending}.
+     */
+    boolean finishRequest(long requestBytes, List<PendingWrite> deferred) {
+        inFlightRequestCount--;
+        inFlightBytes -= requestBytes;
+        windowBytes = Math.clamp(
+                deferred.isEmpty() ? windowBytes + requestBytes : windowBytes / 2, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+        deferred.reversed().forEach(writes::addFirst);
+        boolean pausing = !paused && !deferred.isEmpty();
+        paused |= pausing;
+        return pausing;
+    }
+
+    void resumeSending() {
+        paused = false;
+    }
+}
