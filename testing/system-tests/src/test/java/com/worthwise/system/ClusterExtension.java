@@ -1,5 +1,6 @@
 package com.worthwise.system;
 
+import com.worthwise.runtime.ProcessResources;
 import com.worthwise.client.WorthwiseClient;
 import com.worthwise.launcher.ClusterFile;
 import com.worthwise.launcher.ClusterSpec;
@@ -14,7 +15,7 @@ import org.junit.jupiter.api.extension.ParameterContext;
 import org.junit.jupiter.api.extension.ParameterResolver;
 
 /**
- * Shares one real cluster, of one process for each node, between all test classes of a run. With {@code
+ * Shares one real cluster, of one process for each node, between all test classes of a run, if memory allows. With {@code
  * @ExtendWith(ClusterExtension.class)}, a constructor or method can take a {@link LocalCluster}, a {@link ClusterFile},
  * a {@link WorthwiseClient} or a {@link FakeEmbedderControl}.
  *
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.extension.ParameterResolver;
  * test that kills nodes or needs other settings starts its own {@link TemporaryCluster}.
  */
 public final class ClusterExtension implements ParameterResolver {
+    private static final long MIN_SHARING_MEMORY_BYTES = 15L << 30;
     private static final Map<Class<?>, Function<SharedCluster, Object>> ACCESSORS = Map.of(
             LocalCluster.class,
             shared -> shared.temporary().getCluster(),
@@ -64,9 +66,17 @@ public final class ClusterExtension implements ParameterResolver {
 
     @Override
     public Object resolveParameter(ParameterContext parameter, ExtensionContext context) {
-        SharedCluster shared = context.getRoot()
+        SharedCluster shared = selectScope(context)
                 .getStore(ExtensionContext.Namespace.GLOBAL)
                 .computeIfAbsent(SharedCluster.class, _ -> SharedCluster.startCluster(), SharedCluster.class);
         return ACCESSORS.get(parameter.getParameter().getType()).apply(shared);
+    }
+
+    /** A small machine cannot hold this cluster beside that of another test, so there it ends with the test class. */
+    private static ExtensionContext selectScope(ExtensionContext context) {
+        if (ProcessResources.getMachineMemoryBytes() >= MIN_SHARING_MEMORY_BYTES) {
+            return context.getRoot();
+        }
+        return context.getTestMethod().isPresent() ? selectScope(context.getParent().orElseThrow()) : context;
     }
 }
