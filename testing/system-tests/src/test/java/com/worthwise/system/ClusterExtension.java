@@ -1,12 +1,12 @@
 package com.worthwise.system;
 
-import com.worthwise.runtime.ProcessResources;
 import com.worthwise.client.WorthwiseClient;
 import com.worthwise.launcher.ClusterFile;
 import com.worthwise.launcher.ClusterSpec;
 import com.worthwise.launcher.FakeEmbedderControl;
 import com.worthwise.launcher.LocalCluster;
 import com.worthwise.launcher.TemporaryCluster;
+import com.worthwise.runtime.ProcessResources;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.Function;
@@ -77,6 +77,8 @@ public final class ClusterExtension implements ParameterResolver {
         if (ProcessResources.getMachineMemoryBytes() >= MIN_SHARING_MEMORY_BYTES) {
             return context.getRoot();
         }
-        return context.getTestMethod().isPresent() ? selectScope(context.getParent().orElseThrow()) : context;
+        return context.getTestMethod().isPresent()
+                ? selectScope(context.getParent().orElseThrow())
+                : context;
     }
 }

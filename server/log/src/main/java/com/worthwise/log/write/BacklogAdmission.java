@@ -13,7 +13,6 @@ import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.WriteOperation;
 import com.worthwise.protocol.message.WriteResult.Outcome;
-import com.worthwise.routing.CongestionWindow;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -134,7 +133,7 @@ final class BacklogAdmission {
             this.earlierVersion = earlierVersion;
             this.earlierPacedBytes = earlierPacedBytes;
             this.nowMillis = nowMillis;
-            congestedShards = tracker.listCongestedShards(nowMillis);
+            congestedShards = tracker.updateCongestion(lastBulkVersion, nowMillis);
             this.earlierChunkCount = earlierChunkCount;
             this.laggingRanges = laggingRanges;
         }
@@ -172,16 +171,10 @@ final class BacklogAdmission {
 
         private boolean fitsCongestionWindows(WriteOperation put) {
             for (ShardBacklog shard : congestedShards) {
-                CongestionWindow window = shard.getWindow();
-                if (!put.getBulk() && window.getCompletedCount() < lastBulkVersion) {
-                    // Holding the bulk puts may be enough to end the congestion.
-                    continue;
-                }
-                long waitingCount = earlierVersion + operationCount - window.getCompletedCount();
                 long windowMillis =
                         limits.maxStoreLag().toMillis() * (put.getBulk() ? BULK_WINDOW_PERCENT : WINDOW_PERCENT) / 100;
                 if (KeyRanges.containsKey(shard.getShard().getRange(), put.getKey())
-                        && !window.admitWork(waitingCount, windowMillis, nowMillis)) {
+                        && !shard.admitPut(earlierVersion + operationCount, put.getBulk(), windowMillis, nowMillis)) {
                     return false;
                 }
             }

@@ -142,11 +142,13 @@ final class BacklogTracker {
     }
 
     /** Returns the shards, of any store, that apply changes more slowly than they arrive. */
-    List<ShardBacklog> listCongestedShards(long nowMillis) {
+    List<ShardBacklog> updateCongestion(long lastBulkVersion, long nowMillis) {
         List<ShardBacklog> congested = new ArrayList<>();
         for (ShardBacklog shard : shardsById.values()) {
             if (shard.getWindow().isCongested(nowMillis)) {
                 congested.add(shard);
+            } else {
+                shard.recordBulkVersion(lastBulkVersion);
             }
         }
         return congested;

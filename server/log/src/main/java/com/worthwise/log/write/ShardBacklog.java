@@ -35,6 +35,9 @@ final class ShardBacklog {
     private @Nullable Long reportingReplicaId;
     private long reportMillis;
 
+    /** The versions that waited when the last bulk put was admitted, or the fewest that have waited since. */
+    private long importBacklogCount;
+
     /** New chunks that a report includes from {@code version} on. */
     private record Addition(long version, ByteString workspaceKey, long chunkCount) {}
 
@@ -55,6 +58,25 @@ final class ShardBacklog {
     /** Returns the window whose completed count is the highest version that any replica has reported. */
     CongestionWindow getWindow() {
         return window;
+    }
+
+    /** Call it while the shard is not congested, with the version of the partition's last bulk put. */
+    void recordBulkVersion(long version) {
+        importBacklogCount = Math.max(0, version - window.getCompletedCount());
+    }
+
+    /**
+     * Returns false if the work up to {@code version} exceeds {@code windowMillis}. The window engages only after an import
+     * has built a backlog of seconds, so that backlog counts against {@code bulk} puts alone.
+     */
+    boolean admitPut(long version, boolean bulk, long windowMillis, long nowMillis) {
+        long waitingCount = version - window.getCompletedCount();
+        importBacklogCount = Math.min(importBacklogCount, waitingCount);
+        boolean admitted = window.admitWork(waitingCount - (bulk ? 0 : importBacklogCount), windowMillis, nowMillis);
+        if (admitted && bulk) {
+            importBacklogCount = waitingCount;
+        }
+        return admitted;
     }
 
     boolean hasReport() {

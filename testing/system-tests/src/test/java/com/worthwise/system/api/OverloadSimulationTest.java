@@ -123,6 +123,19 @@ class OverloadSimulationTest {
     }
 
     @Test
+    void backlogThatAnImportBuiltBeforeTheLimitEngagedRefusesNoEdit() {
+        limitTextStore();
+        for (int batch = 0; batch < 3; batch++) {
+            assertAcknowledged(startBatch(900, "apple"));
+        }
+
+        List<CompletableFuture<Reply>> puts =
+                sendTraffic(CAPACITY_PER_SECOND / 5, 25).puts();
+
+        assertThat(countAcknowledged(puts)).isEqualTo(puts.size());
+    }
+
+    @Test
     void storeThatAppliesNothingRefusesNoPut() {
         workspace.putText("first", "apple");
         api.stallFeed("text");
