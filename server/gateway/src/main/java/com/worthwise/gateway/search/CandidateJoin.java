@@ -37,8 +37,10 @@ import org.jspecify.annotations.Nullable;
  * document has one version in the response. Each step runs after the previous one has completed, so no lock is needed.
  */
 final class CandidateJoin {
-    /** How long to wait for a text or metadata shard whose replicas are all behind the version map. */
-    private static final long MAX_LAG_WAIT_MILLIS = 1000;
+    /** How long to wait for a text or metadata shard whose replicas are all behind the version map, unless half of the remaining time is longer. */
+    private static final long LAG_WAIT_MILLIS = 1000;
+
+    private static final long MAX_CHECK_AGE_MILLIS = 1000;
 
     /** The least time for a read, so that a scan that ends just before the deadline is not wasted. */
     private static final long MIN_READ_MILLIS = 100;
@@ -164,17 +166,12 @@ final class CandidateJoin {
                         checkVersions(newDocuments),
                         readMetadata(newDocuments, readDeadlineMillis, false),
                         readTexts(selectItems(chunks, ChunkState::needsText), readDeadlineMillis, false))
-                .thenCompose(_ -> readMetadata(
-                        selectItems(newDocuments, DocumentState::isLagging),
-                        getReadDeadlineMillis(MAX_LAG_WAIT_MILLIS),
-                        true))
+                .thenCompose(_ ->
+                        readMetadata(selectItems(newDocuments, DocumentState::isLagging), getLagDeadlineMillis(), true))
                 .thenCompose(_ -> {
                     newDocuments.forEach(this::pinMetadata);
                     chunks.forEach(CandidateJoin::locateChunk);
-                    return readTexts(
-                            selectItems(chunks, ChunkState::isLagging),
-                            getReadDeadlineMillis(MAX_LAG_WAIT_MILLIS),
-                            true);
+                    return readTexts(selectItems(chunks, ChunkState::isLagging), getLagDeadlineMillis(), true);
                 })
                 .thenApply(_ -> {
                     List<Hit> hits = new ArrayList<>(chunks.size());
@@ -200,7 +197,7 @@ final class CandidateJoin {
                 .thenAccept(check -> {
                     latestCheck = check;
                     // The leader read its log time after the last attempt was sent, so this overstates the time since.
-                    latestCheckMillis = Math.max(sentMillis, context.getNowMillis() - MAX_LAG_WAIT_MILLIS);
+                    latestCheckMillis = Math.max(sentMillis, context.getNowMillis() - MAX_CHECK_AGE_MILLIS);
                     for (int index = 0; index < documents.size(); index++) {
                         documents.get(index).liveVersion = check.getVersions(index);
                     }
@@ -347,6 +344,10 @@ final class CandidateJoin {
                         lagging || unanswered
                                 ? GatewayMetrics.Event.UNRESOLVED_CANDIDATE
                                 : GatewayMetrics.Event.STALE_CANDIDATE);
+    }
+
+    private long getLagDeadlineMillis() {
+        return getReadDeadlineMillis(Math.max(LAG_WAIT_MILLIS, (deadlineMillis - context.getNowMillis()) / 2));
     }
 
     /** Where another shard could replace the candidates of one that does not answer, leaves a quarter of the time. */

@@ -300,6 +300,22 @@ class SearchSimulationTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"text", "metadata"})
+    void searchWithALongTimeoutWaitsForALaggingStore(String store) {
+        workspace.putText("page", "apple old");
+        api.waitUntilSettled();
+        api.stallFeed(store);
+        workspace.putText("page", "apple new");
+        api.simulation.runFor(Duration.ofSeconds(1));
+        api.simulation.schedule(Duration.ofSeconds(4), api.simulation.getNetwork()::removeInterceptor);
+
+        Reply reply = workspace.searchDocuments("{'query': 'apple', 'timeout_ms': 60000}");
+
+        assertThat(reply.isPartial()).isFalse();
+        assertThat(reply.listHitValues("text")).containsExactly("apple new");
+    }
+
     @Test
     void lagIsZeroOnlyWhileAnAnsweringReplicaHasTheChange() {
         workspace.putText("page", "old");
