@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * A frame of length 0 seals the segment. The salt is random, so the frames that a recycled file still holds are invalid.
+ * Zeros can follow the last frame.
  */
 final class SegmentFile implements AutoCloseable {
     /** How the valid part of a segment ends. */
@@ -34,6 +35,7 @@ final class SegmentFile implements AutoCloseable {
     private static final int MAGIC = 0x5757414c;
     private static final int HEADER_BYTES = 24;
     private static final int FRAME_HEADER_BYTES = 8;
+    private static final byte[] ZERO_BLOCK = new byte[4096];
 
     private final DiskFile file;
     private final long number;
@@ -54,6 +56,8 @@ final class SegmentFile implements AutoCloseable {
     }
 
     void writeHeader(int newSalt) {
+        // A replay caches the file in large folios, and each fsync would then scan the whole of one.
+        file.dropCachedPages();
         salt = newSalt;
         buffer.putInt(MAGIC)
                 .putInt(StoredFormat.WRITE_AHEAD_LOG.getCurrentVersion())
@@ -221,6 +225,11 @@ final class SegmentFile implements AutoCloseable {
     private void writeBuffer() {
         int length = buffer.position();
         if (length > 0) {
+            // The kernel would read an uncached block of a recycled file before it overwrites a part of it.
+            buffer.put(
+                    ZERO_BLOCK,
+                    0,
+                    Math.min(buffer.remaining(), Math.floorMod(-(fileOffset + length), ZERO_BLOCK.length)));
             file.write(fileOffset, buffer.flip());
             fileOffset += length;
             buffer.clear();
