@@ -63,6 +63,19 @@ class LocalDiskTest {
         assertThat(readCounter(registry, "reads", "store/rows", "scan")).isOne();
     }
 
+    @Test
+    void readsNeighboringValuesWithOneRequest() {
+        try (Database database = disk.openDatabase("store/7", TABLES)) {
+            putRows(database, "a", "b", "c", "d", "e", "f");
+            database.flush();
+            SimpleMeterRegistry registry = new SimpleMeterRegistry();
+            disk.registerMeters(registry);
+            assertThat(database.getValues(PAGES, List.of(toBytes("f"), toBytes("c"), toBytes("a"), toBytes("c"))))
+                    .allMatch(value -> value.length == 4000);
+            assertThat(readCounter(registry, "reads", "store/blobs", "access")).isEqualTo(2);
+        }
+    }
+
     private static double readCounter(SimpleMeterRegistry registry, String name, String source, String activity) {
         return registry.get("worthwise.storage." + name)
                 .tags("source", source, "activity", activity)

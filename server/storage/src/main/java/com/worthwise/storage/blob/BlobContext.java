@@ -26,7 +26,7 @@ public final class BlobContext {
         this.tasks = tasks;
         this.minFileBytes = minFileBytes;
         minGarbageBytes = minFileBytes / 2;
-        scheduler = new CollectionScheduler(tasks);
+        scheduler = new CollectionScheduler(tasks, minGarbageBytes);
     }
 
     /** Adds {@code byteCount}, which can be negative, to the size of all blob files. */

@@ -27,12 +27,12 @@ import org.slf4j.LoggerFactory;
  */
 public final class BlobDatabase implements Database {
     private static final Logger LOGGER = LoggerFactory.getLogger(BlobDatabase.class);
-    /** The garbage that a scheduled collection leaves, as a share of the live bytes. */
-    private static final double MAX_GARBAGE_RATIO = 0.08;
+    /** The garbage that a scheduled collection leaves, as a share of what the {@link GarbageBudget} allows. */
+    private static final double REMAINING_GARBAGE_SHARE = 0.5;
+    /** Below this share, the estimate that caused the collection was too high, and it rewrites nothing. */
+    private static final double MIN_COLLECTED_GARBAGE_SHARE = 0.8;
 
     private static final double MAX_GARBAGE_RATIO_AFTER_COMPACTION = 0.02;
-    /** A collection is due after writes of this share of the files' size. */
-    private static final double COLLECTION_INTERVAL_RATIO = 0.05;
 
     private final Database delegate;
     private final BlobContext context;
@@ -42,7 +42,10 @@ public final class BlobDatabase implements Database {
     private final ReentrantLock collectionLock = new ReentrantLock();
 
     private final AtomicBoolean measurementRequested = new AtomicBoolean();
+    /** Since the last report to the scheduler. */
     private long appendedBytes;
+    /** As of the last scan of the references. All other bytes count as garbage, also those appended since. */
+    private volatile long measuredLiveBytes;
     /** The failure of a collection, which every later write reports. */
     private volatile @Nullable DiskException failure;
 
@@ -50,6 +53,7 @@ public final class BlobDatabase implements Database {
         this.delegate = delegate;
         this.context = context;
         this.log = log;
+        measuredLiveBytes = log.directory.getValueBytes();
         collector = new BlobCollector(
                 log, tables.stream().filter(BlobReader::hasBlobs).toList());
     }
@@ -135,11 +139,9 @@ public final class BlobDatabase implements Database {
         if (changesBlobs) {
             requestMeasurement();
         }
-        if (!values.isEmpty()
-                && appendedBytes >= context.minGarbageBytes
-                && appendedBytes >= COLLECTION_INTERVAL_RATIO * log.directory.getSizeBytes()
-                && !collectionLock.isLocked()) {
-            context.scheduler.requestCollection(this);
+        if (appendedBytes >= context.minGarbageBytes / 4) {
+            appendedBytes = 0;
+            reportUsage();
         }
     }
 
@@ -162,7 +164,7 @@ public final class BlobDatabase implements Database {
     @Override
     public void compactRange(Table table, byte[] startKey, byte[] endKey) {
         if (BlobReader.hasBlobs(table)) {
-            collectGarbage(MAX_GARBAGE_RATIO_AFTER_COMPACTION);
+            collectGarbage(0, MAX_GARBAGE_RATIO_AFTER_COMPACTION);
         }
         delegate.compactRange(table, startKey, endKey);
     }
@@ -172,7 +174,7 @@ public final class BlobDatabase implements Database {
     public CompletableFuture<Void> eraseObsoleteData() {
         return CompletableFuture.runAsync(
                         () -> {
-                            collectGarbage(0);
+                            collectGarbage(0, 0);
                             context.volume.syncDirectory(log.directory.path);
                         },
                         context.tasks)
@@ -218,24 +220,30 @@ public final class BlobDatabase implements Database {
         }
     }
 
-    void runScheduledCollection() {
+    boolean hasFailed() {
+        return failure != null;
+    }
+
+    void runScheduledCollection(double allowedRatio) {
         try {
-            IoStatistics.runActivity(IoStatistics.Activity.COLLECTION, () -> collectGarbage(MAX_GARBAGE_RATIO));
+            IoStatistics.runActivity(
+                    IoStatistics.Activity.COLLECTION,
+                    () -> collectGarbage(
+                            MIN_COLLECTED_GARBAGE_SHARE * allowedRatio, REMAINING_GARBAGE_SHARE * allowedRatio));
         } catch (DiskException e) {
             handleBackgroundFailure(e);
+            // Prevents another attempt before the next measurement.
+            measuredLiveBytes = log.directory.getValueBytes();
+            reportUsage();
         }
     }
 
-    /** Requests a collection if there is twice the garbage that one leaves. Returns the size of the row files. */
+    /** Reports the garbage to the scheduler, and returns the size of the row files. */
     long measureGarbage() {
         measurementRequested.set(false);
-        long valueBytes = log.directory.getValueBytes();
         try {
-            long liveBytes = collector.sumLiveBytes(delegate);
-            if (valueBytes - liveBytes
-                    >= Math.max((double) context.minGarbageBytes, 2 * MAX_GARBAGE_RATIO * liveBytes)) {
-                context.scheduler.requestCollection(this);
-            }
+            measuredLiveBytes = collector.sumLiveBytes(delegate);
+            reportUsage();
             return delegate.getSizeBytes();
         } catch (DiskException e) {
             handleBackgroundFailure(e);
@@ -252,6 +260,12 @@ public final class BlobDatabase implements Database {
             directory.close();
             throw e;
         }
+    }
+
+    private void reportUsage() {
+        long liveBytes = measuredLiveBytes;
+        context.scheduler.reportUsage(
+                this, new GarbageBudget.Usage(liveBytes, log.directory.getValueBytes() - liveBytes));
     }
 
     private void requestMeasurement() {
@@ -276,7 +290,8 @@ public final class BlobDatabase implements Database {
         }
     }
 
-    private void collectGarbage(double maxGarbageRatio) {
+    /** Leaves garbage of at most {@code maxGarbageRatio} of the live bytes, if there is at least {@code minGarbageRatio}. */
+    private void collectGarbage(double minGarbageRatio, double maxGarbageRatio) {
         collectionLock.lock();
         try {
             checkNotFailed();
@@ -286,11 +301,16 @@ public final class BlobDatabase implements Database {
                 files = collector.markValues(snapshot, sealedFiles);
             }
             List<List<LiveBlobs>> groups = collector.selectGroups(files, maxGarbageRatio);
-            if (!groups.isEmpty()) {
+            long liveBytes = files.stream().mapToLong(LiveBlobs::getLiveBytes).sum();
+            long garbageBytes =
+                    files.stream().mapToLong(LiveBlobs::getGarbageBytes).sum();
+            if (!groups.isEmpty() && Math.max(0, garbageBytes) >= minGarbageRatio * liveBytes) {
                 // Otherwise a crash would bring back references to discarded values.
                 delegate.flush();
                 groups.forEach(new BlobPacker(log.directory)::packFiles);
             }
+            measuredLiveBytes = liveBytes;
+            reportUsage();
         } catch (DiskException e) {
             if (log.directory.isReplacementIncomplete()) {
                 failure = e;
@@ -302,7 +322,6 @@ public final class BlobDatabase implements Database {
     }
 
     private synchronized List<BlobFile> sealFiles() {
-        appendedBytes = 0;
         log.sealActiveFile();
         try (BlobDirectory.FileSet fileSet = log.directory.pinFiles()) {
             return fileSet.files;

@@ -1,7 +1,6 @@
 package com.worthwise.storage.blob;
 
 import com.worthwise.runtime.disk.DiskException;
-import com.worthwise.runtime.disk.FileRead;
 import com.worthwise.storage.file.Volume;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -59,30 +58,8 @@ final class BlobDirectory {
         }
 
         /** Reads the values of {@code referenceRows} in one batch. A null row has a null value. */
-        @SuppressWarnings("ByteBufferBackingArray") // createRead allocates each target.
         List<byte @Nullable []> readValues(List<byte @Nullable []> referenceRows) {
-            List<byte @Nullable []> values = new ArrayList<>(referenceRows.size());
-            List<BlobReference> references = new ArrayList<>(referenceRows.size());
-            List<FileRead> reads = new ArrayList<>(referenceRows.size());
-            for (byte[] row : referenceRows) {
-                BlobReference reference = row == null ? null : BlobReference.parseRow(row);
-                if (reference == null || reference.length() == 0) {
-                    values.add(reference == null ? null : new byte[0]);
-                } else {
-                    references.add(reference);
-                    reads.add(files.get(findFileIndex(reference.address())).createRead(reference));
-                    values.add(reads.getLast().target().array());
-                }
-            }
-            context.readBatch(reads);
-            for (int index = 0; index < reads.size(); index++) {
-                BlobReference reference = references.get(index);
-                if (BlobReference.computeChecksum(reads.get(index).target().array()) != reference.checksum()) {
-                    throw files.get(findFileIndex(reference.address()))
-                            .createCorruption("has a checksum mismatch", reference.address());
-                }
-            }
-            return values;
+            return BlobBatchRead.readValues(context, this, referenceRows);
         }
 
         /** Adds a pin, unless the last one was released. */

@@ -2,9 +2,7 @@ package com.worthwise.storage.blob;
 
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.DiskFile;
-import com.worthwise.runtime.disk.FileRead;
 import com.worthwise.storage.file.Volume;
-import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +21,8 @@ final class BlobFile {
     final long startAddress;
     /** Only the writer of the log changes it. */
     volatile long sizeBytes;
+    /** The size before the latest fsync. */
+    volatile long syncedBytes;
 
     private final @Nullable BlobExtents extents;
 
@@ -33,6 +33,7 @@ final class BlobFile {
         file = volume.openFile(path);
         try {
             sizeBytes = file.getSizeBytes();
+            syncedBytes = sizeBytes;
             extents = isPacked(path) ? BlobExtents.readHeader(path, file) : null;
         } catch (DiskException e) {
             file.close();
@@ -71,11 +72,6 @@ final class BlobFile {
             throw createCorruption("lacks the value", address);
         }
         return offset;
-    }
-
-    FileRead createRead(BlobReference reference) {
-        return new FileRead(
-                file, findOffset(reference.address(), reference.length()), ByteBuffer.allocate(reference.length()));
     }
 
     DiskException createCorruption(String problem, long address) {

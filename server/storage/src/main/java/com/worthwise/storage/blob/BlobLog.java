@@ -24,6 +24,7 @@ final class BlobLog {
     private final long minFileBytes;
     private final Object syncLock = new Object();
     private @Nullable BlobFile activeFile;
+    private long activeFileTargetBytes;
     private long nextAddress;
     private volatile @Nullable DiskException syncFailure;
 
@@ -64,7 +65,10 @@ final class BlobLog {
         writer.flushBuffer();
         addUnsyncedBytes(file, address - file.getEndAddress(), created);
         file.sizeBytes = address - file.startAddress;
-        activeFile = file.sizeBytes < minFileBytes || file.sizeBytes < getTargetFileBytes() ? file : null;
+        if (created) {
+            activeFileTargetBytes = getTargetFileBytes();
+        }
+        activeFile = file.sizeBytes < activeFileTargetBytes ? file : null;
         return references;
     }
 
@@ -88,7 +92,9 @@ final class BlobLog {
             }
             for (BlobFile file : files) {
                 try {
+                    long sizeBytes = file.sizeBytes;
                     directory.context.syncFile(file.file);
+                    file.syncedBytes = sizeBytes;
                     if (syncsDirectory) {
                         directory.volume.syncDirectory(directory.path);
                         syncsDirectory = false;

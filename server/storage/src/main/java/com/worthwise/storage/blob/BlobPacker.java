@@ -13,7 +13,7 @@ import java.util.stream.LongStream;
 /** Replaces adjacent blob files by one that holds only their live values. For use by one thread at a time. */
 final class BlobPacker {
     private final BlobDirectory directory;
-    private final ByteBuffer readBuffer = ByteBuffer.allocate(BlobLog.BUFFER_BYTES);
+    private final ByteBuffer readBuffer = ByteBuffer.allocate(3 * BlobLog.BUFFER_BYTES);
     private final ByteBuffer writeBuffer = ByteBuffer.allocate(BlobLog.BUFFER_BYTES);
     /** The offset of {@code readBuffer} in the current source. */
     private long readOffset;

@@ -4,13 +4,14 @@ import com.worthwise.storage.TaskRunner;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import java.util.Set;
 
 /**
  * Decides when the databases of a node collect their blob files. Thread-safe.
  *
- * <p>Collections wait in one queue. While the disk cannot keep up, each finds more garbage and so copies less for each
- * byte that it releases, which needs no assumption about the disk's speed. A write does not know the size of the value
- * that it deletes or replaces, so the garbage of every changed database is also measured, in rounds.
+ * <p>While the disk cannot keep up, each collection finds more garbage and so copies less for each byte that it releases,
+ * which needs no assumption about the disk's speed. A write does not know the size of the value that it deletes or
+ * replaces, so the garbage of every changed database is also measured, in rounds.
  */
 final class CollectionScheduler {
     private static final int MAX_RUNNING_COUNT = 2;
@@ -19,20 +20,23 @@ final class CollectionScheduler {
     private static final long MEASURED_ROW_BYTES_PER_MILLI = 512;
 
     private final TaskRunner tasks;
-    private final SequencedSet<BlobDatabase> dueDatabases = new LinkedHashSet<>();
+    private final GarbageBudget<BlobDatabase> budget;
+    private final Set<BlobDatabase> collectingDatabases = new LinkedHashSet<>();
     private final SequencedSet<BlobDatabase> changedDatabases = new LinkedHashSet<>();
-    private int runningCount;
     private boolean measuring;
 
-    CollectionScheduler(TaskRunner tasks) {
+    CollectionScheduler(TaskRunner tasks, long minGarbageBytes) {
+        budget = new GarbageBudget<>(minGarbageBytes);
         this.tasks = tasks;
     }
 
-    synchronized void requestCollection(BlobDatabase database) {
-        if (dueDatabases.add(database) && runningCount < MAX_RUNNING_COUNT) {
-            runningCount++;
-            tasks.execute(this::runNextCollection);
+    synchronized void reportUsage(BlobDatabase database, GarbageBudget.Usage usage) {
+        if (database.hasFailed()) {
+            budget.removeDatabase(database);
+        } else {
+            budget.putUsage(database, usage);
         }
+        startCollectionIfDue();
     }
 
     synchronized void requestMeasurement(BlobDatabase database) {
@@ -43,21 +47,26 @@ final class CollectionScheduler {
     }
 
     synchronized void removeDatabase(BlobDatabase database) {
-        dueDatabases.remove(database);
+        budget.removeDatabase(database);
         changedDatabases.remove(database);
     }
 
-    private void runNextCollection() {
-        BlobDatabase database;
-        synchronized (this) {
-            if (dueDatabases.isEmpty()) {
-                runningCount--;
-                return;
-            }
-            database = dueDatabases.removeFirst();
+    private synchronized void startCollectionIfDue() {
+        if (collectingDatabases.size() < MAX_RUNNING_COUNT) {
+            budget.selectDatabase(collectingDatabases).ifPresent(database -> {
+                collectingDatabases.add(database);
+                double allowedRatio = budget.getAllowedRatio();
+                tasks.execute(() -> runCollection(database, allowedRatio));
+            });
         }
-        database.runScheduledCollection();
-        tasks.execute(this::runNextCollection);
+    }
+
+    private void runCollection(BlobDatabase database, double allowedRatio) {
+        database.runScheduledCollection(allowedRatio);
+        synchronized (this) {
+            collectingDatabases.remove(database);
+            startCollectionIfDue();
+        }
     }
 
     private synchronized void scheduleRound() {

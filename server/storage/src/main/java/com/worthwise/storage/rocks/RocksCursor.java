@@ -41,6 +41,10 @@ final class RocksCursor implements DatabaseReader.Cursor, RocksHandle.Dependent 
         if (table.layout() == Table.Layout.SCANNED_VALUES) {
             options.setReadaheadSize(SCAN_READ_BYTES);
         }
+        // Such a scan would evict the blocks that requests need. A queue is read again from its start.
+        if (endKey.length == 0 && table.layout() != Table.Layout.QUEUE) {
+            options.setFillCache(false);
+        }
         iterator = database.newIterator(handle.getFamily(table), options);
     }
 
