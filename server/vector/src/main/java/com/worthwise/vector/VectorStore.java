@@ -25,7 +25,6 @@ import com.worthwise.vector.embedding.PullServer;
 import com.worthwise.vector.embedding.VectorSink;
 import com.worthwise.vector.embedding.VectorSupplier;
 import com.worthwise.vector.extent.ExtentDatabase;
-import com.worthwise.vector.message.GetCodebookResponse;
 import com.worthwise.vector.pending.PendingAge;
 import com.worthwise.vector.pending.PendingChunk;
 import com.worthwise.vector.pending.PendingSet;
@@ -195,11 +194,8 @@ final class VectorStore implements Store, VectorSink {
         return CompletableFuture.completedFuture(true);
     }
 
-    /** Thread-safe. */
-    GetCodebookResponse readCodebook(ByteString workspaceKey) {
-        return GetCodebookResponse.newBuilder()
-                .setCodebook(indexes.readCodebook(workspaceKey))
-                .build();
+    ReplicaIndexes getIndexes() {
+        return indexes;
     }
 
     @Override

@@ -5,6 +5,7 @@ import com.worthwise.embedder.Embedder;
 import com.worthwise.embedder.EmbedderSettings;
 import com.worthwise.index.KernelSelection;
 import com.worthwise.index.VectorCodec;
+import com.worthwise.protocol.ClusterSettings;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.StoreMethods;
@@ -48,8 +49,8 @@ import com.worthwise.vector.metrics.VectorMetrics;
 import com.worthwise.vector.rows.ModelIdentity;
 import com.worthwise.vector.rows.VectorTables;
 import com.worthwise.vector.search.BuildQueue;
-import com.worthwise.vector.search.CodebookStore;
 import com.worthwise.vector.search.IndexCache;
+import com.worthwise.vector.search.PeerIndexes;
 import com.worthwise.vector.search.SearchContext;
 import java.util.List;
 import java.util.Map;
@@ -112,6 +113,7 @@ public final class VectorStoreFactory implements StoreFactory {
                 settings.get(VectorSettings.CACHE_THRESHOLD),
                 settings.get(VectorSettings.CLUSTERING_THRESHOLD),
                 settings.get(VectorSettings.REFINEMENT_THRESHOLD),
+                settings.get(ClusterSettings.ERASURE_MAX_DELAY),
                 new BuildQueue(environment.createWorkerPool(INDEX_REBUILD_CORE_SHARE), 1),
                 new BuildQueue(environment.createWorkerPool(INDEX_LOAD_CORE_SHARE), MAX_INDEX_LOAD_COUNT),
                 environment.getTransport(),
@@ -172,11 +174,17 @@ public final class VectorStoreFactory implements StoreFactory {
     public void registerHandlers(Transport transport, ReadAdmission admission) {
         this.admission = admission;
         transport.registerHandler(
-                CodebookStore.GET_CODEBOOK,
+                PeerIndexes.GET_CODEBOOK,
                 request -> admission.submitPeerRead(
                         VectorStore.class,
                         request.getReplicaId(),
-                        store -> store.readCodebook(request.getWorkspaceKey())));
+                        store -> store.getIndexes().readCodebook(request.getWorkspaceKey())));
+        transport.registerHandler(
+                PeerIndexes.GET_ASSIGNMENTS,
+                request -> admission.submitPeerRead(
+                        VectorStore.class,
+                        request.getReplicaId(),
+                        store -> store.getIndexes().readAssignments(request)));
         transport.registerHandler(StoreMethods.SEARCH_VECTORS, request -> {
             validateSearch(request);
             return admission.submitRead(VectorStore.class, request.getTarget(), new SearchOperation(request));

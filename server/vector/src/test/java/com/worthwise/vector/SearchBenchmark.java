@@ -36,6 +36,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -119,6 +120,7 @@ public final class SearchBenchmark {
                     method.equals("index") ? 1 : Integer.MAX_VALUE,
                     Settings.DEFAULTS.get(VectorSettings.CLUSTERING_THRESHOLD),
                     Integer.MAX_VALUE,
+                    Duration.ofDays(1),
                     new BuildQueue(loop, 1),
                     new BuildQueue(loop, 1),
                     null,

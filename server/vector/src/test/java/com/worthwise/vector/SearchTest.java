@@ -315,7 +315,9 @@ class SearchTest {
         eraseRemovedContent();
         assertThat(cluster.getReplica(2).getMeter("index.trainings")).isEqualTo(1);
         assertThat(cluster.listHashes(2, "w")).hasSize(4 * 299);
-        assertThat(cluster.getReplica(2).countRows(VectorTables.MODEL)).isEqualTo(2);
+        assertThat(cluster.getReplica(2).countRows(VectorTables.MODEL))
+                .as("the model, a header, a codebook and a block of assignments")
+                .isEqualTo(4);
 
         cluster.log.deleteWorkspace("w");
         eraseRemovedContent();

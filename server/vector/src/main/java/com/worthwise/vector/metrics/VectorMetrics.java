@@ -31,6 +31,7 @@ public final class VectorMetrics {
     public final Counter indexLoads;
     public final Counter residualPlaneLoads;
     public final Counter indexTrainings;
+    public final Counter indexAssignments;
     public final Counter indexEvictions;
     public final AtomicLong pendingChunks = new AtomicLong();
     public final AtomicLong rejectedChunks = new AtomicLong();
@@ -68,6 +69,7 @@ public final class VectorMetrics {
         indexLoads = registerCounter("index.loads", "Workspaces whose sign codes were loaded");
         residualPlaneLoads = registerCounter("index.plane_loads", "Passes that added residual planes to an index");
         indexTrainings = registerCounter("index.trainings", "Codebooks that were trained for workspace indexes");
+        indexAssignments = registerCounter("index.assignments", "Vectors whose nearest centroids were searched for");
         indexEvictions = registerCounter("index.evictions", "Evictions of a workspace's index");
         registerGauge("chunks.pending", "Chunks without a vector", pendingChunks);
         registerGauge("chunks.rejected", "Chunks that the embedder refuses in every form", rejectedChunks);

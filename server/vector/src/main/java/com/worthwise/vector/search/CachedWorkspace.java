@@ -1,10 +1,8 @@
 package com.worthwise.vector.search;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.index.CodeIndex;
 import com.worthwise.index.Codebook;
-import com.worthwise.index.CodebookTrainer;
 import com.worthwise.index.Shortlist;
 import com.worthwise.store.ReplicaHandle;
 import com.worthwise.vector.pending.PendingAge;
@@ -34,7 +32,7 @@ final class CachedWorkspace {
     private final SearchContext context;
     private final IndexCache cache;
     private final ReplicaHandle replica;
-    private final CodebookStore codebooks;
+    private final IndexPersistence persistence;
     private final ByteString workspaceKey;
     private final Consumer<CachedWorkspace> dropListener;
     private final IndexCache.Reservation reservation = new IndexCache.Reservation(this::dropIndex);
@@ -54,12 +52,6 @@ final class CachedWorkspace {
     private boolean queueScheduled;
     private long addedCountSinceTraining;
 
-    /** False only if no vector was removed since the newest codebook began to be sampled. */
-    private boolean mayHaveRemovedVectors = true;
-
-    /** True if the newest codebook may derive from erased vectors, and so must not be stored. */
-    private boolean codebookErased;
-
     CachedWorkspace(
             SearchContext context,
             ReplicaHandle replica,
@@ -69,7 +61,7 @@ final class CachedWorkspace {
         this.context = context;
         this.cache = context.cache();
         this.replica = replica;
-        this.codebooks = codebooks;
+        persistence = new IndexPersistence(context, replica, codebooks, workspaceKey);
         this.workspaceKey = workspaceKey;
         this.dropListener = dropListener;
     }
@@ -78,6 +70,11 @@ final class CachedWorkspace {
     WorkspaceIndex getLoadedIndex() {
         WorkspaceIndex current = index;
         return current != null && current.isLoaded() ? current : null;
+    }
+
+    @Nullable
+    CodebookVersion getCodebookVersion() {
+        return persistence.getVersion();
     }
 
     boolean isLoaded() {
@@ -108,12 +105,15 @@ final class CachedWorkspace {
                 new IndexCache.Size(
                         chunkCount * TYPICAL_HEAP_BYTES_PER_CHUNK,
                         chunkCount * CodeIndex.estimateNativeEntryBytes(context.codec())));
-        submitBuild(context.loadQueue(), this::findCodebook);
+        submitBuild(
+                context.loadQueue(),
+                builder -> persistence.findCodebook(
+                        builder, reservedChunkCount, (codebook, source) -> loadIndex(builder, codebook, source)));
     }
 
     /** Applies the new {@code row} of a document, or its deletion if that is null. */
     void applyDocument(byte[] key, byte @Nullable [] row, PendingAge age) {
-        mayHaveRemovedVectors = true;
+        persistence.recordDocumentChange();
         WorkspaceIndex current = index;
         if (current != null) {
             current.applyDocument(key, row, age);
@@ -125,6 +125,7 @@ final class CachedWorkspace {
         addedCountSinceTraining++;
         WorkspaceIndex current = index;
         if (current != null) {
+            persistence.recordNewAssignments(1);
             current.applyVector(key, value, age);
             scheduleDueWork(current);
         }
@@ -132,12 +133,12 @@ final class CachedWorkspace {
 
     /** Returns true if the stored codebook must be deleted because of removed vectors. Another one is then trained. */
     boolean eraseCodebook() {
-        codebookErased |= mayHaveRemovedVectors;
+        boolean deleted = persistence.eraseCodebook();
         WorkspaceIndex current = index;
         if (current != null) {
             scheduleDueWork(current);
         }
-        return codebookErased || building;
+        return deleted;
     }
 
     void recordSearch(Shortlist shortlist, int resultCount) {
@@ -169,7 +170,8 @@ final class CachedWorkspace {
 
     private void submitBuild(BuildQueue queue, Consumer<IndexBuilder> build) {
         building = true;
-        IndexBuilder builder = new IndexBuilder(replica, workspaceKey, queue.getExecutor(), () -> dropped);
+        IndexBuilder builder = new IndexBuilder(
+                replica, workspaceKey, queue.getExecutor(), () -> dropped, persistence::recordNewAssignments);
         synchronized (cache) {
             if (!dropped) {
                 queue.submitBuild(this, () -> replica.getLoop().execute(() -> build.accept(builder)));
@@ -182,34 +184,7 @@ final class CachedWorkspace {
         context.rebuildQueue().finishBuild(this);
     }
 
-    private void findCodebook(IndexBuilder builder) {
-        replica.runOnExecutor(builder.executor(), () -> {
-            ByteString bytes = codebooks.readCodebook(workspaceKey);
-            if (bytes.isEmpty()) {
-                replica.getLoop()
-                        .execute(() ->
-                                codebooks.fetchCodebook(workspaceKey, fetched -> loadWithCodebook(builder, fetched)));
-            } else {
-                loadWithCodebook(builder, bytes);
-            }
-        });
-    }
-
-    /** Called on any thread. It trains a codebook if {@code bytes} hold no suitable one. */
-    private void loadWithCodebook(IndexBuilder builder, ByteString bytes) {
-        replica.runOnExecutor(builder.executor(), () -> {
-            Codebook stored = Codebook.fromBytes(context.codec(), bytes.asReadOnlyByteBuffer());
-            replica.getLoop().execute(() -> {
-                if (stored != null && stored.suitsEntryCount(reservedChunkCount)) {
-                    loadIndex(builder, stored);
-                } else {
-                    trainCodebook(builder, trained -> loadIndex(builder, trained));
-                }
-            });
-        });
-    }
-
-    private void loadIndex(IndexBuilder builder, Codebook codebook) {
+    private void loadIndex(IndexBuilder builder, Codebook codebook, AssignmentSource source) {
         synchronized (cache) {
             if (dropped) {
                 return;
@@ -218,23 +193,19 @@ final class CachedWorkspace {
             planeLoader = new ResidualPlaneLoader(context, replica, workspaceKey, index);
         }
         WorkspaceIndex created = Objects.requireNonNull(index);
-        builder.loadIndex(created, () -> growReservation(created.getStatistics().size()), () -> {
-            context.metrics().indexLoads.increment();
-            finishBuild(created);
-        });
+        builder.loadIndex(
+                created, source, () -> growReservation(created.getStatistics().size()), () -> {
+                    context.metrics().indexLoads.increment();
+                    finishBuild(created);
+                });
     }
 
-    private void trainCodebook(IndexBuilder builder, Consumer<Codebook> onCompletion) {
-        mayHaveRemovedVectors = false;
-        codebookErased = false;
+    private void renewCodebook(IndexBuilder builder, WorkspaceIndex current) {
         addedCountSinceTraining = 0;
-        builder.trainCodebook(new CodebookTrainer(context.codec(), reservedChunkCount), codebook -> {
-            context.metrics().indexTrainings.increment();
-            if (!codebookErased) {
-                codebooks.writeCodebook(workspaceKey, UnsafeByteOperations.unsafeWrap(codebook.toBytes()));
-            }
-            onCompletion.accept(codebook);
-        });
+        persistence.trainCodebook(
+                builder,
+                reservedChunkCount,
+                codebook -> builder.rebuildIndex(current, codebook, () -> finishBuild(current)));
     }
 
     private void finishBuild(WorkspaceIndex current) {
@@ -261,12 +232,13 @@ final class CachedWorkspace {
             replica.getLoop().schedule(QUEUE_INTERVAL, () -> replica.runInBackground(() -> applyQueue(current)));
         }
         boolean drifted = statistics.drifted() && addedCountSinceTraining > statistics.entryCount() / DRIFT_DIVISOR;
-        if (!building
-                && (codebookErased || drifted || !current.getCodebook().suitsEntryCount(statistics.entryCount()))) {
-            submitBuild(
-                    context.rebuildQueue(),
-                    builder -> trainCodebook(
-                            builder, codebook -> builder.rebuildIndex(current, codebook, () -> finishBuild(current))));
+        if (building) {
+            return;
+        }
+        if (persistence.isErased() || drifted || !current.getCodebook().suitsEntryCount(statistics.entryCount())) {
+            submitBuild(context.rebuildQueue(), builder -> renewCodebook(builder, current));
+        } else {
+            persistence.saveAssignmentsIfDue(current, () -> dropped);
         }
     }
 

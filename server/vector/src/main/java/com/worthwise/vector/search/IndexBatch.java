@@ -9,6 +9,7 @@ import com.worthwise.vector.rows.DocumentRow;
 import com.worthwise.vector.rows.VectorRows;
 import com.worthwise.vector.rows.VectorTables;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,7 @@ final class IndexBatch implements StagedComputation {
     final byte @Nullable [] nextKey;
 
     private final Codebook codebook;
+    private int[] assignments = {};
     private boolean tasksCreated;
 
     /** Reads documents with about {@code maxChunkCount} chunks from {@code startKey} on. */
@@ -60,10 +62,29 @@ final class IndexBatch implements StagedComputation {
     public List<Runnable> createNextTasks() {
         int count = tasksCreated ? 0 : entries.length;
         tasksCreated = true;
-        return StagedComputation.divideRange(
-                count,
-                VECTORS_PER_TASK,
-                index ->
-                        entries[index] = codebook.encodeEntry(vectors.get(index).getValue(), VectorRows.CODE_OFFSET));
+        return StagedComputation.divideRange(count, VECTORS_PER_TASK, index -> entries[index] = encodeVector(index));
+    }
+
+    ChunkHandles listHandles() {
+        ChunkHandles handles = new ChunkHandles();
+        vectors.forEach(vector -> handles.addChunk(vector.getKey(), VectorRows.getKeyHash(vector.getKey())));
+        return handles;
+    }
+
+    /** Takes the result of an {@link AssignmentSource}, before the tasks are created. */
+    void setAssignments(int[] knownAssignments) {
+        assignments = knownAssignments;
+    }
+
+    long countUnassignedVectors() {
+        return entries.length
+                - Arrays.stream(assignments).filter(codebook::isValidAssignment).count();
+    }
+
+    private EncodedEntry encodeVector(int index) {
+        byte[] value = vectors.get(index).getValue();
+        return index < assignments.length && codebook.isValidAssignment(assignments[index])
+                ? codebook.encodeEntry(value, VectorRows.CODE_OFFSET, assignments[index])
+                : codebook.encodeEntry(value, VectorRows.CODE_OFFSET);
     }
 }

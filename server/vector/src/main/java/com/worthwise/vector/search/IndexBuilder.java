@@ -14,12 +14,22 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The passes over one workspace's rows that train a codebook, load an index and rebuild it. Each step of a pass has a
  * snapshot of its own. Methods and callbacks run on the replica's loop, and the steps on {@code executor}.
+ *
+ * @param onNewAssignments gets the number of vectors of each step whose centroids had to be searched for
  */
-record IndexBuilder(ReplicaHandle replica, ByteString workspaceKey, Executor executor, BooleanSupplier isCancelled) {
+record IndexBuilder(
+        ReplicaHandle replica,
+        ByteString workspaceKey,
+        Executor executor,
+        BooleanSupplier isCancelled,
+        LongConsumer onNewAssignments) {
     private static final int CHUNKS_PER_STEP = 1 << 12;
     private static final int CHUNKS_PER_SAMPLING_STEP = 1 << 15;
 
@@ -28,9 +38,10 @@ record IndexBuilder(ReplicaHandle replica, ByteString workspaceKey, Executor exe
     }
 
     /** {@code onProgress} runs on the executor after each batch. */
-    void loadIndex(WorkspaceIndex index, Runnable onProgress, Runnable onCompletion) {
+    void loadIndex(WorkspaceIndex index, AssignmentSource source, Runnable onProgress, Runnable onCompletion) {
         encodeBatches(
                 index,
+                source,
                 workspaceKey.toByteArray(),
                 batch -> {
                     index.loadBatch(batch);
@@ -42,7 +53,16 @@ record IndexBuilder(ReplicaHandle replica, ByteString workspaceKey, Executor exe
     void rebuildIndex(WorkspaceIndex index, Codebook codebook, Runnable onCompletion) {
         replica.runOnExecutor(executor, () -> {
             index.startRebuild(codebook);
-            continueOnLoop(() -> encodeBatches(index, workspaceKey.toByteArray(), index::rebuildBatch, onCompletion));
+            continueOnLoop(() -> encodeBatches(
+                    index, AssignmentSource.NONE, workspaceKey.toByteArray(), index::rebuildBatch, onCompletion));
+        });
+    }
+
+    /** Runs {@code computation} on the executor. Its result may be null. */
+    <T extends @Nullable Object> void computeValue(Supplier<T> computation, Consumer<T> onResult) {
+        replica.runOnExecutor(executor, () -> {
+            T value = computation.get();
+            continueOnLoop(() -> onResult.accept(value));
         });
     }
 
@@ -67,19 +87,33 @@ record IndexBuilder(ReplicaHandle replica, ByteString workspaceKey, Executor exe
     }
 
     private void encodeBatches(
-            WorkspaceIndex index, byte[] startKey, Consumer<IndexBatch> consumer, Runnable onCompletion) {
+            WorkspaceIndex index,
+            AssignmentSource source,
+            byte[] startKey,
+            Consumer<IndexBatch> consumer,
+            Runnable onCompletion) {
         index.discardUnloadedChanges();
         readSnapshot(snapshot -> {
             IndexBatch batch = new IndexBatch(snapshot, workspaceKey, startKey, CHUNKS_PER_STEP, index.getCodebook());
-            runStages(batch, () -> {
+            Runnable onEncoded = () -> {
                 consumer.accept(batch);
+                long unassignedCount = batch.countUnassignedVectors();
                 byte[] nextKey = batch.nextKey;
-                if (nextKey == null) {
-                    continueOnLoop(onCompletion);
-                } else {
-                    continueOnLoop(() -> encodeBatches(index, nextKey, consumer, onCompletion));
-                }
-            });
+                continueOnLoop(() -> {
+                    onNewAssignments.accept(unassignedCount);
+                    if (nextKey == null) {
+                        onCompletion.run();
+                    } else {
+                        encodeBatches(index, source, nextKey, consumer, onCompletion);
+                    }
+                });
+            };
+            (batch.vectors.isEmpty() ? AssignmentSource.NONE : source)
+                    .findAssignments(batch.listHandles())
+                    .thenAccept(assignments -> replica.runOnExecutor(executor, () -> {
+                        batch.setAssignments(assignments);
+                        runStages(batch, onEncoded);
+                    }));
         });
     }
 

@@ -89,6 +89,16 @@ final class IndexedDocuments {
         return codes.findAssignment(idsByDocumentHash.get(getDocumentHash(key)), getChunkTag(key));
     }
 
+    int[] findAssignments(ChunkHandles handles) {
+        int[] assignments = new int[handles.getCount()];
+        Arrays.setAll(
+                assignments,
+                index -> codes.findAssignment(
+                        idsByDocumentHash.get(handles.documentHashes().getLong(index)),
+                        handles.chunkTags().getInt(index)));
+        return assignments;
+    }
+
     void addResidualPlanes(byte[] key, EncodedEntry entry) {
         codes.addResidualPlanes(idsByDocumentHash.get(getDocumentHash(key)), getChunkTag(key), entry);
     }

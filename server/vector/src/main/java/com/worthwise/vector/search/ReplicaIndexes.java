@@ -4,16 +4,22 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
+import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DatabaseReader;
+import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.store.ReadCost;
 import com.worthwise.store.ReplicaHandle;
+import com.worthwise.vector.message.GetAssignmentsRequest;
+import com.worthwise.vector.message.GetAssignmentsResponse;
+import com.worthwise.vector.message.GetCodebookResponse;
 import com.worthwise.vector.pending.PendingAge;
 import com.worthwise.vector.rows.VectorRows;
 import com.worthwise.vector.rows.VectorTables;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,6 +40,11 @@ public final class ReplicaIndexes {
     /** After this many checks a refused workspace is tried anyway, because it may have shrunk. */
     private static final int MAX_REFUSAL_CHECK_COUNT = 30;
 
+    /** Of {@code erasure.max_delay}. Above the longest interval between a node's passes, which erase its own codebooks. */
+    private static final double MAX_CODEBOOK_AGE_SHARE = 0.8;
+
+    private static final int AGE_CHECKS_PER_ERASURE_DELAY = 20;
+
     private final SearchContext context;
     private final ReplicaHandle replica;
     private final Map<ByteString, CachedWorkspace> workspaces = new ConcurrentHashMap<>();
@@ -45,11 +56,12 @@ public final class ReplicaIndexes {
     public ReplicaIndexes(SearchContext context, ReplicaHandle replica) {
         this.context = context;
         this.replica = replica;
-        codebooks = new CodebookStore(replica, context.transport());
+        codebooks = new CodebookStore(replica);
     }
 
     /** Begins to load every workspace that is too large to scan. */
     public void loadLargeWorkspaces() {
+        eraseExpiredCodebooks();
         replica.runInBackground(() -> {
             List<ByteString> workspaceKeys = findLargeWorkspaces();
             replica.getLoop().execute(() -> {
@@ -67,22 +79,43 @@ public final class ReplicaIndexes {
 
     /** A centroid can equal a vector, so this deletes every codebook that may derive from a removed one. */
     public void eraseCodebooks() {
-        Set<ByteString> retainedKeys = new HashSet<>();
+        codebooks.recordErasure();
+        Set<ByteString> deletedKeys = codebooks.readHeaders().keySet();
         workspaces.forEach((workspaceKey, cached) -> {
             if (!cached.eraseCodebook()) {
-                retainedKeys.add(workspaceKey);
+                deletedKeys.remove(workspaceKey);
             }
         });
-        codebooks.deleteCodebooks(workspaceKey -> !retainedKeys.contains(workspaceKey));
+        deletedKeys.forEach(codebooks::deleteCodebook);
     }
 
-    /** Returns the bytes of the codebook of a loaded workspace, or none. Thread-safe. */
-    public ByteString readCodebook(ByteString workspaceKey) {
-        CachedWorkspace cached = workspaces.get(workspaceKey);
+    /** Returns the newest codebook of a loaded workspace, or an empty one. Thread-safe. */
+    public GetCodebookResponse readCodebook(ByteString workspaceKey) {
+        CachedWorkspace cached = findLoadedWorkspace(workspaceKey);
+        CodebookVersion version = cached == null ? null : cached.getCodebookVersion();
+        return version == null
+                ? GetCodebookResponse.getDefaultInstance()
+                : GetCodebookResponse.newBuilder()
+                        .setCodebook(UnsafeByteOperations.unsafeWrap(
+                                version.codebook().toBytes()))
+                        .setFingerprint(version.fingerprint())
+                        .setIntactAtMillis(version.intactAtMillis())
+                        .build();
+    }
+
+    /** Thread-safe. */
+    public GetAssignmentsResponse readAssignments(GetAssignmentsRequest request) {
+        CachedWorkspace cached = workspaces.get(request.getWorkspaceKey());
         WorkspaceIndex index = cached == null ? null : cached.getLoadedIndex();
-        return index == null
-                ? ByteString.EMPTY
-                : UnsafeByteOperations.unsafeWrap(index.getCodebook().toBytes());
+        CodebookVersion version = cached == null ? null : cached.getCodebookVersion();
+        if (index == null || version == null || version.fingerprint() != request.getFingerprint()) {
+            return GetAssignmentsResponse.getDefaultInstance();
+        }
+        ChunkHandles handles = new ChunkHandles(
+                new LongArrayList(request.getDocumentHashesList()), new IntArrayList(request.getChunkTagsList()));
+        return GetAssignmentsResponse.newBuilder()
+                .addAllAssignments(IntArrayList.wrap(index.findAssignments(version.codebook(), handles)))
+                .build();
     }
 
     /** Passes on the new {@code row} of a document, or null for its deletion. */
@@ -165,6 +198,27 @@ public final class ReplicaIndexes {
                 startLoad(key, chunkCount);
             }
         });
+    }
+
+    /** A codebook that came from another node can be due for erasure before this node's next pass. */
+    private void eraseExpiredCodebooks() {
+        if (closed) {
+            return;
+        }
+        long nowMillis = context.clock().getWallClockMillis();
+        long maxAgeMillis = (long)
+                (MAX_CODEBOOK_AGE_SHARE * (double) context.maxErasureDelay().toMillis());
+        if (codebooks.readHeaders().values().stream().anyMatch(millis -> Math.abs(nowMillis - millis) > maxAgeMillis)) {
+            eraseCodebooks();
+            replica.getDatabase().eraseObsoleteData().whenComplete((_, failure) -> {
+                if (failure != null && Futures.unwrapFailure(failure) instanceof DiskException diskFailure) {
+                    replica.reportFailure(diskFailure);
+                }
+            });
+        }
+        replica.getLoop()
+                .schedule(
+                        context.maxErasureDelay().dividedBy(AGE_CHECKS_PER_ERASURE_DELAY), this::eraseExpiredCodebooks);
     }
 
     private boolean isLoadable(ByteString workspaceKey) {

@@ -4,6 +4,7 @@ import com.worthwise.index.VectorCodec;
 import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.rpc.Transport;
 import com.worthwise.vector.metrics.VectorMetrics;
+import java.time.Duration;
 
 /**
  * What the replicas of one node share for searching.
@@ -18,6 +19,7 @@ public record SearchContext(
         int cacheThreshold,
         int clusteringThreshold,
         int refinementThreshold,
+        Duration maxErasureDelay,
         BuildQueue rebuildQueue,
         BuildQueue loadQueue,
         Transport transport,

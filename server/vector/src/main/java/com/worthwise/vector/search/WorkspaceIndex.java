@@ -168,6 +168,16 @@ final class WorkspaceIndex {
         runLocked(() -> additions.forEach(Runnable::run));
     }
 
+    /** Returns an assignment or {@link CodeIndex#NO_ASSIGNMENT} for each handle, or none unless the codebook is {@code assigner}. */
+    int[] findAssignments(Codebook assigner, ChunkHandles handles) {
+        lock.readLock().lock();
+        try {
+            return closed || !codebook.equals(assigner) ? new int[0] : documents.findAssignments(handles);
+        } finally {
+            lock.readLock().unlock();
+        }
+    }
+
     /** Applies a new {@code row}, or the document's deletion if it is null. It retains the arrays. */
     void applyDocument(byte[] key, byte @Nullable [] row, PendingAge age) {
         applyChange(key, row == null ? 0 : row.length, () -> documents.putDocument(key, row), age);

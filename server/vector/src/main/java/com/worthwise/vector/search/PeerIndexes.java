@@ -1,0 +1,92 @@
+package com.worthwise.vector.search;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.protocol.message.Replica;
+import com.worthwise.runtime.Futures;
+import com.worthwise.runtime.rpc.RpcMethod;
+import com.worthwise.runtime.rpc.Transport;
+import com.worthwise.store.ReplicaHandle;
+import com.worthwise.vector.message.GetAssignmentsRequest;
+import com.worthwise.vector.message.GetAssignmentsResponse;
+import com.worthwise.vector.message.GetCodebookRequest;
+import com.worthwise.vector.message.GetCodebookResponse;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+
+/** Fetches the codebook and assignments of one workspace from the source of a split or move, or from another replica. */
+public record PeerIndexes(ReplicaHandle replica, Transport transport, ByteString workspaceKey) {
+    public static final RpcMethod<GetCodebookRequest, GetCodebookResponse> GET_CODEBOOK =
+            new RpcMethod<>(520, "get_codebook", GetCodebookRequest.parser(), GetCodebookResponse.parser());
+    public static final RpcMethod<GetAssignmentsRequest, GetAssignmentsResponse> GET_ASSIGNMENTS =
+            new RpcMethod<>(521, "get_assignments", GetAssignmentsRequest.parser(), GetAssignmentsResponse.parser());
+
+    private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(5);
+
+    /** After this many consecutive failures, a load assigns its remaining vectors itself. */
+    private static final int MAX_FAILURE_COUNT = 3;
+
+    /** Call it on the replica's loop, where {@code onResult} gets the first codebook that a peer has, or an empty one. */
+    void fetchCodebook(BiConsumer<GetCodebookResponse, AssignmentSource> onResult) {
+        List<Replica> peers = new ArrayList<>();
+        Stream.of(replica.getSourceShard(), replica.getShard())
+                .filter(Objects::nonNull)
+                .forEach(shard -> peers.addAll(shard.getReplicasList()));
+        peers.removeIf(peer -> peer.getReplicaId() == replica.getReplicaId());
+        askPeers(peers, onResult);
+    }
+
+    private void askPeers(List<Replica> peers, BiConsumer<GetCodebookResponse, AssignmentSource> onResult) {
+        if (peers.isEmpty()) {
+            onResult.accept(GetCodebookResponse.getDefaultInstance(), AssignmentSource.NONE);
+            return;
+        }
+        Replica peer = peers.removeFirst();
+        GetCodebookRequest request = GetCodebookRequest.newBuilder()
+                .setReplicaId(peer.getReplicaId())
+                .setWorkspaceKey(workspaceKey)
+                .build();
+        Futures.handleOnLoop(
+                transport.call(peer.getAddress(), GET_CODEBOOK, request, FETCH_TIMEOUT),
+                replica.getLoop(),
+                response -> {
+                    if (response.getCodebook().isEmpty()) {
+                        askPeers(peers, onResult);
+                    } else {
+                        onResult.accept(response, createSource(peer, response.getFingerprint()));
+                    }
+                },
+                _ -> askPeers(peers, onResult));
+    }
+
+    private AssignmentSource createSource(Replica peer, long fingerprint) {
+        AtomicInteger failureCount = new AtomicInteger();
+        return handles -> {
+            if (failureCount.get() >= MAX_FAILURE_COUNT) {
+                return AssignmentSource.NONE.findAssignments(handles);
+            }
+            GetAssignmentsRequest request = GetAssignmentsRequest.newBuilder()
+                    .setReplicaId(peer.getReplicaId())
+                    .setWorkspaceKey(workspaceKey)
+                    .setFingerprint(fingerprint)
+                    .addAllDocumentHashes(handles.documentHashes())
+                    .addAllChunkTags(handles.chunkTags())
+                    .build();
+            return transport
+                    .call(peer.getAddress(), GET_ASSIGNMENTS, request, FETCH_TIMEOUT)
+                    .handle((response, failure) -> {
+                        if (failure != null) {
+                            failureCount.incrementAndGet();
+                            return new int[0];
+                        }
+                        failureCount.set(0);
+                        return new IntArrayList(response.getAssignmentsList()).toIntArray();
+                    });
+        };
+    }
+}
