@@ -17,7 +17,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Visits a key range in each of the three stores, with several concurrent cursors. A cursor is a key, not a shard, so it
@@ -46,7 +50,7 @@ abstract class SweepOperation extends Operation {
         super(cluster, record);
     }
 
-    /** Returns cursors over one workspace or, for an empty {@code workspaceKey}, about one for each store node. */
+    /** Returns cursors over one workspace, or all for an empty {@code workspaceKey}: up to one for each store node, and as many inside divided workspaces. */
     static SweepProgress createProgress(ClusterObserver cluster, ByteString workspaceKey) {
         SweepProgress.Builder progress = SweepProgress.newBuilder().setWorkspaceKey(workspaceKey);
         KeyRange range = Keys.getPrefixRange(workspaceKey);
@@ -56,20 +60,40 @@ abstract class SweepOperation extends Operation {
                     .filter(node -> node.descriptor.getRolesList().contains(store))
                     .count();
             int cursorCount = Math.clamp(Math.min(nodeCount, partitions.size()), 1, MAX_CURSORS_PER_STORE);
+            SortedSet<ByteString> boundaries = new TreeSet<>(Keys::compareKeys);
+            boundaries.addAll(selectEvenly(
+                    partitions.stream()
+                            .map(partition -> partition.location.getRange().getStartKey())
+                            .toList(),
+                    cursorCount));
+            boundaries.addAll(selectEvenly(
+                    listDividingKeys(partitions, store, range), Math.clamp(nodeCount, 1, MAX_CURSORS_PER_STORE)));
+            boundaries.removeIf(key -> Keys.compareKeys(key, range.getStartKey()) <= 0);
             ByteString startKey = range.getStartKey();
-            for (int index = 1; index <= cursorCount; index++) {
-                ByteString endKey = index == cursorCount
-                        ? range.getEndKey()
-                        : partitions
-                                .get(index * partitions.size() / cursorCount)
-                                .location
-                                .getRange()
-                                .getStartKey();
+            for (ByteString endKey : Stream.concat(boundaries.stream(), Stream.of(range.getEndKey()))
+                    .toList()) {
                 progress.addCursorsBuilder().setStore(store).setRemainingRange(KeyRanges.createRange(startKey, endKey));
                 startKey = endKey;
             }
         }
         return progress.build();
+    }
+
+    /** Returns the shard boundaries inside the workspaces of {@code range}. */
+    private static List<ByteString> listDividingKeys(List<TrackedPartition> partitions, Role store, KeyRange range) {
+        return partitions.stream()
+                .filter(partition -> partition.descriptor != null)
+                .flatMap(partition -> ShardTables.findShards(partition.getDescriptor(), store, range).stream())
+                .map(shard -> shard.getRange().getStartKey())
+                .filter(key -> !Keys.isWorkspaceBoundary(key))
+                .toList();
+    }
+
+    private static List<ByteString> selectEvenly(List<ByteString> keys, int maxCount) {
+        int count = Math.min(maxCount, keys.size());
+        return IntStream.range(0, count)
+                .mapToObj(index -> keys.get(index * keys.size() / count))
+                .toList();
     }
 
     abstract SweepProgress.Builder getProgress();
@@ -144,26 +168,12 @@ abstract class SweepOperation extends Operation {
         }
         double remainingShare = progress.getCursorsList().stream()
                 .map(SweepProgress.Cursor::getRemainingRange)
-                .mapToDouble(range -> (range.getEndKey().isEmpty() ? 1 : getPosition(range.getEndKey()))
-                        - getPosition(range.getStartKey()))
+                .mapToDouble(range -> KeyRanges.computeShare(range, progress.getWorkspaceKey()))
                 .sum();
         record.getStatusBuilder().setProgress((float) (1 - remainingShare / ShardTables.STORE_ROLES.size()));
         setDetail("visiting " + progress.getCursorsCount() + " remaining key ranges");
         if (progress.getCursorsCount() == 0) {
             finishSweep();
         }
-    }
-
-    /** Returns the position of {@code key} in the swept range, from 0 to 1, which its hash bytes give. */
-    private double getPosition(ByteString key) {
-        ByteString prefix = getProgress().getWorkspaceKey();
-        if (!key.startsWith(prefix)) {
-            return 1;
-        }
-        double position = 0;
-        for (int index = Math.min(key.size(), prefix.size() + Integer.BYTES) - 1; index >= prefix.size(); index--) {
-            position = (position + Byte.toUnsignedInt(key.byteAt(index))) / 256;
-        }
-        return position;
     }
 }

@@ -33,6 +33,12 @@ public final class KeyRanges {
         return createRange(laterStart.getStartKey(), earlierEnd.getEndKey());
     }
 
+    /** Returns the share of the hashes after {@code prefix} that {@code range} covers, such as of a workspace's documents. */
+    public static double computeShare(KeyRange range, ByteString prefix) {
+        return (range.getEndKey().isEmpty() ? 1 : computePosition(range.getEndKey(), prefix))
+                - computePosition(range.getStartKey(), prefix);
+    }
+
     /** Returns {@code key} in hexadecimal, which sorts as the key does. */
     public static String formatKey(ByteString key) {
         return HexFormat.of().formatHex(key.toByteArray());
@@ -40,6 +46,17 @@ public final class KeyRanges {
 
     public static String formatRange(KeyRange range) {
         return "[" + formatKey(range.getStartKey()) + ", " + formatKey(range.getEndKey()) + ")";
+    }
+
+    private static double computePosition(ByteString key, ByteString prefix) {
+        if (!key.startsWith(prefix)) {
+            return Keys.compareKeys(key, prefix) < 0 ? 0 : 1;
+        }
+        double position = 0;
+        for (int index = Math.min(key.size(), prefix.size() + Integer.BYTES) - 1; index >= prefix.size(); index--) {
+            position = (position + Byte.toUnsignedInt(key.byteAt(index))) / 256;
+        }
+        return position;
     }
 
     private static boolean isBelowEnd(ByteString key, KeyRange range) {
