@@ -130,6 +130,12 @@ public final class CodeIndex implements AutoCloseable {
         }
     }
 
+    public int[] listChunkTags(int documentId) {
+        return Arrays.stream(getEntries(documentId))
+                .mapToInt(CodeIndex::getChunkTag)
+                .toArray();
+    }
+
     /** Returns the assignment of an entry by the newest codebook, or {@link #NO_ASSIGNMENT}. */
     public int findAssignment(int documentId, int chunkTag) {
         long[] entries = getEntries(documentId);

@@ -52,7 +52,7 @@ public final class DocumentSet {
         return count;
     }
 
-    IntStream streamDocumentIds() {
+    public IntStream streamDocumentIds() {
         return BitSet.valueOf(words).stream();
     }
 

@@ -20,6 +20,8 @@ import com.worthwise.runtime.rpc.RpcMethod;
 
 /** The remote procedures of a node with a store role. The replica ID in a request selects the store. */
 public final class StoreMethods {
+    public static final int MAX_DEFERRED_CHUNK_COUNT = 1024;
+
     /** The most documents with rejected chunks that a verification names. */
     public static final int MAX_REJECTED_DOCUMENT_COUNT = 100;
 

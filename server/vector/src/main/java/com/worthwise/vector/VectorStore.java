@@ -106,7 +106,7 @@ final class VectorStore implements Store, VectorSink {
 
     /** Thread-safe, and it never blocks. */
     ReadCost estimateSearchCost(SearchVectorsRequest request) {
-        if (request.getStandby()) {
+        if (request.getStandby() || request.hasDeferredChunks()) {
             return ReadCost.SHORT_SCAN;
         }
         return request.getCandidateCount() == 0

@@ -118,7 +118,9 @@ class SearchTest {
                 createSearch("w", createText(5), 50).setExact(exact);
         search.getFilterBuilder().addConditionsBuilder().setName("state").addAnyOf(value);
         double previousReadCount = cluster.getReplica(2).getMeter("searches.read_vectors");
+        double previousScanCount = cluster.getReplica(2).getMeter("searches.scan");
         SearchVectorsResponse all = cluster.searchReplica(2, search);
+        assertThat(cluster.getReplica(2).getMeter("searches.scan")).isEqualTo(previousScanCount);
         assertThat(cluster.getReplica(2).getMeter("searches.read_vectors") - previousReadCount)
                 .isLessThan(200);
         assertThat(all.getCandidatesList())

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.worthwise.gateway.http.Admission;
 import com.worthwise.gateway.http.ApiException;
 import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.StoreMethods;
 
 /** Charges the candidates, texts and metadata of one search before they arrive. Thread-safe. */
 final class SearchMemory {
@@ -12,6 +13,7 @@ final class SearchMemory {
     /** A chunk of the maximum length, the objects of its join, and its part of a small response. */
     private static final int CHUNK_BYTES = 2500;
 
+    private static final int DEFERRED_CHUNK_BYTES = Long.BYTES + Integer.BYTES + Float.BYTES;
     private static final int TYPICAL_METADATA_BYTES = 1024;
     /** Covers the chunk list of one long document among the typical ones. */
     private static final int SPARE_METADATA_BYTES = 16 << 10;
@@ -35,6 +37,10 @@ final class SearchMemory {
 
     void reserveCandidates(int candidateCount, ByteString workspaceKey) {
         reserveBytes((long) candidateCount * (CANDIDATE_BYTES + workspaceKey.size() + Keys.MAX_ID_BYTES));
+    }
+
+    void reserveDeferredChunks(int shardCount) {
+        reserveBytes((long) shardCount * StoreMethods.MAX_DEFERRED_CHUNK_COUNT * DEFERRED_CHUNK_BYTES);
     }
 
     void reserveChunks(int chunkCount) {

@@ -47,10 +47,13 @@ final class ShardRanking implements Ranking {
         long scanDeadlineMillis = shards.size() == 1 || query.getMinVersion() > 0
                 ? deadlineMillis
                 : deadlineMillis - getRemainingMillis() / 4;
-        return scanShards(shards, candidateCount, scanDeadlineMillis).thenCompose(answers -> {
-            requireAnyResponse(answers);
-            return completeShortScans(count, scanDeadlineMillis);
-        });
+        query.getMemory().reserveCandidates(candidateCount * shards.size(), plan.workspaceKey());
+        return scanner.scanWorkspace(shards, count, candidateCount, scanDeadlineMillis)
+                .thenCompose(answers -> {
+                    answers.forEach(answer -> addScan(answer, candidateCount));
+                    requireAnyResponse(answers);
+                    return completeShortScans(count, scanDeadlineMillis);
+                });
     }
 
     @Override

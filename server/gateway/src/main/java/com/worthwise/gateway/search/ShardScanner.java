@@ -20,6 +20,12 @@ interface ShardScanner {
     CompletableFuture<List<ShardAnswer<Scan>>> scanShards(
             List<ShardDescriptor> shards, int candidateCount, long deadlineMillis);
 
+    /** The first call of {@link #scanShards}, for a search that needs the best {@code resultCount} of all shards. */
+    default CompletableFuture<List<ShardAnswer<Scan>>> scanWorkspace(
+            List<ShardDescriptor> shards, int resultCount, int candidateCount, long deadlineMillis) {
+        return scanShards(shards, candidateCount, deadlineMillis);
+    }
+
     /** As {@link Ranking#acceptsHit}. */
     default boolean acceptsHit(Hit hit) {
         return true;

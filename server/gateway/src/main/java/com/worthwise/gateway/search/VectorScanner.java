@@ -1,12 +1,17 @@
 package com.worthwise.gateway.search;
 
+import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.message.Candidate;
+import com.worthwise.protocol.message.DeferredChunks;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.SearchVectorsRequest;
+import com.worthwise.protocol.message.SearchVectorsResponse;
 import com.worthwise.protocol.message.ShardDescriptor;
 import com.worthwise.runtime.Futures;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** Scans vector shards. {@code template} holds the fields that every scan of the search shares. */
 record VectorScanner(ShardPlan plan, SearchQuery query, SearchVectorsRequest template) implements ShardScanner {
@@ -23,18 +28,112 @@ record VectorScanner(ShardPlan plan, SearchQuery query, SearchVectorsRequest tem
     @Override
     public CompletableFuture<List<ShardAnswer<Scan>>> scanShards(
             List<ShardDescriptor> shards, int candidateCount, long deadlineMillis) {
-        SearchVectorsRequest request = template.toBuilder()
-                .setCandidateCount(candidateCount)
-                .setTimeoutMillis(
-                        (int) Math.max(1, deadlineMillis - plan.context().getNowMillis()))
-                .build();
-        List<CompletableFuture<ShardAnswer<Scan>>> reads = new ArrayList<>();
-        for (ShardDescriptor shard : shards) {
-            plan.notifyStandbys(shard);
-            reads.add(plan.readShard(shard, ShardRequest.forVectors(request), query.getMinVersion(), deadlineMillis)
-                    .thenApply(answer -> answer.mapResponse(
-                            response -> new Scan(response.getCandidatesList(), response.getExhausted()))));
+        return Futures.collectResults(shards.stream()
+                .map(shard ->
+                        searchShard(shard, candidateCount, 0, deadlineMillis).thenApply(VectorScanner::convertAnswer))
+                .toList());
+    }
+
+    /**
+     * A shard alone cannot tell which of its chunks can reach the result, and would read as many full codes as the whole
+     * workspace needs. So each scores its best few, and then only the deferred chunks that can outscore those of all.
+     */
+    @Override
+    public CompletableFuture<List<ShardAnswer<Scan>>> scanWorkspace(
+            List<ShardDescriptor> shards, int resultCount, int candidateCount, long deadlineMillis) {
+        if (shards.size() == 1 || template.getExact()) {
+            return scanShards(shards, candidateCount, deadlineMillis);
         }
-        return Futures.collectResults(reads);
+        query.getMemory().reserveDeferredChunks(shards.size());
+        // A shard that does not answer must leave time for the deferred chunks of the others.
+        long firstDeadlineMillis =
+                query.getMinVersion() > 0 ? deadlineMillis : deadlineMillis - getRemainingMillis(deadlineMillis) / 5;
+        return Futures.collectResults(shards.stream()
+                        .map(shard -> searchShard(
+                                shard,
+                                candidateCount,
+                                KeyRanges.computeShare(shard.getRange(), plan.workspaceKey()),
+                                firstDeadlineMillis))
+                        .toList())
+                .thenCompose(answers -> {
+                    float minScore = findMinScore(answers, resultCount);
+                    return Futures.collectResults(answers.stream()
+                            .map(answer -> scoreDeferredChunks(answer, minScore, candidateCount, deadlineMillis))
+                            .toList());
+                });
+    }
+
+    private CompletableFuture<ShardAnswer<SearchVectorsResponse>> searchShard(
+            ShardDescriptor shard, int candidateCount, double workspaceShare, long deadlineMillis) {
+        plan.notifyStandbys(shard);
+        return readShard(
+                shard,
+                template.toBuilder().setCandidateCount(candidateCount).setWorkspaceShare((float) workspaceShare),
+                deadlineMillis);
+    }
+
+    private CompletableFuture<ShardAnswer<Scan>> scoreDeferredChunks(
+            ShardAnswer<SearchVectorsResponse> first, float minScore, int candidateCount, long deadlineMillis) {
+        SearchVectorsResponse response =
+                Objects.requireNonNullElse(first.response(), SearchVectorsResponse.getDefaultInstance());
+        DeferredChunks deferred = response.getDeferredChunks();
+        DeferredChunks.Builder promising = DeferredChunks.newBuilder();
+        for (int index = 0;
+                index < deferred.getUpperBoundsCount() && deferred.getUpperBounds(index) >= minScore;
+                index++) {
+            promising.addDocumentHashes(deferred.getDocumentHashes(index)).addChunkTags(deferred.getChunkTags(index));
+        }
+        if (promising.getChunkTagsCount() == 0) {
+            return CompletableFuture.completedFuture(convertAnswer(first));
+        }
+        SearchVectorsRequest.Builder request = template.toBuilder()
+                .clearFilter()
+                .setCandidateCount(candidateCount)
+                .setDeferredChunks(promising);
+        return readShard(first.shard(), request, deadlineMillis)
+                .thenApply(second -> new ShardAnswer<>(
+                        first.shard(),
+                        second.mapResponse(scored -> mergeResponses(response, scored, candidateCount))
+                                .response(),
+                        // Another replica may have answered.
+                        first.freshness().getVersion() <= second.freshness().getVersion()
+                                ? first.freshness()
+                                : second.freshness(),
+                        second.failure()));
+    }
+
+    private CompletableFuture<ShardAnswer<SearchVectorsResponse>> readShard(
+            ShardDescriptor shard, SearchVectorsRequest.Builder request, long deadlineMillis) {
+        request.setTimeoutMillis((int) Math.max(1, getRemainingMillis(deadlineMillis)));
+        return plan.readShard(shard, ShardRequest.forVectors(request.build()), query.getMinVersion(), deadlineMillis);
+    }
+
+    private long getRemainingMillis(long deadlineMillis) {
+        return deadlineMillis - plan.context().getNowMillis();
+    }
+
+    /** Returns the lowest of the best {@code count} scores, or negative infinity if there are fewer. */
+    private static float findMinScore(List<ShardAnswer<SearchVectorsResponse>> answers, int count) {
+        double[] scores = answers.stream()
+                .map(ShardAnswer::response)
+                .filter(Objects::nonNull)
+                .flatMap(response -> response.getCandidatesList().stream())
+                .mapToDouble(Candidate::getScore)
+                .sorted()
+                .toArray();
+        return scores.length < count ? Float.NEGATIVE_INFINITY : (float) scores[scores.length - count];
+    }
+
+    private static Scan mergeResponses(SearchVectorsResponse first, SearchVectorsResponse second, int candidateCount) {
+        return new Scan(
+                Stream.concat(first.getCandidatesList().stream(), second.getCandidatesList().stream())
+                        .sorted(CandidatePool.BY_DESCENDING_SCORE)
+                        .limit(candidateCount)
+                        .toList(),
+                false);
+    }
+
+    private static ShardAnswer<Scan> convertAnswer(ShardAnswer<SearchVectorsResponse> answer) {
+        return answer.mapResponse(response -> new Scan(response.getCandidatesList(), response.getExhausted()));
     }
 }

@@ -108,6 +108,22 @@ final class IndexedDocuments {
         return codes.findCandidates(query, candidateCount, postings.findDocuments(clauses), workspaceShare);
     }
 
+    /** Returns the chunks of the documents that pass {@code clauses}, or null if there are over {@code maxCount}. */
+    @Nullable
+    ChunkHandles listChunks(List<List<TermRange>> clauses, int maxCount) {
+        ChunkHandles handles = new ChunkHandles();
+        postings.findDocuments(clauses)
+                .streamDocumentIds()
+                .takeWhile(_ -> handles.getCount() <= maxCount)
+                .forEach(documentId -> {
+                    for (int chunkTag : codes.listChunkTags(documentId)) {
+                        handles.documentHashes().add(documentHashesById.getLong(documentId));
+                        handles.chunkTags().add(chunkTag);
+                    }
+                });
+        return handles.getCount() <= maxCount ? handles : null;
+    }
+
     long[] listDocumentHashes(Shortlist shortlist) {
         return Arrays.stream(shortlist.documentIds())
                 .mapToLong(documentHashesById::getLong)

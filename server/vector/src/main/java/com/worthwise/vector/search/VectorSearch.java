@@ -2,7 +2,10 @@ package com.worthwise.vector.search;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.index.QueryVector;
+import com.worthwise.index.Shortlist;
 import com.worthwise.protocol.ChunkHash;
+import com.worthwise.protocol.StoreMethods;
+import com.worthwise.protocol.message.DeferredChunks;
 import com.worthwise.protocol.message.SearchVectorsRequest;
 import com.worthwise.protocol.message.SearchVectorsResponse;
 import com.worthwise.runtime.rpc.RpcException;
@@ -11,12 +14,19 @@ import com.worthwise.vector.extent.ExtentDatabase;
 import com.worthwise.vector.extent.ScanTarget;
 import com.worthwise.vector.extent.WorkspaceView;
 import com.worthwise.vector.rows.StoredChunk;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Objects;
 
 /** One search of one workspace in one replica, on a worker thread. */
 public final class VectorSearch implements ScanTarget {
+    /** Fewer reads cost less than the further call for them. */
+    private static final int MIN_DEFERRED_COUNT = 12;
+
+    private static final int MAX_BATCH_SIZE = 1024;
+
     private final SearchContext context;
     private final ExtentDatabase database;
     private final ReplicaIndexes indexes;
@@ -49,8 +59,17 @@ public final class VectorSearch implements ScanTarget {
     /** Sets the candidates of {@code response}, and whether they are all that pass the filter. It can lower its freshness. */
     public void findCandidates(SearchVectorsResponse.Builder response) {
         checkDeadline();
-        CachedWorkspace cached = request.getExact() ? null : indexes.findLoadedWorkspace(request.getWorkspaceKey());
-        response.setExhausted(cached == null ? scanExtents() : searchIndex(cached, response));
+        if (request.hasDeferredChunks()) {
+            DeferredChunks chunks = request.getDeferredChunks();
+            scoreChunks(new ChunkHandles(
+                    new LongArrayList(chunks.getDocumentHashesList()), new IntArrayList(chunks.getChunkTagsList())));
+        } else {
+            CachedWorkspace cached = indexes.findLoadedWorkspace(request.getWorkspaceKey());
+            response.setExhausted(
+                    cached == null
+                            ? scanExtents()
+                            : request.getExact() ? scoreAllMatches(cached, response) : searchIndex(cached, response));
+        }
         candidates.addToResponse(response);
     }
 
@@ -64,6 +83,18 @@ public final class VectorSearch implements ScanTarget {
         }
     }
 
+    /** The postings spare an exact search with a selective filter the scan of every document. */
+    private boolean scoreAllMatches(CachedWorkspace cached, SearchVectorsResponse.Builder response) {
+        WorkspaceIndex.MatchingChunks matches = Objects.requireNonNull(cached.getLoadedIndex())
+                .listFewMatches(request.getFilter(), request.getTarget().getMinVersion());
+        if (matches == null) {
+            return scanExtents();
+        }
+        response.setFreshness(matches.queuedAge().limitFreshness(response.getFreshness()));
+        scoreChunks(matches.handles());
+        return !candidates.isFull();
+    }
+
     private boolean searchIndex(CachedWorkspace cached, SearchVectorsResponse.Builder response) {
         context.metrics().indexSearches.increment();
         WorkspaceIndex.Matches matches = Objects.requireNonNull(cached.getLoadedIndex())
@@ -71,31 +102,57 @@ public final class VectorSearch implements ScanTarget {
                         query,
                         request.getFilter(),
                         candidates.getCapacity(),
+                        request.getWorkspaceShare() > 0 ? request.getWorkspaceShare() : 1,
                         request.getTarget().getMinVersion());
         if (matches == null) {
             return scanExtents();
         }
         response.setFreshness(matches.queuedAge().limitFreshness(response.getFreshness()));
-        rerankMatches(matches);
+        rerankMatches(matches, response);
         cached.recordSearch(matches.shortlist(), candidates.getCapacity());
         context.metrics().scannedSignCodes.increment(matches.shortlist().scannedCount());
         return matches.shortlist().complete();
     }
 
-    private void rerankMatches(WorkspaceIndex.Matches matches) {
-        long[] documentHashes = matches.documentHashes();
-        int[] chunkTags = matches.shortlist().chunkTags();
-        for (int start = 0, end; ; start = end) {
-            end = matches.shortlist().findBatchEnd(start, candidates.getMinScore());
-            if (end == start) {
+    private void rerankMatches(WorkspaceIndex.Matches matches, SearchVectorsResponse.Builder response) {
+        Shortlist shortlist = matches.shortlist();
+        int start = 0;
+        int end = shortlist.findBatchEnd(0, candidates.getMinScore());
+        if (request.getWorkspaceShare() > 0 && end >= candidates.getCapacity() + MIN_DEFERRED_COUNT) {
+            start = Math.max(candidates.getCapacity(), end - StoreMethods.MAX_DEFERRED_CHUNK_COUNT);
+            scoreBatch(matches.documentHashes(), shortlist.chunkTags(), 0, start);
+            if (candidates.isFull()) {
+                DeferredChunks.Builder deferred = response.getDeferredChunksBuilder();
+                for (int rank = start;
+                        rank < end && shortlist.upperBounds()[rank] >= candidates.getMinScore();
+                        rank++) {
+                    deferred.addDocumentHashes(matches.documentHashes()[rank])
+                            .addChunkTags(shortlist.chunkTags()[rank])
+                            .addUpperBounds(shortlist.upperBounds()[rank]);
+                }
                 return;
             }
-            context.metrics().indexReranks.increment(end - start);
-            for (StoredChunk chunk :
-                    database.readChunks(request.getWorkspaceKey(), documentHashes, chunkTags, start, end)) {
-                float score = query.scoreCode(chunk.code(), 0, chunk.code().length);
-                candidates.offerCandidate(score, chunk.documentKey(), chunk.hash(), chunk.version());
-            }
+        }
+        for (; start < end; start = end, end = shortlist.findBatchEnd(start, candidates.getMinScore())) {
+            scoreBatch(matches.documentHashes(), shortlist.chunkTags(), start, end);
+        }
+    }
+
+    private void scoreChunks(ChunkHandles handles) {
+        long[] documentHashes = handles.documentHashes().toLongArray();
+        int[] chunkTags = handles.chunkTags().toIntArray();
+        for (int start = 0; start < chunkTags.length; start += MAX_BATCH_SIZE) {
+            checkDeadline();
+            scoreBatch(documentHashes, chunkTags, start, Math.min(chunkTags.length, start + MAX_BATCH_SIZE));
+        }
+    }
+
+    private void scoreBatch(long[] documentHashes, int[] chunkTags, int start, int end) {
+        context.metrics().indexReranks.increment(end - start);
+        for (StoredChunk chunk :
+                database.readChunks(request.getWorkspaceKey(), documentHashes, chunkTags, start, end)) {
+            float score = query.scoreCode(chunk.code(), 0, chunk.code().length);
+            candidates.offerCandidate(score, chunk.documentKey(), chunk.hash(), chunk.version());
         }
     }
 

@@ -23,6 +23,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.StampedLock;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,10 @@ final class WorkspaceIndex {
     private static final int MAX_INLINE_CHANGE_COUNT = 1024;
     private static final int MAX_UNAPPLIED_BYTES = 16 << 20;
     private static final int MOVED_COUNT_PER_LOCK = 1024;
+    private static final int MAX_LISTED_COUNT = 1 << 16;
+
+    /** A scan passes over about this many chunks at the cost of reading one by its handle. */
+    private static final int SCANNED_COUNT_PER_READ = 64;
 
     private final Queue<QueuedChange> queuedChanges = new ConcurrentLinkedQueue<>();
     private final AtomicInteger queuedCount = new AtomicInteger();
@@ -208,8 +213,28 @@ final class WorkspaceIndex {
      * apply the queue if that holds a change at or below {@code minVersion}.
      */
     @Nullable
-    Matches findMatches(QueryVector query, DocumentFilter filter, int candidateCount, long minVersion) {
+    Matches findMatches(
+            QueryVector query, DocumentFilter filter, int candidateCount, double workspaceShare, long minVersion) {
         List<List<TermRange>> clauses = AccessTerms.listClauses(filter);
+        return readIndex(minVersion, queuedAge -> {
+            Shortlist shortlist = documents.findCandidates(query, clauses, candidateCount, workspaceShare);
+            return new Matches(shortlist, documents.listDocumentHashes(shortlist), queuedAge);
+        });
+    }
+
+    /** Returns every chunk that passes {@code filter}, or null if a scan is cheaper or the index is closed. */
+    @Nullable
+    MatchingChunks listFewMatches(DocumentFilter filter, long minVersion) {
+        List<List<TermRange>> clauses = AccessTerms.listClauses(filter);
+        int maxCount = Math.min(MAX_LISTED_COUNT, statistics.entryCount() / SCANNED_COUNT_PER_READ);
+        return readIndex(minVersion, queuedAge -> {
+            ChunkHandles handles = documents.listChunks(clauses, maxCount);
+            return handles == null ? null : new MatchingChunks(handles, queuedAge);
+        });
+    }
+
+    /** Passes the age of the queued changes to {@code reader}, under the read lock. */
+    private <T> @Nullable T readIndex(long minVersion, Function<PendingAge, @Nullable T> reader) {
         if (queuedCount.get() > 0
                 && !tryApplyQueue()
                 && minVersion > 0
@@ -219,12 +244,7 @@ final class WorkspaceIndex {
         }
         lock.readLock().lock();
         try {
-            if (closed) {
-                return null;
-            }
-            PendingAge queuedAge = computeQueuedAge();
-            Shortlist shortlist = documents.findCandidates(query, clauses, candidateCount, 1);
-            return new Matches(shortlist, documents.listDocumentHashes(shortlist), queuedAge);
+            return closed ? null : reader.apply(computeQueuedAge());
         } finally {
             lock.readLock().unlock();
         }
@@ -331,6 +351,8 @@ final class WorkspaceIndex {
 
     /** The document hash of each entry of {@code shortlist}. The search missed changes of {@code queuedAge}. */
     record Matches(Shortlist shortlist, long[] documentHashes, PendingAge queuedAge) {}
+
+    record MatchingChunks(ChunkHandles handles, PendingAge queuedAge) {}
 
     private record QueuedChange(byte[] key, int sizeBytes, Runnable action, PendingAge age) {}
 }

@@ -180,7 +180,7 @@ class WorkspaceIndexTest {
 
     private WorkspaceIndex.Matches searchIndex(WorkspaceIndex target, int seed, boolean current) {
         DocumentFilter filter = DocumentFilter.newBuilder().addPrincipals("*").build();
-        return target.findMatches(codec.prepareQuery(createVector(seed)), filter, 1, current ? Long.MAX_VALUE : 0);
+        return target.findMatches(codec.prepareQuery(createVector(seed)), filter, 1, 1, current ? Long.MAX_VALUE : 0);
     }
 
     private static long getBestSeed(WorkspaceIndex.Matches matches) {

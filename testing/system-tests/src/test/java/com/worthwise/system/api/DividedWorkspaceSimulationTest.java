@@ -1,0 +1,147 @@
+package com.worthwise.system.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.message.SearchVectorsRequest;
+import com.worthwise.protocol.message.VerifyReplicaRequest;
+import com.worthwise.testkit.workload.TextGenerator;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** One indexed workspace in several vector shards. The memory is too small for residual planes. */
+class DividedWorkspaceSimulationTest {
+    private static final int SHARD_COUNT = 6;
+    private static final int QUERY_COUNT = 30;
+
+    private final SimulatedApi api = new SimulatedApi(
+            1,
+            Map.of(
+                    "vector.cache_threshold_chunks",
+                    "50",
+                    "vector.index_cache_size",
+                    "64MiB",
+                    "storage.memory",
+                    "64KiB"));
+    private final TestWorkspace workspace = api.workspace;
+
+    @Test
+    void shardsTogetherReadAboutAsManyFullCodesAsOne() {
+        writePages(1000);
+        double undividedCount = measureReranks();
+
+        splitVectors();
+
+        assertThat(measureReranks()).isLessThan(1.5 * undividedCount);
+    }
+
+    @Test
+    void responseIsPartialIfDeferredChunksOfOneShardAreNotScored() {
+        writePages(300);
+        splitVectors();
+        Set<Long> epochs = new HashSet<>();
+        api.dropMessages(message -> message.payload() instanceof SearchVectorsRequest request
+                && request.hasDeferredChunks()
+                && (epochs.isEmpty()
+                        ? epochs.add(request.getTarget().getShardEpoch())
+                        : epochs.contains(request.getTarget().getShardEpoch())));
+
+        Reply reply = searchPage(0, 10, false);
+
+        assertThat(reply.isPartial()).isTrue();
+        assertThat(reply.listHitValues("chunk_hash")).hasSize(10);
+    }
+
+    @Test
+    void verificationVisitsTheShardsConcurrently() {
+        writePages(50);
+        splitVectors();
+        Set<ByteString> startKeys = new HashSet<>();
+        api.dropMessages(message -> {
+            if (message.payload() instanceof VerifyReplicaRequest request) {
+                startKeys.add(request.getRange().getStartKey());
+                return true;
+            }
+            return false;
+        });
+
+        api.client.sendRequest("POST", "/v1/admin/verifications", Map.of()).requireStatus(202);
+        api.simulation.runFor(Duration.ofSeconds(2));
+
+        assertThat(startKeys).filteredOn(key -> !Keys.isWorkspaceBoundary(key)).hasSizeGreaterThan(1);
+    }
+
+    private void writePages(int pageCount) {
+        workspace.writeOperations(
+                pageCount,
+                page -> workspace.createOperation(
+                        "put",
+                        "page" + page,
+                        "text",
+                        IntStream.range(0, 8)
+                                .mapToObj(index -> createParagraph(page, index))
+                                .collect(Collectors.joining("\n\n"))));
+        loadIndexes();
+    }
+
+    private void splitVectors() {
+        for (int count = 1; count < SHARD_COUNT; count++) {
+            api.splitShard("vector");
+        }
+        loadIndexes();
+    }
+
+    private void loadIndexes() {
+        for (int page = 0; page < 10; page++) {
+            searchPage(page, 10, false);
+            api.simulation.runFor(Duration.ofSeconds(1));
+        }
+    }
+
+    /** Also requires the recall. */
+    private double measureReranks() {
+        double previousCount = sumCounter("searches.index_reranks");
+        int foundCount = 0;
+        int expectedCount = 0;
+        for (int page = 0; page < QUERY_COUNT; page++) {
+            int topK = page % 3 == 0 ? 50 : 10;
+            List<String> expected = searchPage(page, topK, true).listHitValues("chunk_hash");
+            double scanCount = sumCounter("searches.scan");
+            List<String> found = searchPage(page, topK, false).listHitValues("chunk_hash");
+            assertThat(sumCounter("searches.scan")).isEqualTo(scanCount);
+            assertThat(found).hasSize(topK).doesNotHaveDuplicates();
+            foundCount += (int) found.stream().filter(expected::contains).count();
+            expectedCount += topK;
+        }
+        assertThat((double) foundCount / expectedCount).isGreaterThan(0.98);
+        return sumCounter("searches.index_reranks") - previousCount;
+    }
+
+    private Reply searchPage(int page, int topK, boolean exact) {
+        return workspace.searchDocuments("{'query': '%s', 'top_k': %d, 'exact': %b}"
+                .formatted(createParagraph(page, 0).substring(0, 120), topK, exact));
+    }
+
+    private double sumCounter(String name) {
+        return api.cluster.listNodes("vector").stream()
+                .mapToDouble(node -> api.cluster
+                        .findProcess(node)
+                        .getMeterRegistry()
+                        .get("worthwise.vector." + name)
+                        .counter()
+                        .count())
+                .sum();
+    }
+
+    private static String createParagraph(int page, int index) {
+        return new String(TextGenerator.createParagraph(page, index, 800), StandardCharsets.US_ASCII);
+    }
+}
