@@ -17,6 +17,7 @@ final class ScenarioTest {
             strings = {
                 "delete-during-backlog --scale 0.008 --write-rate 20 --nodes all=3",
                 "hot-split --scale 0.0002 --write-rate 50 --nodes all=3",
+                "large-search --scale 0.0001 --duration 4s --write-rate 20 --nodes all=1",
                 "resize --scale 0.002",
                 "many-workspaces --scale 0.0001 --duration 6s --write-rate 20 --nodes all=3"
             })

@@ -6,6 +6,7 @@ import com.worthwise.testkit.history.ApiConnection;
 import com.worthwise.testkit.history.ApiConnection.Reply;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,6 +23,7 @@ public final class ClusterOperator {
     private final TestCluster cluster;
     private final ApiConnection gateways;
     private final List<ApiConnection> embedders;
+    private final Map<ApiConnection, Long> embeddedCounts = new HashMap<>();
 
     /** A condition did not hold in time. */
     public static final class WaitTimeoutException extends RuntimeException {
@@ -109,19 +111,29 @@ public final class ClusterOperator {
         callEmbedders("PUT", "/config", Map.of("documents", fields));
     }
 
-    /** Stops calling the fake embedders that do not answer now, because they were lost with their machines. */
+    /** Stops calling the fake embedders that do not answer now, because they were lost with their machines. Their last counts stay. */
     public void removeLostEmbedders() {
-        embedders.removeIf(embedder ->
-                cluster.runOnLoop(embedder.getLoop(), () -> embedder.sendRequest("GET", "/stats", null))
-                                .status()
-                        != 200);
+        embedders.removeIf(embedder -> {
+            Reply reply = cluster.runOnLoop(embedder.getLoop(), () -> embedder.sendRequest("GET", "/stats", null));
+            if (reply.status() == 200) {
+                recordEmbeddedCount(embedder, reply);
+            }
+            return reply.status() != 200;
+        });
     }
 
     public long getEmbeddedChunkCount() {
-        return callEmbedders("GET", "/stats", null).stream()
-                .mapToLong(reply ->
-                        reply.parseTree().path("documents").path("input_count").asLong())
-                .sum();
+        List<Reply> replies = callEmbedders("GET", "/stats", null);
+        for (int index = 0; index < replies.size(); index++) {
+            recordEmbeddedCount(embedders.get(index), replies.get(index));
+        }
+        return embeddedCounts.values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    private void recordEmbeddedCount(ApiConnection embedder, Reply reply) {
+        embeddedCounts.put(
+                embedder,
+                reply.parseTree().path("documents").path("input_count").asLong());
     }
 
     private List<Reply> callEmbedders(String method, String uri, @Nullable Object body) {

@@ -29,6 +29,9 @@ final class BulkPages {
     /** The attribute that holds the number of a page. */
     static final String NUMBER_ATTRIBUTE = "number";
 
+    /** The revision whose letters are all substituted, so that it shares no word with the others. */
+    static final int NEW_TOPICS_REVISION = 1000;
+
     /** Shorter paragraphs would share a chunk, so they get padding, which takes no space after compression. */
     private static final int MIN_PARAGRAPH_BYTES = 660;
 
@@ -73,6 +76,7 @@ final class BulkPages {
         return IntStream.range(0, PARAGRAPHS_PER_PAGE)
                 .mapToObj(index -> TextGenerator.createParagraph(
                         number, index == 0 ? revision * PARAGRAPHS_PER_PAGE : index, run.options.paragraphBytes))
+                .map(paragraph -> revision == NEW_TOPICS_REVISION ? substituteLetters(paragraph) : paragraph)
                 .map(paragraph -> new String(paragraph, StandardCharsets.US_ASCII)
                         + ".".repeat(Math.max(0, MIN_PARAGRAPH_BYTES - paragraph.length)))
                 .collect(Collectors.joining("\n\n"));
@@ -94,15 +98,12 @@ final class BulkPages {
             chunkCount.add(
                     Chunker.splitText(text.getBytes(StandardCharsets.US_ASCII)).getChunkCount());
             return Map.of(
-                    "op",
-                    "put",
-                    "text",
-                    text,
-                    "source_version",
-                    revision,
-                    "attributes",
-                    Map.of(NUMBER_ATTRIBUTE, number, "group", number % GROUP_COUNT));
+                    "op", "put", "text", text, "source_version", revision, "attributes", createAttributes(number));
         });
+    }
+
+    static Map<String, Integer> createAttributes(int number) {
+        return Map.of(NUMBER_ATTRIBUTE, number, "group", number % GROUP_COUNT);
     }
 
     CompletableFuture<?> patchTitles(int start, int end, String title) {
@@ -126,6 +127,15 @@ final class BulkPages {
                 ScenarioRun.LONG_TIMEOUT,
                 () -> findVersion(run.operator.sendRequest("GET", uri, null), "searchable_version")
                         .filter(searchable -> searchable >= version));
+    }
+
+    private static byte[] substituteLetters(byte[] text) {
+        for (int index = 0; index < text.length; index++) {
+            if (text[index] >= 'a') {
+                text[index] = (byte) ('a' + 'z' - text[index]);
+            }
+        }
+        return text;
     }
 
     private static Optional<Long> findVersion(Reply reply, String field) {

@@ -9,14 +9,14 @@ import it.unimi.dsi.fastutil.doubles.DoubleHeapPriorityQueue;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Measures the recall of approximate searches against float32 brute force over the first revision of bulk pages. */
+/** Measures the recall of approximate searches against float32 brute force over bulk pages. */
 final class BulkRecall {
-    private static final int QUERY_COUNT = 40;
+    private static final double MIN_RECALL = 0.95;
     private static final int MAX_TOP_K = 100;
-    private static final int QUERY_LENGTH = 120;
 
     private final ScenarioRun run;
     private final BulkPages pages;
@@ -25,30 +25,32 @@ final class BulkRecall {
     private final List<DoubleHeapPriorityQueue> bestScores;
 
     /** Embeds and scores every chunk of the first {@code pageCount} pages, on all cores. */
-    BulkRecall(ScenarioRun run, BulkPages pages, int pageCount) {
+    BulkRecall(ScenarioRun run, BulkPages pages, int pageCount, IntUnaryOperator getRevision, List<String> queries) {
         this.run = run;
         this.pages = pages;
-        queries = Stream.generate(
-                        () -> pages.splitPage(run.random.nextInt(pageCount), 0).getLast())
-                .map(chunk -> chunk.substring(0, Math.min(chunk.length(), QUERY_LENGTH)))
-                .limit(QUERY_COUNT)
-                .toList();
+        this.queries = queries;
         queryVectors = queries.stream().map(this::embedText).toList();
         bestScores = IntStream.range(0, pageCount)
                 .parallel()
                 .collect(
                         () -> Stream.generate(DoubleHeapPriorityQueue::new)
-                                .limit(QUERY_COUNT)
+                                .limit(queries.size())
                                 .toList(),
-                        this::scorePage,
-                        BulkRecall::mergeScores);
+                        (heaps, number) -> scorePage(heaps, number, getRevision.applyAsInt(number)),
+                        this::mergeScores);
+    }
+
+    void checkRecall(String figureName, int topK) {
+        double recall = measureRecall(topK);
+        run.recordFigure(figureName, recall);
+        run.requireCondition(recall >= MIN_RECALL, figureName + " is " + recall + ": the limit is " + MIN_RECALL);
     }
 
     /** Hits from other pages of the workspace have displaced as many bulk chunks, so they lower k. */
-    double measureRecall(int topK) {
+    private double measureRecall(int topK) {
         long foundCount = 0;
         long expectedCount = 0;
-        for (int index = 0; index < QUERY_COUNT; index++) {
+        for (int index = 0; index < queries.size(); index++) {
             Map<String, Object> request = Map.of("query", queries.get(index), "top_k", topK, "timeout_ms", 10_000);
             List<SearchResponse.Hit> hits = run.operator
                     .waitForValue(
@@ -74,10 +76,10 @@ final class BulkRecall {
         return (double) foundCount / expectedCount;
     }
 
-    private void scorePage(List<DoubleHeapPriorityQueue> heaps, int number) {
-        for (String chunk : pages.splitPage(number, 0)) {
+    private void scorePage(List<DoubleHeapPriorityQueue> heaps, int number, int revision) {
+        for (String chunk : pages.splitPage(number, revision)) {
             float[] vector = embedText(chunk);
-            for (int index = 0; index < QUERY_COUNT; index++) {
+            for (int index = 0; index < queries.size(); index++) {
                 offerScore(heaps.get(index), BruteForceSearch.computeDotProduct(queryVectors.get(index), vector));
             }
         }
@@ -87,8 +89,8 @@ final class BulkRecall {
         return FakeEmbedding.embedText(text, run.cluster.getDimensions());
     }
 
-    private static void mergeScores(List<DoubleHeapPriorityQueue> target, List<DoubleHeapPriorityQueue> source) {
-        for (int index = 0; index < QUERY_COUNT; index++) {
+    private void mergeScores(List<DoubleHeapPriorityQueue> target, List<DoubleHeapPriorityQueue> source) {
+        for (int index = 0; index < queries.size(); index++) {
             for (double score : sortScores(source.get(index))) {
                 offerScore(target.get(index), score);
             }

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * One workspace grows to 60 million chunks, at scale 1, while it takes 2,000 writes and 100 searches a second. After each
@@ -21,7 +22,8 @@ final class HotSplit implements Scenario {
     private static final int ROUND_COUNT = 4;
     private static final int REFERENCE_PAGE_COUNT = 100;
     private static final List<String> STORES = List.of("vector", "text", "metadata");
-    private static final double MIN_RECALL = 0.95;
+    private static final int QUERY_COUNT = 40;
+    private static final int QUERY_LENGTH = 120;
 
     @Override
     public double getDefaultScale() {
@@ -36,8 +38,9 @@ final class HotSplit implements Scenario {
     @Override
     public void runScenario(ScenarioRun run) {
         String workspaceId = run.createWorkspaceId("hot");
-        BulkPages pages = new BulkPages(run, workspaceId, (int) Math.clamp(run.scale * 30, 2, 8));
-        int pageCount = Math.max(ROUND_COUNT * REFERENCE_PAGE_COUNT, pages.countPagesFor(CHUNK_COUNT * run.scale));
+        run.recordFigure("workspace_id", workspaceId);
+        BulkPages pages = createPages(run, workspaceId);
+        int pageCount = countPages(run, pages);
         double writeRate = run.getWriteRate(2000);
         long embeddedAtStart = run.operator.getEmbeddedChunkCount();
         CheckedLoad load = run.createLoad(
@@ -60,16 +63,23 @@ final class HotSplit implements Scenario {
             pages.putPages(start, round == ROUND_COUNT - 1 ? pageCount : pageCount / ROUND_COUNT * (round + 1), 0)
                     .join();
             run.logProgress("splitting at " + pages.getChunkCount() + " chunks");
+            Duration splitStart = run.getElapsed();
+            long embeddedBeforeSplit = countEmbeddedChunks(run);
             load.getClient().setLatencyRecording(true);
             CompletableFuture<?> splits = CompletableFuture.runAsync(() -> splitStores(run, workspaceId, STORES));
             do {
                 compareReferenceHits(run, pages, referenceHits);
                 comparisonCount++;
+                if (run.options.externalFaults) {
+                    run.operator.removeLostEmbedders();
+                }
                 run.cluster.waitFor(Duration.ofSeconds(1));
             } while (!splits.isDone());
             splits.join();
-            run.logProgress("the splits have finished");
             load.getClient().setLatencyRecording(false);
+            run.logProgress(
+                    "the splits took " + run.getElapsed().minus(splitStart).toSeconds() + " s, in which "
+                            + (countEmbeddedChunks(run) - embeddedBeforeSplit) + " chunks were embedded");
         }
         load.stopTraffic();
         checkTraffic(run, load, pages, run.getElapsed().minus(trafficStart));
@@ -93,12 +103,34 @@ final class HotSplit implements Scenario {
                 "shard_counts",
                 run.getStatus(workspaceId).shards().stream()
                         .collect(Collectors.groupingBy(shard -> shard.store(), Collectors.counting())));
-        BulkRecall recall = new BulkRecall(run, pages, pageCount);
+        BulkRecall recall = new BulkRecall(
+                run,
+                pages,
+                pageCount,
+                _ -> 0,
+                Stream.generate(() -> pages.splitPage(run.random.nextInt(pageCount), 0)
+                                .getLast())
+                        .map(chunk -> chunk.substring(0, Math.min(chunk.length(), QUERY_LENGTH)))
+                        .limit(QUERY_COUNT)
+                        .toList());
         for (int topK : List.of(10, 100)) {
-            double value = recall.measureRecall(topK);
-            run.recordFigure("recall_at_" + topK, value);
-            run.requireCondition(value >= MIN_RECALL, "recall at " + topK + " is " + value);
+            recall.checkRecall("recall_at_" + topK, topK);
         }
+    }
+
+    static BulkPages createPages(ScenarioRun run, String workspaceId) {
+        return new BulkPages(run, workspaceId, (int) Math.clamp(run.scale * 30, 2, 8));
+    }
+
+    static int countPages(ScenarioRun run, BulkPages pages) {
+        return Math.max(ROUND_COUNT * REFERENCE_PAGE_COUNT, pages.countPagesFor(CHUNK_COUNT * run.scale));
+    }
+
+    private static long countEmbeddedChunks(ScenarioRun run) {
+        if (run.options.externalFaults) {
+            run.operator.removeLostEmbedders();
+        }
+        return run.operator.getEmbeddedChunkCount();
     }
 
     private static void splitStores(ScenarioRun run, String workspaceId, List<String> stores) {
@@ -136,10 +168,7 @@ final class HotSplit implements Scenario {
     /** Under load the count has a margin for reordered edits, so one more split, without writes, checks it exactly. */
     private static void checkEmbeddedChunks(
             ScenarioRun run, String workspaceId, long bulkChunkCount, long editedChunkCount) {
-        if (run.options.externalFaults) {
-            run.operator.removeLostEmbedders();
-        }
-        long embeddedCount = run.operator.getEmbeddedChunkCount();
+        long embeddedCount = countEmbeddedChunks(run);
         run.recordFigure("written_chunk_count", bulkChunkCount + editedChunkCount);
         run.recordFigure("embedded_chunk_count", embeddedCount);
         run.requireCondition(

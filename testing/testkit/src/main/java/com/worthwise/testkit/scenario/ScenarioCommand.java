@@ -29,6 +29,7 @@ public final class ScenarioCommand implements ToolCommand {
             "pause-and-replay", new PauseAndReplay(),
             "random-faults", new RandomFaultsScenario(),
             "hot-split", new HotSplit(),
+            "large-search", new LargeSearch(),
             "fair-import", new FairImport(),
             "resize", new Resize(),
             "many-workspaces", new ManyWorkspaces()));
@@ -36,7 +37,7 @@ public final class ScenarioCommand implements ToolCommand {
     @Parameters(
             paramLabel = "NAME",
             description =
-                    "delete-during-backlog, pause-and-replay, random-faults, hot-split, fair-import, resize or many-workspaces.")
+                    "delete-during-backlog, pause-and-replay, random-faults, hot-split, large-search, fair-import, resize or many-workspaces.")
     private String name = "";
 
     @Option(names = "--json", description = "Print the result as one JSON object, on the last line.")

@@ -18,7 +18,7 @@ final class ScenarioOptions {
             names = "--duration",
             paramLabel = "TIME",
             description =
-                    "Duration of the faults of random-faults, or of all measurements of many-workspaces, such as 30m. Default: 2m.")
+                    "Duration of the faults of random-faults, of the mixed traffic of large-search, or of all measurements of many-workspaces, such as 30m. Default: 2m.")
     Duration duration = Duration.ofMinutes(2);
 
     @Option(
@@ -33,6 +33,14 @@ final class ScenarioOptions {
             paramLabel = "N",
             description = "Size of a paragraph, which is about one chunk. Default: 800.")
     int paragraphBytes = 800;
+
+    @Option(
+            names = "--workspace",
+            paramLabel = "ID",
+            description =
+                    "For large-search: the workspace that hot-split loaded with the same scale and paragraph size, instead of a new one.")
+    @Nullable
+    String workspaceId;
 
     @Option(names = "--seed", description = "Seed of the traffic and the faults. Default: 1.")
     long seed = 1;

@@ -102,9 +102,8 @@ public final class Page {
 
     /** Returns up to {@code wordCount} consecutive words of a random paragraph. */
     public String createQuery(int wordCount, RandomGenerator random) {
-        String[] words = new String(createRandomParagraph(random), StandardCharsets.UTF_8).split(" ", -1);
-        int first = random.nextInt(Math.max(0, words.length - wordCount) + 1);
-        return String.join(" ", Arrays.copyOfRange(words, first, Math.min(words.length, first + wordCount)));
+        return TextGenerator.selectWords(
+                new String(createRandomParagraph(random), StandardCharsets.UTF_8), wordCount, random);
     }
 
     /** Returns the text in UTF-8. */

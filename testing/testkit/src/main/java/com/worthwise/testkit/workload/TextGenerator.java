@@ -7,6 +7,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 
 /**
@@ -68,6 +69,13 @@ public final class TextGenerator {
         byte[] text = new byte[size + PADDING_BYTES];
         writeParagraph(pageSeed, paragraphId, 0, size, text, 0);
         return Arrays.copyOf(text, size);
+    }
+
+    /** Returns up to {@code wordCount} consecutive words of {@code text}. */
+    public static String selectWords(String text, int wordCount, RandomGenerator random) {
+        String[] words = text.split(" ", -1);
+        int first = random.nextInt(Math.max(0, words.length - wordCount) + 1);
+        return String.join(" ", Arrays.copyOfRange(words, first, Math.min(words.length, first + wordCount)));
     }
 
     /**
