@@ -83,6 +83,18 @@ public final class PlaneEstimator {
         secondPlane.set(FLOAT, secondOffset + (long) wordCount * Long.BYTES, ownProduct == 0 ? 0 : 1 / ownProduct);
     }
 
+    /** Writes the signs of the full code at {@code offset} to {@code position} of {@code signPlane}. */
+    public static void writeSigns(VectorCodec codec, byte[] code, int offset, int position, long[] signPlane) {
+        copySigns(code, offset, codec.getWordsPerPlane(), position, signPlane);
+    }
+
+    private static void copySigns(byte[] code, int offset, int wordCount, int position, long[] signPlane) {
+        for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
+            signPlane[Kernels.getWordOffset(position, wordCount) + wordIndex * Kernels.GROUP_SIZE] =
+                    (long) ARRAY_LONG.get(code, offset + wordIndex * Long.BYTES);
+        }
+    }
+
     /** Writes the distance of each vector of {@code signPlane} to {@code distances}, from {@code startIndex} on. */
     public void computeSignDistances(MemorySegment signPlane, int[] distances, int startIndex, int vectorCount) {
         for (int start = 0; start < vectorCount; start += BLOCK_SIZE) {
@@ -125,12 +137,12 @@ public final class PlaneEstimator {
         for (int start = 0; start < vectorCount; start += BLOCK_SIZE) {
             int count = Math.min(BLOCK_SIZE, vectorCount - start);
             for (int index = 0; index < count; index++) {
-                byte[] array = getArray.apply(start + index);
-                int offset = getOffset.applyAsInt(start + index);
-                for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
-                    blockWords[Kernels.getWordOffset(index, wordCount) + wordIndex * Kernels.GROUP_SIZE] =
-                            (long) ARRAY_LONG.get(array, offset + wordIndex * Long.BYTES);
-                }
+                copySigns(
+                        getArray.apply(start + index),
+                        getOffset.applyAsInt(start + index),
+                        wordCount,
+                        index,
+                        blockWords);
             }
             computeBlockDistances(distances, startIndex + start, count);
         }

@@ -2,39 +2,49 @@ package com.worthwise.vector.extent;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.index.PlaneEstimator;
+import com.worthwise.index.VectorCodec;
 import com.worthwise.protocol.ChunkHash;
 import com.worthwise.vector.rows.ChunkReader;
 import com.worthwise.vector.rows.VectorRows;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** A selection of an {@link EntryBuffer}, in key order. A header counts all its hashes as inherited. Immutable. */
+/** A selection of an {@link EntryBuffer}, in key order. A header counts all its hashes as inherited. */
 final class BufferedDocuments implements DocumentList {
     private final EntryBuffer.Selection selection;
     private final EntryLog log;
     private final int[] slotIndexes;
-    private final long[] hashesBySlotIndex;
+    private final ByteBuffer documentHashes;
     private final int[] firstVectorIndexes;
     private final IntArrayList vectorAddresses;
+    private @Nullable MemorySegment signPlane;
 
     /** The keys of {@code selection} must be equal in their first {@code hashOffset} bytes. */
     BufferedDocuments(EntryBuffer.Selection selection, int hashOffset) {
         this.selection = selection;
         log = selection.log();
-        int count = selection.fields().size() / EntryBuffer.SELECTED_FIELD_COUNT;
+        int count = selection.getSlotCount();
         slotIndexes = new int[count];
-        hashesBySlotIndex = new long[count];
+        long[] hashesBySlotIndex = new long[count];
         for (int index = 0; index < count; index++) {
             slotIndexes[index] = index;
             hashesBySlotIndex[index] = log.readKeyHash(getKeyAddress(index), hashOffset);
         }
-        IntArrays.quickSort(slotIndexes, this::compareSlots);
+        IntArrays.quickSort(slotIndexes, (left, right) -> {
+            int order = Long.compareUnsigned(hashesBySlotIndex[left], hashesBySlotIndex[right]);
+            return order != 0 ? order : log.compareKeys(getKeyAddress(left), getKeyAddress(right));
+        });
+        documentHashes = ByteBuffer.allocate(count * Long.BYTES);
         firstVectorIndexes = new int[count + 1];
         vectorAddresses = new IntArrayList(2 * count);
         int[] nodes = selection.nodes();
         for (int index = 0; index < count; index++) {
+            documentHashes.putLong(hashesBySlotIndex[slotIndexes[index]]);
             int node = selection.getField(slotIndexes[index], EntryBuffer.FIRST_NODE);
             for (; node != EntryBuffer.NONE; node = nodes[node + EntryBuffer.NEXT_NODE]) {
                 vectorAddresses.add(nodes[node + EntryBuffer.VECTOR_ADDRESS]);
@@ -43,7 +53,21 @@ final class BufferedDocuments implements DocumentList {
         }
     }
 
+    /** Copies the scattered sign codes into one plane. Call it before other threads get this object. */
+    void packSignCodes(VectorCodec codec) {
+        long[] plane = new long[PlaneEstimator.getSignPlaneBytes(codec, vectorAddresses.size()) / Long.BYTES];
+        for (int index = 0; index < vectorAddresses.size(); index++) {
+            VectorBytes vector = getVector(index);
+            PlaneEstimator.writeSigns(codec, vector.array(), vector.start() + VectorRows.CODE_OFFSET, index, plane);
+        }
+        signPlane = MemorySegment.ofArray(plane);
+    }
+
     void computeSignDistances(PlaneEstimator estimator, int[] distances, int startIndex) {
+        if (signPlane != null) {
+            estimator.computeSignDistances(signPlane, distances, startIndex, vectorAddresses.size());
+            return;
+        }
         estimator.computeSignDistances(
                 index -> log.getArray(vectorAddresses.getInt(index)),
                 index -> log.getValueStart(vectorAddresses.getInt(index)) + VectorRows.CODE_OFFSET,
@@ -80,7 +104,12 @@ final class BufferedDocuments implements DocumentList {
 
     @Override
     public long getDocumentHash(int documentIndex) {
-        return hashesBySlotIndex[slotIndexes[documentIndex]];
+        return documentHashes.getLong(documentIndex * Long.BYTES);
+    }
+
+    @Override
+    public int findDocument(long documentHash) {
+        return SortedHashes.findHash(documentHashes, 0, slotIndexes.length, documentHash);
     }
 
     @Override
@@ -119,11 +148,6 @@ final class BufferedDocuments implements DocumentList {
     @Override
     public ChunkHash getInheritedHash(int documentIndex, int hashIndex) {
         return log.getListedHash(getHeaderAddress(documentIndex), hashIndex);
-    }
-
-    private int compareSlots(int left, int right) {
-        int order = Long.compareUnsigned(hashesBySlotIndex[left], hashesBySlotIndex[right]);
-        return order != 0 ? order : log.compareKeys(getKeyAddress(left), getKeyAddress(right));
     }
 
     private int getKeyAddress(int slotIndex) {

@@ -149,7 +149,7 @@ final class ChunkLookup {
                 extentsBySegment.get(index).add(extent);
                 lastCoveredHashes[index] = extentIndex + 1 == range.endIndex()
                         ? -1
-                        : range.segment().getFirstDocumentHash(extentIndex + 1) - 1;
+                        : range.segment().directory.getFirstDocumentHash(extentIndex + 1) - 1;
                 if (!cache.containsSection(new SectionCache.Key(extent, Extent.Section.HEAD))) {
                     uncachedBytes += extent.getSizeBytes(Extent.Section.HEAD);
                 }

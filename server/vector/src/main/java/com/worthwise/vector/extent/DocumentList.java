@@ -48,19 +48,7 @@ interface DocumentList {
     }
 
     /** Returns the index of the first document whose hash is not below the unsigned {@code documentHash}. */
-    default int findDocument(long documentHash) {
-        return findDocument(documentHash, 0, getDocumentCount());
-    }
-
-    /** The same if the result is known to be from {@code minIndex} through {@code maxIndex}. */
-    default int findDocument(long documentHash, int minIndex, int maxIndex) {
-        // A search calls this for each layer and candidate, where the predicate of findFirstIndex would not be inlined.
-        int low = minIndex;
-        for (int count = maxIndex - minIndex; count > 0; count /= 2) {
-            low += Long.compareUnsigned(getDocumentHash(low + (count - 1) / 2), documentHash) < 0 ? (count + 1) / 2 : 0;
-        }
-        return low;
-    }
+    int findDocument(long documentHash);
 
     /** Returns the index of the first document whose key is not below {@code key}. */
     default int findKey(byte[] key) {

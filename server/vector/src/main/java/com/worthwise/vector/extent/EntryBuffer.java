@@ -1,5 +1,6 @@
 package com.worthwise.vector.extent;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.protocol.ChunkHash;
 import com.worthwise.protocol.Keys;
@@ -7,6 +8,8 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -15,8 +18,9 @@ import org.jspecify.annotations.Nullable;
  * The newest layer: an {@link EntryLog} with an index in primitive arrays, so that the collector has no objects to trace.
  * Not thread-safe.
  *
- * <p>Each document has a slot. The slots of one workspace hash are linked, and so are those of one pair of workspace and
- * document hashes. The live vectors of a slot are a list of immutable nodes, which a {@link Selection} shares.
+ * <p>Each change moves its document to a new slot. The slots of one workspace hash are linked, the newest first, and so
+ * are those of one pair of workspace and document hashes. The live vectors of a slot are a list of immutable nodes,
+ * which a {@link Selection} shares.
  */
 final class EntryBuffer {
     /** No slot, node or address. */
@@ -26,15 +30,19 @@ final class EntryBuffer {
     static final int KEY_ADDRESS = 0;
     static final int HEADER_ADDRESS = 1;
     static final int FIRST_NODE = 2;
-    static final int SELECTED_FIELD_COUNT = 3;
+    private static final int SELECTED_FIELD_COUNT = 3;
     private static final int NEXT_IN_WORKSPACE = 3;
     private static final int NEXT_WITH_EQUAL_HASHES = 4;
+    private static final int SLOT_FIELD_COUNT = 5;
 
     // The fields of a node.
     static final int VECTOR_ADDRESS = 0;
     static final int NEXT_NODE = 1;
 
-    private static final int HEAP_BYTES_PER_FIELD = 16;
+    private static final int HEAP_BYTES_PER_FIELD = 10;
+
+    /** Summaries are charged in advance, so that a search does not change the size. */
+    private static final int LOG_BYTES_PER_SUMMARY_BYTE = 12;
 
     final EntryLog log = new EntryLog();
 
@@ -42,16 +50,31 @@ final class EntryBuffer {
     private final IntArrayList nodes = new IntArrayList();
     private final Long2IntOpenHashMap firstSlotsByWorkspace = new Long2IntOpenHashMap();
     private final Long2IntOpenHashMap firstSlotsByHashes = new Long2IntOpenHashMap();
+    private final Map<ByteString, Summary> summariesByWorkspace = new HashMap<>();
     private long logBytes;
     private long removedCount;
 
     /** Some slots at one instant, in any order. Immutable. */
     @SuppressWarnings("ArrayRecordComponent") // It is never compared.
     record Selection(EntryLog log, IntArrayList fields, int[] nodes) {
+        int getSlotCount() {
+            return fields.size() / SELECTED_FIELD_COUNT;
+        }
+
         int getField(int slotIndex, int field) {
             return fields.getInt(slotIndex * SELECTED_FIELD_COUNT + field);
         }
     }
+
+    /** The documents that a workspace had when the slots ended at {@code endSlot}, prepared for searches. */
+    record Summary(BufferedDocuments documents, int endSlot) {}
+
+    /** The documents of a workspace: {@code selection}, which is newer than {@code summary}. */
+    record Changes(
+            EntryBuffer buffer,
+            Selection selection,
+            @Nullable BufferedDocuments summary,
+            int endSlot) {}
 
     EntryBuffer() {
         firstSlotsByWorkspace.defaultReturnValue(NONE);
@@ -59,7 +82,9 @@ final class EntryBuffer {
     }
 
     long getHeapBytes() {
-        return logBytes + (long) HEAP_BYTES_PER_FIELD * (slots.size() + nodes.size());
+        return logBytes
+                + logBytes / LOG_BYTES_PER_SUMMARY_BYTE
+                + (long) HEAP_BYTES_PER_FIELD * (slots.size() + nodes.size());
     }
 
     /** Returns the approximate number of vectors in older layers that this one ends, which can be negative. */
@@ -77,7 +102,7 @@ final class EntryBuffer {
             removeWorkspace(key);
         }
         int address = appendRecord(false, key, header);
-        int slot = findOrAddSlot(key, address);
+        int slot = moveToNewSlot(key, address);
         slots.set(slot + HEADER_ADDRESS, address);
         retainVectors(slot, vectorAddress -> log.listsHash(address, log.getVectorHash(vectorAddress)));
     }
@@ -85,7 +110,7 @@ final class EntryBuffer {
     /** Adds a value of {@link VectorRows}. */
     void addVector(byte[] documentKey, byte[] vector) {
         int address = appendRecord(true, documentKey, vector);
-        addNode(findOrAddSlot(documentKey, address), address);
+        addNode(moveToNewSlot(documentKey, address), address);
     }
 
     boolean deletesWorkspace(byte[] workspaceKey) {
@@ -113,7 +138,7 @@ final class EntryBuffer {
     /** Selects all documents, and the deletions of workspaces. */
     Selection selectAllSlots() {
         Selection selection = createSelection();
-        for (int slot = 0; slot < slots.size(); slot += NEXT_WITH_EQUAL_HASHES + 1) {
+        for (int slot = 0; slot < slots.size(); slot += SLOT_FIELD_COUNT) {
             selectSlot(slot, selection);
         }
         return selection;
@@ -123,12 +148,36 @@ final class EntryBuffer {
     Selection selectWorkspace(byte[] workspaceKey, boolean withDeletion) {
         Selection selection = createSelection();
         int excludedSlot = withDeletion ? NONE : findSlot(workspaceKey);
-        visitSlots(firstSlotsByWorkspace.get(readHash(workspaceKey, 0)), NEXT_IN_WORKSPACE, workspaceKey, slot -> {
+        visitSlots(firstSlotsByWorkspace.get(readHash(workspaceKey, 0)), NEXT_IN_WORKSPACE, 0, workspaceKey, slot -> {
             if (slot != excludedSlot) {
                 selectSlot(slot, selection);
             }
         });
         return selection;
+    }
+
+    /** Selects the documents of one workspace, without those of its summary if that is recent. */
+    Changes selectChanges(ByteString workspaceKey) {
+        byte[] key = workspaceKey.toByteArray();
+        Summary summary = summariesByWorkspace.get(workspaceKey);
+        if (summary != null && findSlot(key) < summary.endSlot) {
+            Selection selection = createSelection();
+            visitSlots(
+                    firstSlotsByWorkspace.get(readHash(key, 0)),
+                    NEXT_IN_WORKSPACE,
+                    summary.endSlot,
+                    key,
+                    slot -> selectSlot(slot, selection));
+            // This balances the cost of a new summary with that of listing the changes for each search.
+            if (selection.getSlotCount() < Math.sqrt(16.0 * summary.documents.getDocumentCount())) {
+                return new Changes(this, selection, summary.documents, slots.size());
+            }
+        }
+        return new Changes(this, selectWorkspace(key, false), null, slots.size());
+    }
+
+    void putSummary(ByteString workspaceKey, Summary summary) {
+        summariesByWorkspace.put(ByteString.copyFrom(workspaceKey.asReadOnlyByteBuffer()), summary);
     }
 
     /** Selects the documents of one workspace that have one of the distinct {@code documentHashes}. */
@@ -145,6 +194,7 @@ final class EntryBuffer {
             visitSlots(
                     firstSlotsByHashes.get(workspaceHash + documentHash),
                     NEXT_WITH_EQUAL_HASHES,
+                    0,
                     workspaceKey,
                     visitor);
         }
@@ -156,13 +206,23 @@ final class EntryBuffer {
     }
 
     private void selectSlot(int slot, Selection selection) {
-        if (slots.getInt(slot + HEADER_ADDRESS) != NONE || slots.getInt(slot + FIRST_NODE) != NONE) {
+        if (isUsed(slot)) {
             selection.fields.addElements(selection.fields.size(), slots.elements(), slot, SELECTED_FIELD_COUNT);
         }
     }
 
-    private void visitSlots(int firstSlot, int linkField, byte[] workspaceKey, IntConsumer visitor) {
-        for (int slot = firstSlot; slot != NONE; slot = slots.getInt(slot + linkField)) {
+    private boolean isUsed(int slot) {
+        return slots.getInt(slot + HEADER_ADDRESS) != NONE || slots.getInt(slot + FIRST_NODE) != NONE;
+    }
+
+    /** Visits the workspace's slots of one list down to {@code minSlot}, and unlinks the unused ones. */
+    private void visitSlots(int firstSlot, int linkField, int minSlot, byte[] workspaceKey, IntConsumer visitor) {
+        for (int slot = firstSlot, previous = firstSlot; slot >= minSlot; slot = slots.getInt(slot + linkField)) {
+            if (!isUsed(slot)) {
+                slots.set(previous + linkField, slots.getInt(slot + linkField));
+                continue;
+            }
+            previous = slot;
             if (log.hasKeyPrefix(slots.getInt(slot + KEY_ADDRESS), workspaceKey)) {
                 visitor.accept(slot);
             }
@@ -170,7 +230,7 @@ final class EntryBuffer {
     }
 
     private void removeWorkspace(byte[] workspaceKey) {
-        visitSlots(firstSlotsByWorkspace.get(readHash(workspaceKey, 0)), NEXT_IN_WORKSPACE, workspaceKey, slot -> {
+        visitSlots(firstSlotsByWorkspace.get(readHash(workspaceKey, 0)), NEXT_IN_WORKSPACE, 0, workspaceKey, slot -> {
             slots.set(slot + HEADER_ADDRESS, NONE);
             retainVectors(slot, _ -> false);
         });
@@ -206,14 +266,16 @@ final class EntryBuffer {
         return slot;
     }
 
-    private int findOrAddSlot(byte[] key, int keyAddress) {
-        int slot = findSlot(key);
-        if (slot == NONE) {
-            slot = slots.size();
-            int nextInWorkspace = firstSlotsByWorkspace.put(readHash(key, 0), slot);
-            int nextWithEqualHashes = firstSlotsByHashes.put(combineHashes(key), slot);
-            slots.addElements(slot, new int[] {keyAddress, NONE, NONE, nextInWorkspace, nextWithEqualHashes});
-        }
+    private int moveToNewSlot(byte[] key, int keyAddress) {
+        int previous = findSlot(key);
+        int slot = slots.size();
+        int nextInWorkspace = firstSlotsByWorkspace.put(readHash(key, 0), slot);
+        int nextWithEqualHashes = firstSlotsByHashes.put(combineHashes(key), slot);
+        slots.add(keyAddress);
+        slots.add(previous == NONE ? NONE : slots.set(previous + HEADER_ADDRESS, NONE));
+        slots.add(previous == NONE ? NONE : slots.set(previous + FIRST_NODE, NONE));
+        slots.add(nextInWorkspace);
+        slots.add(nextWithEqualHashes);
         return slot;
     }
 

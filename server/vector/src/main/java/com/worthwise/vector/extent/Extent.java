@@ -2,7 +2,6 @@ package com.worthwise.vector.extent;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
-import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * The first three end with a CRC-32C each. An extent that is cheaper to read whole has no planes.
  *
+ * @param firstDocumentHash a lower bound that is above the workspace's hashes in earlier extents of the segment
  * @param deletesWorkspace true if older segments hold nothing valid of the workspace
  * @param signPlaneBytes 0 without planes, like {@code secondPlaneBytes}
  */
@@ -28,43 +28,29 @@ record Extent(
         int signPlaneBytes,
         int secondPlaneBytes,
         int recordBytes) {
-    static final int ENCODED_BYTES = 2 * Long.BYTES + 1 + 4 * Integer.BYTES + Character.BYTES;
+    private static final int MAX_HEAD_PLANE_BYTES = 2 * SectionCache.READ_COST_BYTES;
 
     /** The parts that are read and cached as a unit. */
     enum Section {
-        /** The {@link StoredDocuments}, followed by the records if the extent has no planes. */
+        /** What every scan needs: the {@link StoredDocuments}, followed by the records or the planes of a small extent. */
         HEAD,
+        DOCUMENTS,
         SIGN_PLANE,
         SECOND_PLANE,
         RECORDS
-    }
-
-    static Extent decodeExtent(SegmentFile file, ByteBuffer source) {
-        return new Extent(
-                file,
-                source.getLong(),
-                source.getLong(),
-                source.get() != 0,
-                source.getInt(),
-                source.getInt(),
-                source.getInt(),
-                source.getInt(),
-                source.getChar());
-    }
-
-    void encodeExtent(ByteBuffer target) {
-        target.putLong(offset).putLong(firstDocumentHash).put((byte) (deletesWorkspace ? 1 : 0));
-        target.putInt(vectorCount).putInt(documentBytes).putInt(signPlaneBytes);
-        target.putInt(secondPlaneBytes).putChar((char) recordBytes);
     }
 
     boolean hasPlanes() {
         return signPlaneBytes > 0;
     }
 
+    boolean hasPlanesInHead() {
+        return hasPlanes() && secondPlaneBytes < MAX_HEAD_PLANE_BYTES;
+    }
+
     long getOffset(Section section) {
         return switch (section) {
-            case HEAD -> offset;
+            case HEAD, DOCUMENTS -> offset;
             case SIGN_PLANE -> offset + documentBytes;
             case SECOND_PLANE -> offset + documentBytes + signPlaneBytes;
             case RECORDS -> getRecordOffset(0);
@@ -73,7 +59,12 @@ record Extent(
 
     int getSizeBytes(Section section) {
         return switch (section) {
-            case HEAD -> documentBytes + (hasPlanes() ? 0 : vectorCount * recordBytes);
+            case HEAD ->
+                documentBytes
+                        + (hasPlanesInHead()
+                                ? signPlaneBytes + secondPlaneBytes
+                                : hasPlanes() ? 0 : vectorCount * recordBytes);
+            case DOCUMENTS -> documentBytes;
             case SIGN_PLANE -> signPlaneBytes;
             case SECOND_PLANE -> secondPlaneBytes;
             case RECORDS -> vectorCount * recordBytes;

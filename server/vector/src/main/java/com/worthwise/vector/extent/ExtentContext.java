@@ -66,6 +66,10 @@ public final class ExtentContext {
         this.backgroundExecutor = backgroundExecutor;
         this.loadExecutor = loadExecutor;
         this.maxBufferBytes = maxBufferBytes;
+        metrics.registerDirectoryBytes(() -> replicaLayers.stream()
+                .flatMap(layers -> layers.getSegments().stream())
+                .mapToLong(segment -> segment.directory.getHeapBytes())
+                .sum());
     }
 
     Semaphore getMergePermits(long inputBytes) {

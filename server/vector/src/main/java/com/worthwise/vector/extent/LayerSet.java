@@ -6,6 +6,7 @@ import com.worthwise.protocol.Keys;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.WriteBatch;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -17,10 +18,11 @@ final class LayerSet {
     // The newest first: the buffer that takes writes, then at most one that is being written to a segment.
     private List<EntryBuffer> buffers = List.of(new EntryBuffer());
     private List<Segment> segments = List.of();
+    private FileReferences references = new FileReferences(segments);
     private boolean closed;
 
     /** Immutable layers, whose files stay readable until it is closed. */
-    record View(List<BufferSnapshot> buffers, List<Segment> segments) implements AutoCloseable {
+    record View(List<BufferSnapshot> buffers, List<Segment> segments, Runnable releaseFiles) implements AutoCloseable {
         MergingCursor openCursor() {
             return new MergingCursor(
                     Stream.<Layer>concat(buffers.stream(), segments.stream()).toList());
@@ -28,7 +30,24 @@ final class LayerSet {
 
         @Override
         public void close() {
-            segments.forEach(segment -> segment.file.releaseReference());
+            releaseFiles.run();
+        }
+    }
+
+    /** Holds one reference to each file for all its users, so that a search changes one counter only. */
+    private static final class FileReferences {
+        private final List<Segment> segments;
+        private final AtomicInteger userCount = new AtomicInteger(1);
+
+        FileReferences(List<Segment> segments) {
+            this.segments = segments;
+            segments.forEach(segment -> segment.file.addReference());
+        }
+
+        void removeUser() {
+            if (userCount.decrementAndGet() == 0) {
+                segments.forEach(segment -> segment.file.releaseReference());
+            }
         }
     }
 
@@ -62,6 +81,9 @@ final class LayerSet {
 
     synchronized void replaceSegments(List<Segment> newSegments, boolean includesFrozenBuffer) {
         segments = List.copyOf(newSegments);
+        FileReferences previous = references;
+        references = new FileReferences(segments);
+        previous.removeUser();
         if (includesFrozenBuffer) {
             buffers = List.of(buffers.getFirst());
         }
@@ -70,14 +92,12 @@ final class LayerSet {
     /** Returns a view that is valid for the keys that start with {@code prefix}. */
     synchronized View createView(ByteString prefix) {
         ByteString workspaceKey = Keys.findWorkspaceKey(prefix);
-        return new View(
-                buffers.stream()
-                        .map(buffer -> new BufferSnapshot(
-                                workspaceKey == null
-                                        ? buffer.selectAllSlots()
-                                        : buffer.selectWorkspace(workspaceKey.toByteArray(), true)))
-                        .toList(),
-                referenceSegments());
+        return openView(buffers.stream()
+                .map(buffer -> new BufferSnapshot(
+                        workspaceKey == null
+                                ? buffer.selectAllSlots()
+                                : buffer.selectWorkspace(workspaceKey.toByteArray(), true)))
+                .toList());
     }
 
     /** Returns a view of the segments of one workspace, and passes each buffer that is valid for it to {@code visitor}. */
@@ -85,10 +105,14 @@ final class LayerSet {
         for (EntryBuffer buffer : buffers) {
             visitor.accept(buffer);
             if (buffer.deletesWorkspace(workspaceKey)) {
-                return new View(List.of(), List.of());
+                return new View(List.of(), List.of(), () -> {});
             }
         }
-        return new View(List.of(), referenceSegments());
+        return openView(List.of());
+    }
+
+    synchronized void putSummary(ByteString workspaceKey, EntryBuffer.Changes changes, BufferedDocuments documents) {
+        changes.buffer().putSummary(workspaceKey, new EntryBuffer.Summary(documents, changes.endSlot()));
     }
 
     /** Returns the live vector with {@code hash}, an empty array if it has ended, or null if only a segment can tell. */
@@ -105,6 +129,7 @@ final class LayerSet {
     /** Releases the files, and returns the heap bytes of the buffers. */
     synchronized long closeLayers() {
         closed = true;
+        references.removeUser();
         segments.forEach(segment -> segment.file.releaseReference());
         return buffers.stream().mapToLong(EntryBuffer::getHeapBytes).sum();
     }
@@ -113,11 +138,11 @@ final class LayerSet {
         return new DiskException(DiskException.Kind.CLOSED, CLOSED_MESSAGE, null);
     }
 
-    private List<Segment> referenceSegments() {
+    private View openView(List<BufferSnapshot> snapshots) {
         if (closed) {
             throw createClosedFailure();
         }
-        segments.forEach(segment -> segment.file.addReference());
-        return segments;
+        references.userCount.incrementAndGet();
+        return new View(snapshots, segments, references::removeUser);
     }
 }

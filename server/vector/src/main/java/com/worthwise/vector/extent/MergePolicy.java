@@ -12,8 +12,8 @@ final class MergePolicy {
     private static final int MIN_GROWTH_FACTOR = 5;
 
     private static final long MIN_EFFECTIVE_BYTES = 64 << 10;
-    private static final double MAX_GARBAGE_SHARE = 0.2;
-    private static final double MAX_NODE_GARBAGE_SHARE = 0.075;
+    private static final double MAX_GARBAGE_SHARE = 0.3;
+    private static final double MAX_NODE_GARBAGE_SHARE = 0.12;
     private static final double NEAR_MAX_RATIO = 0.9;
     private static final int MIN_GARBAGE_COUNT = 256;
 

@@ -34,14 +34,15 @@ final class SectionCache {
     /** A section replaces only those whose priority is lower by this much, so that equal ones do not alternate. */
     private static final double REPLACEMENT_MARGIN = 0.5;
 
+    private static final double MIN_FULL_SHARE = 0.9;
     private static final double PRIORITY_RESOLUTION = 0.2;
     private static final int CACHE_BYTES_PER_RATE_COUNTER = 4096;
     private static final Cleaner CLEANER = Cleaner.create();
 
     /** The section at {@code offset} of the file with {@code fileToken}. */
-    record Key(Object fileToken, long offset) {
+    record Key(Object fileToken, long offset, int sizeBytes) {
         Key(Extent extent, Extent.Section section) {
-            this(extent.file().cacheToken, extent.getOffset(section));
+            this(extent.file().cacheToken, extent.getOffset(section), extent.getSizeBytes(section));
         }
     }
 
@@ -92,6 +93,12 @@ final class SectionCache {
     private long usedBytes;
     private long insertionCount;
 
+    /**
+     * The highest priority that was evicted since the cache became full, which no new section may be below. Otherwise worthless
+     * sections would fill the space of a large victim, and it would be loaded again to replace them.
+     */
+    private volatile double minPriority = Double.NEGATIVE_INFINITY;
+
     SectionCache(LongSupplier capacityBytes, VectorMetrics metrics) {
         this.capacityBytes = capacityBytes;
         this.metrics = metrics;
@@ -103,10 +110,18 @@ final class SectionCache {
 
     /** Counts a search, and returns the {@code logRate} for the other methods. */
     double recordSearch(ByteString workspaceKey) {
-        if (metrics.cacheBytes.get() > capacityBytes.getAsLong()) {
+        double usedShare = (double) metrics.cacheBytes.get() / (double) capacityBytes.getAsLong();
+        if (usedShare > 1) {
             evictExcess();
+        } else if (usedShare < MIN_FULL_SHARE && minPriority > Double.NEGATIVE_INFINITY) {
+            minPriority = Double.NEGATIVE_INFINITY;
         }
         return rates.recordSearch(workspaceKey);
+    }
+
+    /** Returns the last result of {@link #recordSearch}, approximately, or negative infinity. */
+    double getLogRate(ByteString workspaceKey) {
+        return rates.getLogRate(workspaceKey);
     }
 
     /** Returns true if half of the capacity would stay free after adding {@code sizeBytes}. */
@@ -136,8 +151,12 @@ final class SectionCache {
     }
 
     /** Returns true if a section of {@code sizeBytes} that saves each search {@code savedCost} would be admitted. */
-    synchronized boolean isAdmissible(long sizeBytes, double savedCost, double logRate) {
-        double maxVictimPriority = logRate + computeLogSaving(sizeBytes, savedCost) - REPLACEMENT_MARGIN;
+    boolean isAdmissible(long sizeBytes, double savedCost, double logRate) {
+        double priority = logRate + computeLogSaving(sizeBytes, savedCost);
+        return priority >= minPriority && canFreeMemory(sizeBytes, priority - REPLACEMENT_MARGIN);
+    }
+
+    private synchronized boolean canFreeMemory(long sizeBytes, double maxVictimPriority) {
         long missingBytes = usedBytes + sizeBytes + ENTRY_OVERHEAD_BYTES - capacityBytes.getAsLong();
         for (Entry victim : evictionOrder) {
             if (missingBytes <= 0 || victim.priority >= maxVictimPriority) {
@@ -196,6 +215,7 @@ final class SectionCache {
 
     private synchronized void evictExcess() {
         while (usedBytes > capacityBytes.getAsLong() && !evictionOrder.isEmpty()) {
+            minPriority = Math.max(minPriority, evictionOrder.getFirst().priority);
             removeEntry(evictionOrder.getFirst());
             metrics.cacheEvictions.increment();
         }

@@ -3,7 +3,6 @@ package com.worthwise.vector.extent;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.protocol.Keys;
-import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,6 +18,9 @@ final class SegmentCursor implements EntryCursor {
     private final Segment segment;
     private byte[] window = {};
     private long windowOffset;
+    private int windowBytes;
+    private byte[] record = {};
+    private @Nullable Extent currentExtent;
     private int extentIndex = -1;
     private @Nullable StoredDocuments documents;
     private int documentIndex;
@@ -57,19 +59,19 @@ final class SegmentCursor implements EntryCursor {
     }
 
     private DocumentEntry readDocument() {
-        Extent extent = segment.getExtent(extentIndex);
+        Extent extent = Objects.requireNonNull(currentExtent);
         StoredDocuments loaded = loadDocuments(extentIndex);
         if (documentIndex == 0) {
-            readBlocks(extent, extent.getOffset(Extent.Section.SIGN_PLANE), extent.signPlaneBytes());
-            readBlocks(extent, extent.getOffset(Extent.Section.SECOND_PLANE), extent.secondPlaneBytes());
+            readBlocks(extent, extent.getOffset(Extent.Section.SIGN_PLANE), new byte[extent.signPlaneBytes()]);
+            readBlocks(extent, extent.getOffset(Extent.Section.SECOND_PLANE), new byte[extent.secondPlaneBytes()]);
         }
         int firstIndex = loaded.getFirstVectorIndex(documentIndex);
         int count = loaded.getFirstVectorIndex(documentIndex + 1) - firstIndex;
-        MemorySegment records = MemorySegment.ofArray(
-                readBlocks(extent, extent.getRecordOffset(firstIndex), count * extent.recordBytes()));
+        record = record.length == extent.recordBytes() ? record : new byte[extent.recordBytes()];
         List<byte[]> vectors = new ArrayList<>(count);
         for (int index = 0; index < count; index++) {
-            vectors.add(extent.copyVector(records, index, null));
+            readBlocks(extent, extent.getRecordOffset(firstIndex + index), record);
+            vectors.add(Arrays.copyOf(record, record.length - Checksums.BYTES));
         }
         return loaded.decodeEntry(documentIndex, vectors);
     }
@@ -79,7 +81,7 @@ final class SegmentCursor implements EntryCursor {
             key = null;
         } else {
             loadDocuments(index);
-            moveToDocument(segment.getExtent(index).deletesWorkspace() ? -1 : 0);
+            moveToDocument(segment.directory.deletesWorkspace(index) ? -1 : 0);
         }
     }
 
@@ -90,7 +92,7 @@ final class SegmentCursor implements EntryCursor {
         if (index == loaded.getDocumentCount()) {
             enterExtent(extentIndex + 1);
         } else {
-            key = index < 0 ? segment.getWorkspaceKey(extentIndex).toByteArray() : loaded.copyKey(index);
+            key = index < 0 ? segment.directory.getWorkspaceKey(extentIndex).toByteArray() : loaded.copyKey(index);
         }
     }
 
@@ -98,27 +100,30 @@ final class SegmentCursor implements EntryCursor {
         if (documents == null || index != extentIndex) {
             Extent extent = segment.getExtent(index);
             documents = new StoredDocuments(
-                    segment.getWorkspaceKey(index),
-                    ByteBuffer.wrap(readBlocks(extent, extent.offset(), extent.documentBytes())));
+                    segment.directory.getWorkspaceKey(index),
+                    ByteBuffer.wrap(readBlocks(extent, extent.offset(), new byte[extent.documentBytes()])));
             extentIndex = index;
+            currentExtent = extent;
         }
         return documents;
     }
 
-    private byte[] readBlocks(Extent extent, long offset, int sizeBytes) {
-        byte[] bytes = new byte[sizeBytes];
+    private byte[] readBlocks(Extent extent, long offset, byte[] bytes) {
+        int sizeBytes = bytes.length;
         for (int copiedBytes = 0; copiedBytes < sizeBytes; ) {
             long position = offset + copiedBytes;
-            if (position < windowOffset || position >= windowOffset + window.length) {
-                int windowBytes = Math.clamp(
+            if (position < windowOffset || position >= windowOffset + windowBytes) {
+                int readAheadBytes = Math.clamp(
                         Math.max(2 * window.length, sizeBytes - copiedBytes),
                         MIN_READ_AHEAD_BYTES,
                         MAX_READ_AHEAD_BYTES);
-                window = segment.readBytes(position, (int) Math.min(windowBytes, segment.getSizeBytes() - position));
+                window = readAheadBytes > window.length ? new byte[readAheadBytes] : window;
+                windowBytes = (int) Math.min(readAheadBytes, segment.getSizeBytes() - position);
+                segment.readBytes(position, window, windowBytes);
                 windowOffset = position;
             }
             int start = (int) (position - windowOffset);
-            int count = Math.min(sizeBytes - copiedBytes, window.length - start);
+            int count = Math.min(sizeBytes - copiedBytes, windowBytes - start);
             System.arraycopy(window, start, bytes, copiedBytes, count);
             copiedBytes += count;
         }

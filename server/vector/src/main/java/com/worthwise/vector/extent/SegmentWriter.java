@@ -8,17 +8,22 @@ import com.worthwise.protocol.Keys;
 import com.worthwise.runtime.format.StoredFormat;
 import com.worthwise.vector.rows.ChunkReader;
 import com.worthwise.vector.rows.VectorRows;
-import java.io.ByteArrayOutputStream;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Writes one part of a {@link Segment} from entries in key order. Documents with equal hashes share an extent. */
 final class SegmentWriter {
     /** Below this many vectors, reading planes and then single records costs as much as reading all records. */
     private static final int MIN_PLANE_VECTOR_COUNT = 1024;
+
+    // A search of a large workspace needs few records of any extent, so small extents of it get planes too.
+    private static final int MIN_WORKSPACE_VECTOR_COUNT = 2048;
+    private static final int MIN_PARTIAL_VECTOR_COUNT = 32;
 
     private static final int MAX_EXTENT_VECTOR_BYTES = 2 << 20;
     private static final int MAX_EXTENT_DOCUMENT_BYTES = 256 << 10;
@@ -33,10 +38,15 @@ final class SegmentWriter {
     private final VectorCodec codec;
     private final SegmentFile file;
     private final long previousSizeBytes;
+    private final @Nullable SectionCache cache;
+    private final List<Segment> segments;
     private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
-    private final ByteArrayOutputStream directory = new ByteArrayOutputStream();
+    private final ExtentDirectory.Builder directory = new ExtentDirectory.Builder();
     private long bufferOffset;
     private long syncedOffset;
+
+    /** Null at the start of a part, which can continue a workspace. */
+    private @Nullable ByteString lastWrittenWorkspaceKey;
 
     // The extent that is being collected.
     private final List<DocumentEntry> entries = new ArrayList<>();
@@ -45,8 +55,16 @@ final class SegmentWriter {
     private long vectorBytes;
     private long documentBytes;
 
-    /** Appends to the first {@code previousSizeBytes} of {@code file}. */
-    SegmentWriter(VectorCodec codec, SegmentFile file, long previousSizeBytes) {
+    /** Appends to the first {@code previousSizeBytes} of {@code file}. It offers {@code cache} the heads of searched workspaces.
+     * The replica's {@code segments} tell the size of a workspace. */
+    SegmentWriter(
+            VectorCodec codec,
+            SegmentFile file,
+            long previousSizeBytes,
+            @Nullable SectionCache cache,
+            List<Segment> segments) {
+        this.segments = segments;
+        this.cache = cache;
         this.codec = codec;
         this.file = file;
         this.previousSizeBytes = previousSizeBytes;
@@ -81,11 +99,14 @@ final class SegmentWriter {
     /** Makes the part durable, and returns the size of the segment. */
     long finishPart() {
         writeExtent();
-        directory.writeBytes(new byte[Checksums.BYTES]);
-        writeBlock(directory.toByteArray());
+        byte[] directoryBlock = directory
+                .encodePart()
+                .concat(ByteString.copyFrom(new byte[Checksums.BYTES]))
+                .toByteArray();
+        writeBlock(directoryBlock);
         byte[] footer = new byte[Segment.FOOTER_BYTES];
         ByteBuffer.wrap(footer)
-                .putInt(directory.size())
+                .putInt(directoryBlock.length)
                 .putLong(previousSizeBytes)
                 .putInt(StoredFormat.VECTOR_SEGMENT.getCurrentVersion());
         writeBlock(footer);
@@ -105,12 +126,12 @@ final class SegmentWriter {
         }
         byte[] documents = StoredDocuments.encodeSection(workspaceKey.size(), entries);
         // A copy can bring the codes of another model, which the store refuses only when it opens.
-        boolean hasPlanes = vectors.size() >= MIN_PLANE_VECTOR_COUNT
-                && codec.isCodeSize(recordBytes - Checksums.BYTES - VectorRows.CODE_OFFSET);
+        boolean hasPlanes =
+                needsPlanes(vectors.size()) && codec.isCodeSize(recordBytes - Checksums.BYTES - VectorRows.CODE_OFFSET);
         Extent extent = new Extent(
                 file,
                 bufferOffset + buffer.position(),
-                entries.isEmpty()
+                entries.isEmpty() || (lastWrittenWorkspaceKey != null && !lastWrittenWorkspaceKey.equals(workspaceKey))
                         ? 0
                         : ChunkReader.getDocumentHash(entries.getFirst().getKey()),
                 deletesWorkspace,
@@ -119,21 +140,51 @@ final class SegmentWriter {
                 hasPlanes ? PlaneEstimator.getSignPlaneBytes(codec, vectors.size()) + Checksums.BYTES : 0,
                 hasPlanes ? PlaneEstimator.getSecondPlaneBytes(codec, vectors.size()) + Checksums.BYTES : 0,
                 recordBytes);
+        double logRate = cache == null ? 0 : cache.getLogRate(workspaceKey);
+        int headBytes = extent.getSizeBytes(Extent.Section.HEAD);
         writeBlock(documents);
         if (hasPlanes) {
             writePlanes(extent, vectors);
         }
-        byte[] record = new byte[recordBytes];
-        for (byte[] vector : vectors) {
-            System.arraycopy(vector, 0, record, 0, vector.length);
-            Arrays.fill(record, vector.length, recordBytes, (byte) 0);
-            writeBlock(record);
+        encodeRecords(vectors, recordBytes, this::appendBytes);
+        if (cache != null && Double.isFinite(logRate)) {
+            cache.offerSection(
+                    new SectionCache.Key(extent, Extent.Section.HEAD),
+                    headBytes,
+                    target -> {
+                        ByteBuffer head = target.asByteBuffer().put(documents);
+                        encodeRecords(extent.hasPlanes() ? List.of() : vectors, extent.recordBytes(), head::put);
+                    },
+                    SectionCache.READ_COST_BYTES + headBytes,
+                    logRate);
         }
-        addToDirectory(extent);
+        directory.addExtent(workspaceKey, extent);
+        lastWrittenWorkspaceKey = workspaceKey;
         entries.clear();
         deletesWorkspace = false;
         vectorBytes = 0;
         documentBytes = 0;
+    }
+
+    private boolean needsPlanes(int vectorCount) {
+        if (vectorCount < MIN_PARTIAL_VECTOR_COUNT || vectorCount >= MIN_PLANE_VECTOR_COUNT) {
+            return vectorCount >= MIN_PLANE_VECTOR_COUNT;
+        }
+        byte[] key = workspaceKey.toByteArray();
+        return segments.stream()
+                        .mapToLong(segment -> segment.findWorkspace(key).countVectors())
+                        .sum()
+                >= MIN_WORKSPACE_VECTOR_COUNT;
+    }
+
+    private static void encodeRecords(List<byte[]> vectors, int recordBytes, Consumer<byte[]> consumer) {
+        byte[] record = new byte[recordBytes];
+        for (byte[] vector : vectors) {
+            System.arraycopy(vector, 0, record, 0, vector.length);
+            Arrays.fill(record, vector.length, recordBytes, (byte) 0);
+            Checksums.writeChecksum(record, 0, recordBytes);
+            consumer.accept(record);
+        }
     }
 
     private void writePlanes(Extent extent, List<byte[]> vectors) {
@@ -152,18 +203,13 @@ final class SegmentWriter {
         writeBlock(secondPlane);
     }
 
-    private void addToDirectory(Extent extent) {
-        byte[] bytes = new byte[Character.BYTES + workspaceKey.size() + Extent.ENCODED_BYTES];
-        ByteBuffer target = ByteBuffer.wrap(bytes).putChar((char) workspaceKey.size());
-        workspaceKey.copyTo(target);
-        extent.encodeExtent(target);
-        directory.writeBytes(bytes);
-    }
-
     /** Sets the checksum at the end of {@code block}, and appends it. */
     private void writeBlock(byte[] block) {
-
         Checksums.writeChecksum(block, 0, block.length);
+        appendBytes(block);
+    }
+
+    private void appendBytes(byte[] block) {
         for (int offset = 0; offset < block.length; ) {
             if (!buffer.hasRemaining()) {
                 drainBuffer(SYNC_INTERVAL_BYTES);

@@ -57,8 +57,8 @@ final class Slice implements AutoCloseable {
         Deque<MemorySegment> sections = new ArrayDeque<>();
         for (List<Extent> extents : extentsBySegment) {
             for (Extent extent : extents) {
-                sections.add(requestSection(extent, Extent.Section.HEAD));
-                if (withSignPlanes && extent.hasPlanes()) {
+                sections.add(requestSection(extent, selectFirstSection(extent)));
+                if (withSignPlanes && extent.hasPlanes() && !extent.hasPlanesInHead()) {
                     sections.add(requestSection(extent, Extent.Section.SIGN_PLANE));
                 }
                 scannedCount += withSignPlanes ? extent.vectorCount() : 0;
@@ -74,10 +74,16 @@ final class Slice implements AutoCloseable {
                 MemorySegment head = sections.remove();
                 VectorSource source = new VectorSource(
                         layerEnds.size(), new StoredDocuments(view.workspaceKey, head.asByteBuffer()), extent);
-                source.signPlane = withSignPlanes && extent.hasPlanes() ? sections.remove() : null;
-                source.records = extent.hasPlanes()
-                        ? findCachedSection(extent, Extent.Section.RECORDS)
-                        : head.asSlice(extent.documentBytes());
+                MemorySegment tail = head.asSlice(extent.documentBytes());
+                if (withSignPlanes && extent.hasPlanesInHead()) {
+                    source.signPlane = tail;
+                    source.secondPlane = tail.asSlice(extent.signPlaneBytes());
+                } else if (withSignPlanes && extent.hasPlanes()) {
+                    source.signPlane = sections.remove();
+                }
+                source.records = !extent.hasPlanes() && tail.byteSize() == extent.getSizeBytes(Extent.Section.RECORDS)
+                        ? tail
+                        : findCachedSection(extent, Extent.Section.RECORDS);
                 sources.add(source);
             }
             layerEnds.add(sources.size());
@@ -94,6 +100,9 @@ final class Slice implements AutoCloseable {
      */
     void requestSecondPlane(VectorSource source, double savedCost) {
         Extent extent = source.getExtent();
+        if (source.secondPlane != null) {
+            return;
+        }
         if (savedCost > SectionCache.READ_COST_BYTES + extent.secondPlaneBytes()) {
             source.secondPlane = requestSection(extent, Extent.Section.SECOND_PLANE);
             return;
@@ -109,7 +118,7 @@ final class Slice implements AutoCloseable {
         context.readBlocks(reads);
         for (ExtentContext.BlockRead read : reads) {
             context.cache.offerSection(
-                    new SectionCache.Key(read.extent.file().cacheToken, read.offset),
+                    new SectionCache.Key(read.extent.file().cacheToken, read.offset, read.sizeBytes),
                     read.sizeBytes,
                     target -> target.copyFrom(read.getBytes()),
                     SectionCache.READ_COST_BYTES + read.sizeBytes,
@@ -215,6 +224,16 @@ final class Slice implements AutoCloseable {
             end++;
         }
         return locations.subList(start, end);
+    }
+
+    /** A lookup of a few documents reads the records of an extent only if they are few. */
+    private Extent.Section selectFirstSection(Extent extent) {
+        return view.coversWorkspace
+                        || (!extent.hasPlanes()
+                                && extent.getSizeBytes(Extent.Section.RECORDS) <= SectionCache.READ_COST_BYTES)
+                        || context.cache.containsSection(new SectionCache.Key(extent, Extent.Section.HEAD))
+                ? Extent.Section.HEAD
+                : Extent.Section.DOCUMENTS;
     }
 
     private MemorySegment requestSection(Extent extent, Extent.Section section) {

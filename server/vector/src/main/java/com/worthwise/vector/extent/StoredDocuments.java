@@ -21,7 +21,6 @@ import java.util.Objects;
  */
 final class StoredDocuments implements DocumentList {
     private static final int ID_OFFSET = Long.BYTES + 2 * Integer.BYTES;
-    private static final int INTERPOLATION_RADIUS = 8;
 
     private final ByteString workspaceKey;
     private final ByteBuffer bytes;
@@ -79,30 +78,9 @@ final class StoredDocuments implements DocumentList {
         return section;
     }
 
-    /** Hashes are uniform, so it starts at the interpolated index, which takes fewer cache misses than bisection. */
     @Override
     public int findDocument(long documentHash) {
-        if (documentCount <= INTERPOLATION_RADIUS) {
-            return findDocument(documentHash, 0, documentCount);
-        }
-        long first = getDocumentHash(0) >>> 1;
-        double share =
-                (double) ((documentHash >>> 1) - first) / (double) ((getDocumentHash(documentCount - 1) >>> 1) - first);
-        int low = Math.clamp((long) (share * documentCount), 0, documentCount);
-        int high = low;
-        for (int step = INTERPOLATION_RADIUS;
-                low > 0 && Long.compareUnsigned(getDocumentHash(low - 1), documentHash) >= 0;
-                step *= 2) {
-            high = low - 1;
-            low = Math.max(0, low - step);
-        }
-        for (int step = INTERPOLATION_RADIUS;
-                high < documentCount && Long.compareUnsigned(getDocumentHash(high), documentHash) < 0;
-                step *= 2) {
-            low = high + 1;
-            high = Math.min(documentCount, high + step);
-        }
-        return findDocument(documentHash, low, high);
+        return SortedHashes.findHash(bytes, Integer.BYTES, documentCount, documentHash);
     }
 
     @Override

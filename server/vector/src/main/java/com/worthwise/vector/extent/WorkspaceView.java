@@ -12,13 +12,17 @@ public final class WorkspaceView implements AutoCloseable {
     /** Bounds the heap that one search holds, whatever the size of the workspace. */
     static final int MAX_SLICE_BYTES = 4 << 20;
 
+    private static final int MIN_SUMMARY_DOCUMENT_COUNT = 32;
+
     final ExtentContext context;
     final ByteString workspaceKey;
 
     /** See {@link SectionCache#recordSearch}. */
     final double logRate;
 
-    /** The documents of each buffer that has any, the newest buffer first. */
+    final boolean coversWorkspace;
+
+    /** The layers of the buffers, the newest first. */
     final List<BufferedDocuments> bufferedDocuments = new ArrayList<>(2);
 
     /** The extents of each segment that has any, the newest segment first. */
@@ -36,17 +40,25 @@ public final class WorkspaceView implements AutoCloseable {
         this.context = context;
         this.workspaceKey = workspaceKey;
         this.logRate = logRate;
+        coversWorkspace = documentHashes == null;
         byte[] key = workspaceKey.toByteArray();
-        List<EntryBuffer.Selection> selections = new ArrayList<>(2);
+        List<EntryBuffer.Changes> changes = new ArrayList<>(2);
         view = layers.createWorkspaceView(
                 key,
-                buffer -> selections.add(
+                buffer -> changes.add(
                         documentHashes == null
-                                ? buffer.selectWorkspace(key, false)
-                                : buffer.selectDocuments(key, documentHashes)));
-        for (EntryBuffer.Selection selection : selections) {
-            if (!selection.fields().isEmpty()) {
-                bufferedDocuments.add(new BufferedDocuments(selection, key.length));
+                                ? buffer.selectChanges(workspaceKey)
+                                : new EntryBuffer.Changes(
+                                        buffer, buffer.selectDocuments(key, documentHashes), null, 0)));
+        for (EntryBuffer.Changes buffered : changes) {
+            if (buffered.selection().getSlotCount() > 0) {
+                bufferedDocuments.add(new BufferedDocuments(buffered.selection(), key.length));
+            }
+            if (buffered.summary() != null) {
+                bufferedDocuments.add(buffered.summary());
+            } else if (documentHashes == null && buffered.selection().getSlotCount() >= MIN_SUMMARY_DOCUMENT_COUNT) {
+                bufferedDocuments.getLast().packSignCodes(context.codec);
+                layers.putSummary(workspaceKey, buffered, bufferedDocuments.getLast());
             }
         }
         for (Segment segment : view.segments()) {

@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 
 /** The meters of all vector replicas of one node. Thread-safe. */
 public final class VectorMetrics {
@@ -75,6 +76,12 @@ public final class VectorMetrics {
         registerGauge("chunks.rejected", "Chunks that the embedder refuses in every form", rejectedChunks);
         registerGauge("embedding.concurrency_limit", "Current limit on concurrent embedder calls", concurrencyLimit);
         registerGauge("index.bytes", "Estimated bytes of the workspace indexes, on and outside the heap", indexBytes);
+    }
+
+    public void registerDirectoryBytes(Supplier<Number> getBytes) {
+        Gauge.builder(PREFIX + "extents.directory_bytes", getBytes)
+                .description("Heap bytes of the directories of segments")
+                .register(registry);
     }
 
     private Counter registerCounter(String name, String description) {

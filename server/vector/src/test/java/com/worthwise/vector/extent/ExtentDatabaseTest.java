@@ -37,6 +37,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -105,7 +106,7 @@ class ExtentDatabaseTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"50, 10, false", "50, 40, true", "40, 60, false"})
+    @CsvSource({"80, 16, false", "80, 64, true", "64, 96, false"})
     void nodeCollectsTheReplicaWithTheMostGarbageOnceTheirSumIsTooLarge(
             int ownDeletedCount, int otherDeletedCount, boolean collected) {
         startReplica(0, 8 << 20);
@@ -351,6 +352,60 @@ class ExtentDatabaseTest {
 
         assertThat(measureReadCost("w0")).isZero();
         assertThat(replica.metrics.cacheBytes.get()).isBetween(50_000L, 100_000L);
+    }
+
+    @Test
+    void rareWorkspacesDoNotFillTheSpaceOfAnEvictedSection() {
+        startReplica(1_000_000, 8 << 20);
+        SectionCache cache = replica.context.cache;
+        IntFunction<SectionCache.Key> createKey = offset -> new SectionCache.Key(this, offset, 0);
+        IntStream.range(0, 20)
+                .forEach(index -> cache.offerSection(createKey.apply(index), 49_744, _ -> {}, 50_000, 10));
+        cache.offerSection(createKey.apply(20), 1000, _ -> {}, 17_000, 10);
+        assertThat(replica.metrics.cacheEvictions.count()).isEqualTo(1);
+
+        assertThat(cache.isAdmissible(1000, 17_000, 0)).isFalse();
+        assertThat(cache.isAdmissible(1000, 17_000, 10)).isTrue();
+    }
+
+    @Test
+    void newExtentsOfASearchedWorkspaceAreCachedWhenWritten() {
+        startReplica(1 << 20, 1 << 20);
+        replica.searchWorkspace("searched", "*", 0, 10, false);
+        replica.importDocuments("searched", 10);
+        replica.importDocuments("other", 10);
+        settleAndMeasureBytes();
+
+        assertThat(measureReadCost("searched")).isZero();
+        assertThat(measureReadCost("other")).isPositive();
+        replica.assertWorkspace("searched", "*");
+    }
+
+    @Test
+    void readByKeyDoesNotReadTheOtherRecordsOfAnExtent() {
+        startReplica(0, 1 << 20);
+        replica.importDocuments("w", 100);
+        long sizeBytes = settleAndMeasureBytes();
+
+        byte[] key = VectorRows.createKey(createKey("w", 7), ModeledDatabase.createHash(56));
+        assertThat(replica.database.getValue(VectorTables.VECTORS, key)).isEqualTo(ModeledDatabase.createValue(56));
+        assertThat(replica.metrics.extentReadBytes.count()).isLessThan(sizeBytes / 10.0);
+    }
+
+    @Test
+    void searchesBetweenChangesSeeEachOfThem() {
+        startReplica(100_000, 400_000);
+        SplittableRandom random = new SplittableRandom(7);
+        for (int step = 0; step < 2500; step++) {
+            changeRandomly(random);
+            simulation.runFor(Duration.ofMillis(1));
+            if (step % 700 == 699) {
+                replica.deleteWorkspace("w0");
+            }
+            if (step % 10 == 0) {
+                replica.assertWorkspace("w0", "ann");
+            }
+        }
     }
 
     @Test

@@ -2,6 +2,7 @@ package com.worthwise.vector.extent;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.embedder.fake.FakeEmbedding;
+import com.worthwise.index.KernelSelection;
 import com.worthwise.index.VectorCodec;
 import com.worthwise.protocol.ChunkHash;
 import com.worthwise.protocol.Keys;
@@ -15,6 +16,7 @@ import com.worthwise.vector.rows.DocumentRow;
 import com.worthwise.vector.rows.VectorRows;
 import com.worthwise.vector.rows.VectorTables;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -24,16 +26,18 @@ import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Counts the reads and writes of one replica's extents under traffic like the reference workload, on one thread.
+ * Counts the reads and writes of one node's extents under traffic like the reference workload, on one thread.
  * Arguments: an empty directory, the chunk count, the cache bytes for a chunk, and the number of rounds. A round is one
  * edit for every ten chunks.
  */
 public final class TrafficBenchmark {
     private static final int DIMENSIONS = 768;
     private static final int CHUNKS_PER_PAGE = 8;
+    private static final int REPLICA_COUNT = 4;
     private static final double SEARCHES_PER_EDIT = 0.24;
     private static final double BUFFER_BYTES_PER_CHUNK = 4.5;
 
@@ -42,7 +46,8 @@ public final class TrafficBenchmark {
     private final SplittableRandom random = new SplittableRandom(1);
     private final Queue<Runnable> tasks = new ArrayDeque<>();
     private final NavigableMap<Double, List<Page>> workspacesByCumulativeWeight = new TreeMap<>();
-    private final ExtentDatabase database;
+    private final List<ExtentDatabase> databases;
+    private long searchNanos;
     private int paragraphCount;
 
     private record Page(ByteString key, long seed, List<ChunkHash> hashes) {}
@@ -57,18 +62,21 @@ public final class TrafficBenchmark {
                 () -> chunkCount * cacheBytesPerChunk,
                 (long) (BUFFER_BYTES_PER_CHUNK * (double) chunkCount),
                 metrics);
-        database = new ModeledDatabase(context, ModeledDatabase.PATH).database;
+        databases = IntStream.range(0, REPLICA_COUNT)
+                .mapToObj(index -> new ModeledDatabase(context, "replica" + index).database)
+                .toList();
     }
 
     public static void main(String[] arguments) {
         int chunkCount = Integer.parseInt(arguments[1]);
         TrafficBenchmark benchmark =
                 new TrafficBenchmark(Path.of(arguments[0]), chunkCount, Long.parseLong(arguments[2]));
+        KernelSelection.selectKernels(benchmark.codec, System::nanoTime, Thread::onSpinWait);
         benchmark.importWorkspaces(chunkCount);
         for (int round = Integer.parseInt(arguments[3]); round > 0; round--) {
             benchmark.runRound(chunkCount / 10, chunkCount);
         }
-        benchmark.database.close();
+        benchmark.databases.forEach(ExtentDatabase::close);
     }
 
     private void importWorkspaces(int chunkCount) {
@@ -91,6 +99,7 @@ public final class TrafficBenchmark {
     }
 
     private void runRound(int editCount, int chunkCount) {
+        searchNanos = 0;
         double startReads = metrics.extentReads.count();
         double startReadBytes = metrics.extentReadBytes.count();
         double startWrittenBytes = metrics.segmentWrittenBytes.count();
@@ -102,11 +111,16 @@ public final class TrafficBenchmark {
             }
         }
         System.out.printf(
-                "perEdit: reads=%.2f readKB=%.1f writtenKB=%.1f segmentBytesPerChunk=%d%n",
+                "perEdit: reads=%.2f readKB=%.1f writtenKB=%.1f segmentBytesPerChunk=%d searchMicros=%d%n",
                 (metrics.extentReads.count() - startReads) / editCount,
                 (metrics.extentReadBytes.count() - startReadBytes) / editCount / 1000,
                 (metrics.segmentWrittenBytes.count() - startWrittenBytes) / editCount / 1000,
-                database.estimateRangeBytes(VectorTables.VECTORS, new byte[0], new byte[0]) / chunkCount);
+                databases.stream()
+                                .mapToLong(database ->
+                                        database.estimateRangeBytes(VectorTables.VECTORS, new byte[0], new byte[0]))
+                                .sum()
+                        / chunkCount,
+                searchNanos / editCount / 1000);
     }
 
     /** Pages within a workspace are Zipf 0.8. */
@@ -139,7 +153,7 @@ public final class TrafficBenchmark {
                     VectorRows.createKey(page.key, hash),
                     VectorRows.createValue(hash, ByteString.copyFrom(code)));
         }
-        database.write(batch);
+        getDatabase(page).write(batch);
         while (!tasks.isEmpty()) {
             tasks.remove().run();
         }
@@ -147,12 +161,19 @@ public final class TrafficBenchmark {
 
     private void searchWorkspace(Page page) {
         String query = createText(page, page.hashes.getFirst()).substring(0, random.nextInt(25, 190));
-        try (WorkspaceView view = database.openWorkspace(Keys.getWorkspaceKey(page.key))) {
+        float[] vector = FakeEmbedding.embedText(query, DIMENSIONS);
+        searchNanos -= ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        try (WorkspaceView view = getDatabase(page).openWorkspace(Keys.getWorkspaceKey(page.key))) {
             view.findCandidates(
-                    codec.prepareQuery(FakeEmbedding.embedText(query, DIMENSIONS)),
+                    codec.prepareQuery(vector),
                     false,
                     new HitCollector(ByteString.EMPTY, random.nextDouble() < 0.7 ? 15 : 60));
         }
+        searchNanos += ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    }
+
+    private ExtentDatabase getDatabase(Page page) {
+        return databases.get(Math.floorMod(page.key.byteAt(0), REPLICA_COUNT));
     }
 
     private static String createText(Page page, ChunkHash hash) {

@@ -1,0 +1,189 @@
+package com.worthwise.vector.extent;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.UnsafeByteOperations;
+import com.worthwise.runtime.disk.DiskException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The extents of a segment, in key order. Immutable.
+ *
+ * <pre>
+ * part  = extent count N (4 bytes) | N workspace hashes (8) | N entries
+ * entry = flags (1) | first document hash (8, if it is not 0) | workspace ID length - 1 (1) | workspace ID
+ *         | varints: offset, vector count, document bytes, record bytes, and with planes the bytes of each
+ * </pre>
+ */
+final class ExtentDirectory {
+    private static final int DELETES_WORKSPACE = 1;
+    private static final int HAS_FIRST_HASH = 2;
+    private static final int HAS_PLANES = 4;
+
+    private final ByteBuffer workspaceHashes;
+    private final byte[] entries;
+    private final int[] entryOffsets;
+
+    /** Encodes one part. */
+    static final class Builder {
+        private final ByteString.Output workspaceHashes = ByteString.newOutput();
+        private final ByteString.Output entries = ByteString.newOutput();
+        private final CodedOutputStream output = CodedOutputStream.newInstance(entries);
+
+        void addExtent(ByteString workspaceKey, Extent extent) {
+            try {
+                workspaceKey.substring(0, Long.BYTES).writeTo(workspaceHashes);
+                output.writeRawByte((extent.deletesWorkspace() ? DELETES_WORKSPACE : 0)
+                        | (extent.firstDocumentHash() != 0 ? HAS_FIRST_HASH : 0)
+                        | (extent.hasPlanes() ? HAS_PLANES : 0));
+                if (extent.firstDocumentHash() != 0) {
+                    output.writeFixed64NoTag(Long.reverseBytes(extent.firstDocumentHash()));
+                }
+                output.writeRawBytes(workspaceKey.substring(Long.BYTES));
+                output.writeUInt64NoTag(extent.offset());
+                output.writeUInt32NoTag(extent.vectorCount());
+                output.writeUInt32NoTag(extent.documentBytes());
+                output.writeUInt32NoTag(extent.recordBytes());
+                if (extent.hasPlanes()) {
+                    output.writeUInt32NoTag(extent.signPlaneBytes());
+                    output.writeUInt32NoTag(extent.secondPlaneBytes());
+                }
+                output.flush();
+            } catch (IOException e) {
+                throw new UncheckedIOException("cannot encode an extent in memory", e);
+            }
+        }
+
+        ByteString encodePart() {
+            return ByteString.copyFrom(
+                            ByteBuffer.allocate(Integer.BYTES).putInt(0, workspaceHashes.size() / Long.BYTES))
+                    .concat(workspaceHashes.toByteString())
+                    .concat(entries.toByteString());
+        }
+    }
+
+    /** Appends {@code parts} to {@code prefix}. */
+    ExtentDirectory(@Nullable ExtentDirectory prefix, List<ByteString> parts) {
+        ByteString allHashes =
+                prefix == null ? ByteString.EMPTY : UnsafeByteOperations.unsafeWrap(prefix.workspaceHashes);
+        ByteString allEntries = prefix == null ? ByteString.EMPTY : UnsafeByteOperations.unsafeWrap(prefix.entries);
+        for (ByteString part : parts) {
+            int hashesEnd = Integer.BYTES + part.asReadOnlyByteBuffer().getInt() * Long.BYTES;
+            allHashes = allHashes.concat(part.substring(Integer.BYTES, hashesEnd));
+            allEntries = allEntries.concat(part.substring(hashesEnd));
+        }
+        workspaceHashes = ByteBuffer.wrap(allHashes.toByteArray());
+        entries = allEntries.toByteArray();
+        entryOffsets = new int[allHashes.size() / Long.BYTES];
+        for (int index = 1; index < entryOffsets.length; index++) {
+            int offset = getIdEnd(index - 1);
+            for (int varintCount = hasFlag(index - 1, HAS_PLANES) ? 6 : 4; varintCount > 0; offset++) {
+                varintCount -= entries[offset] < 0 ? 0 : 1;
+            }
+            entryOffsets[index] = offset;
+        }
+    }
+
+    int getExtentCount() {
+        return entryOffsets.length;
+    }
+
+    long getHeapBytes() {
+        return entries.length + (long) (Long.BYTES + Integer.BYTES) * entryOffsets.length;
+    }
+
+    Extent getExtent(SegmentFile file, int index) {
+        CodedInputStream input =
+                CodedInputStream.newInstance(entries, getIdEnd(index), entries.length - getIdEnd(index));
+        try {
+            long offset = input.readUInt64();
+            int vectorCount = input.readUInt32();
+            int documentBytes = input.readUInt32();
+            int recordBytes = input.readUInt32();
+            int signPlaneBytes = hasFlag(index, HAS_PLANES) ? input.readUInt32() : 0;
+            int secondPlaneBytes = hasFlag(index, HAS_PLANES) ? input.readUInt32() : 0;
+            return new Extent(
+                    file,
+                    offset,
+                    getFirstDocumentHash(index),
+                    deletesWorkspace(index),
+                    vectorCount,
+                    documentBytes,
+                    signPlaneBytes,
+                    secondPlaneBytes,
+                    recordBytes);
+        } catch (IOException e) {
+            throw new DiskException(
+                    DiskException.Kind.CORRUPT, "a directory entry cannot be parsed: path=" + file.path, e);
+        }
+    }
+
+    boolean deletesWorkspace(int index) {
+        return hasFlag(index, DELETES_WORKSPACE);
+    }
+
+    long getFirstDocumentHash(int index) {
+        return hasFlag(index, HAS_FIRST_HASH) ? ByteBuffer.wrap(entries).getLong(entryOffsets[index] + 1) : 0;
+    }
+
+    ByteString getWorkspaceKey(int index) {
+        int idBytes = getIdEnd(index) - getIdStart(index);
+        ByteBuffer key = ByteBuffer.allocate(Long.BYTES + idBytes).putLong(workspaceHashes.getLong(index * Long.BYTES));
+        return UnsafeByteOperations.unsafeWrap(
+                key.put(entries, getIdStart(index), idBytes).flip());
+    }
+
+    /** Returns the index of the first extent whose workspace key is not below {@code key}. */
+    int findStart(byte[] key) {
+        int start = SortedHashes.findHash(workspaceHashes, 0, entryOffsets.length, readHash(key));
+        return skipExtents(start, key, -1);
+    }
+
+    /** Returns the index of the first extent from {@code start} on whose workspace key is above {@code key}. */
+    int findEnd(int start, byte[] key) {
+        return skipExtents(start, key, 0);
+    }
+
+    private int skipExtents(int start, byte[] key, int maxOrder) {
+        // Nearly every workspace has one extent at most.
+        for (int index = start; index < start + 2; index++) {
+            if (index == entryOffsets.length || compareWorkspace(index, key) > maxOrder) {
+                return index;
+            }
+        }
+        return start
+                + DocumentList.findFirstIndex(
+                        entryOffsets.length - start, index -> compareWorkspace(start + index, key) > maxOrder);
+    }
+
+    private int compareWorkspace(int index, byte[] key) {
+        int order = Long.compareUnsigned(workspaceHashes.getLong(index * Long.BYTES), readHash(key));
+        return order != 0
+                ? order
+                : Arrays.compareUnsigned(
+                        entries, getIdStart(index), getIdEnd(index), key, Math.min(Long.BYTES, key.length), key.length);
+    }
+
+    private static long readHash(byte[] key) {
+        return ByteBuffer.wrap(key.length < Long.BYTES ? Arrays.copyOf(key, Long.BYTES) : key)
+                .getLong(0);
+    }
+
+    private boolean hasFlag(int index, int flag) {
+        return (entries[entryOffsets[index]] & flag) != 0;
+    }
+
+    private int getIdStart(int index) {
+        return entryOffsets[index] + 1 + (hasFlag(index, HAS_FIRST_HASH) ? Long.BYTES : 0);
+    }
+
+    private int getIdEnd(int index) {
+        return getIdStart(index) + 2 + Byte.toUnsignedInt(entries[getIdStart(index)]);
+    }
+}
