@@ -28,11 +28,10 @@ record Extent(
         int signPlaneBytes,
         int secondPlaneBytes,
         int recordBytes) {
-    private static final int MAX_HEAD_PLANE_BYTES = 2 * SectionCache.READ_COST_BYTES;
 
     /** The parts that are read and cached as a unit. */
     enum Section {
-        /** What every scan needs: the {@link StoredDocuments}, followed by the records or the planes of a small extent. */
+        /** The {@link StoredDocuments}, followed by the records if the extent has no planes. */
         HEAD,
         DOCUMENTS,
         SIGN_PLANE,
@@ -42,10 +41,6 @@ record Extent(
 
     boolean hasPlanes() {
         return signPlaneBytes > 0;
-    }
-
-    boolean hasPlanesInHead() {
-        return hasPlanes() && secondPlaneBytes < MAX_HEAD_PLANE_BYTES;
     }
 
     long getOffset(Section section) {
@@ -59,11 +54,7 @@ record Extent(
 
     int getSizeBytes(Section section) {
         return switch (section) {
-            case HEAD ->
-                documentBytes
-                        + (hasPlanesInHead()
-                                ? signPlaneBytes + secondPlaneBytes
-                                : hasPlanes() ? 0 : vectorCount * recordBytes);
+            case HEAD -> documentBytes + (hasPlanes() ? 0 : vectorCount * recordBytes);
             case DOCUMENTS -> documentBytes;
             case SIGN_PLANE -> signPlaneBytes;
             case SECOND_PLANE -> secondPlaneBytes;

@@ -23,8 +23,8 @@ final class SearchRates {
     /** Counts a search, and returns the logarithm of the workspace's rate. */
     synchronized double recordSearch(ByteString workspaceKey) {
         long hash = HashCommon.mix(workspaceKey.asReadOnlyByteBuffer().getLong());
-        int firstIndex = getIndex(hash);
-        int secondIndex = getIndex(hash >> Integer.SIZE);
+        int firstIndex = Math.floorMod((int) hash, logWeights.length);
+        int secondIndex = Math.floorMod(hash >> Integer.SIZE, logWeights.length);
         double newLogWeight = (double) ++searchCount / logWeights.length;
         double relativeWeight =
                 StrictMath.pow(2, Math.min(logWeights[firstIndex], logWeights[secondIndex]) - newLogWeight);
@@ -32,15 +32,6 @@ final class SearchRates {
         logWeights[firstIndex] = Math.max(logWeights[firstIndex], logRate);
         logWeights[secondIndex] = Math.max(logWeights[secondIndex], logRate);
         return logRate;
-    }
-
-    synchronized double getLogRate(ByteString workspaceKey) {
-        long hash = HashCommon.mix(workspaceKey.asReadOnlyByteBuffer().getLong());
-        return Math.min(logWeights[getIndex(hash)], logWeights[getIndex(hash >> Integer.SIZE)]);
-    }
-
-    private int getIndex(long hash) {
-        return Math.floorMod((int) hash, logWeights.length);
     }
 
     static double computeLog2(double value) {

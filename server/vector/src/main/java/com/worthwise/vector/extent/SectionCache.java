@@ -119,11 +119,6 @@ final class SectionCache {
         return rates.recordSearch(workspaceKey);
     }
 
-    /** Returns the last result of {@link #recordSearch}, approximately, or negative infinity. */
-    double getLogRate(ByteString workspaceKey) {
-        return rates.getLogRate(workspaceKey);
-    }
-
     /** Returns true if half of the capacity would stay free after adding {@code sizeBytes}. */
     synchronized boolean hasSpareMemory(long sizeBytes) {
         return usedBytes + sizeBytes <= capacityBytes.getAsLong() / 2;

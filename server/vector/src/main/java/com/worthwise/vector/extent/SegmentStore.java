@@ -145,8 +145,7 @@ final class SegmentStore {
             boolean oldest,
             LongUnaryOperator countRemovals) {
         long previousSizeBytes = prefix == null ? 0 : prefix.getSizeBytes();
-        SegmentWriter writer =
-                new SegmentWriter(context.codec, file, previousSizeBytes, context.cache, layers.getSegments());
+        SegmentWriter writer = new SegmentWriter(context.codec, file, previousSizeBytes);
         long vectorCount = 0;
         for (source.seek(new byte[0]); source.getKey() != null; ) {
             scope.checkUsable();

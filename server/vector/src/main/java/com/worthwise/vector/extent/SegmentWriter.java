@@ -13,17 +13,12 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Writes one part of a {@link Segment} from entries in key order. Documents with equal hashes share an extent. */
 final class SegmentWriter {
     /** Below this many vectors, reading planes and then single records costs as much as reading all records. */
     private static final int MIN_PLANE_VECTOR_COUNT = 1024;
-
-    // A search of a large workspace needs few records of any extent, so small extents of it get planes too.
-    private static final int MIN_WORKSPACE_VECTOR_COUNT = 2048;
-    private static final int MIN_PARTIAL_VECTOR_COUNT = 32;
 
     private static final int MAX_EXTENT_VECTOR_BYTES = 2 << 20;
     private static final int MAX_EXTENT_DOCUMENT_BYTES = 256 << 10;
@@ -38,8 +33,7 @@ final class SegmentWriter {
     private final VectorCodec codec;
     private final SegmentFile file;
     private final long previousSizeBytes;
-    private final @Nullable SectionCache cache;
-    private final List<Segment> segments;
+
     private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
     private final ExtentDirectory.Builder directory = new ExtentDirectory.Builder();
     private long bufferOffset;
@@ -55,16 +49,8 @@ final class SegmentWriter {
     private long vectorBytes;
     private long documentBytes;
 
-    /** Appends to the first {@code previousSizeBytes} of {@code file}. It offers {@code cache} the heads of searched workspaces.
-     * The replica's {@code segments} tell the size of a workspace. */
-    SegmentWriter(
-            VectorCodec codec,
-            SegmentFile file,
-            long previousSizeBytes,
-            @Nullable SectionCache cache,
-            List<Segment> segments) {
-        this.segments = segments;
-        this.cache = cache;
+    /** Appends to the first {@code previousSizeBytes} of {@code file}. */
+    SegmentWriter(VectorCodec codec, SegmentFile file, long previousSizeBytes) {
         this.codec = codec;
         this.file = file;
         this.previousSizeBytes = previousSizeBytes;
@@ -126,8 +112,8 @@ final class SegmentWriter {
         }
         byte[] documents = StoredDocuments.encodeSection(workspaceKey.size(), entries);
         // A copy can bring the codes of another model, which the store refuses only when it opens.
-        boolean hasPlanes =
-                needsPlanes(vectors.size()) && codec.isCodeSize(recordBytes - Checksums.BYTES - VectorRows.CODE_OFFSET);
+        boolean hasPlanes = vectors.size() >= MIN_PLANE_VECTOR_COUNT
+                && codec.isCodeSize(recordBytes - Checksums.BYTES - VectorRows.CODE_OFFSET);
         Extent extent = new Extent(
                 file,
                 bufferOffset + buffer.position(),
@@ -140,23 +126,15 @@ final class SegmentWriter {
                 hasPlanes ? PlaneEstimator.getSignPlaneBytes(codec, vectors.size()) + Checksums.BYTES : 0,
                 hasPlanes ? PlaneEstimator.getSecondPlaneBytes(codec, vectors.size()) + Checksums.BYTES : 0,
                 recordBytes);
-        double logRate = cache == null ? 0 : cache.getLogRate(workspaceKey);
-        int headBytes = extent.getSizeBytes(Extent.Section.HEAD);
         writeBlock(documents);
         if (hasPlanes) {
             writePlanes(extent, vectors);
         }
-        encodeRecords(vectors, recordBytes, this::appendBytes);
-        if (cache != null && Double.isFinite(logRate)) {
-            cache.offerSection(
-                    new SectionCache.Key(extent, Extent.Section.HEAD),
-                    headBytes,
-                    target -> {
-                        ByteBuffer head = target.asByteBuffer().put(documents);
-                        encodeRecords(extent.hasPlanes() ? List.of() : vectors, extent.recordBytes(), head::put);
-                    },
-                    SectionCache.READ_COST_BYTES + headBytes,
-                    logRate);
+        byte[] record = new byte[recordBytes];
+        for (byte[] vector : vectors) {
+            System.arraycopy(vector, 0, record, 0, vector.length);
+            Arrays.fill(record, vector.length, recordBytes, (byte) 0);
+            writeBlock(record);
         }
         directory.addExtent(workspaceKey, extent);
         lastWrittenWorkspaceKey = workspaceKey;
@@ -164,27 +142,6 @@ final class SegmentWriter {
         deletesWorkspace = false;
         vectorBytes = 0;
         documentBytes = 0;
-    }
-
-    private boolean needsPlanes(int vectorCount) {
-        if (vectorCount < MIN_PARTIAL_VECTOR_COUNT || vectorCount >= MIN_PLANE_VECTOR_COUNT) {
-            return vectorCount >= MIN_PLANE_VECTOR_COUNT;
-        }
-        byte[] key = workspaceKey.toByteArray();
-        return segments.stream()
-                        .mapToLong(segment -> segment.findWorkspace(key).countVectors())
-                        .sum()
-                >= MIN_WORKSPACE_VECTOR_COUNT;
-    }
-
-    private static void encodeRecords(List<byte[]> vectors, int recordBytes, Consumer<byte[]> consumer) {
-        byte[] record = new byte[recordBytes];
-        for (byte[] vector : vectors) {
-            System.arraycopy(vector, 0, record, 0, vector.length);
-            Arrays.fill(record, vector.length, recordBytes, (byte) 0);
-            Checksums.writeChecksum(record, 0, recordBytes);
-            consumer.accept(record);
-        }
     }
 
     private void writePlanes(Extent extent, List<byte[]> vectors) {
@@ -206,10 +163,7 @@ final class SegmentWriter {
     /** Sets the checksum at the end of {@code block}, and appends it. */
     private void writeBlock(byte[] block) {
         Checksums.writeChecksum(block, 0, block.length);
-        appendBytes(block);
-    }
 
-    private void appendBytes(byte[] block) {
         for (int offset = 0; offset < block.length; ) {
             if (!buffer.hasRemaining()) {
                 drainBuffer(SYNC_INTERVAL_BYTES);

@@ -58,7 +58,7 @@ final class Slice implements AutoCloseable {
         for (List<Extent> extents : extentsBySegment) {
             for (Extent extent : extents) {
                 sections.add(requestSection(extent, selectFirstSection(extent)));
-                if (withSignPlanes && extent.hasPlanes() && !extent.hasPlanesInHead()) {
+                if (withSignPlanes && extent.hasPlanes()) {
                     sections.add(requestSection(extent, Extent.Section.SIGN_PLANE));
                 }
                 scannedCount += withSignPlanes ? extent.vectorCount() : 0;
@@ -75,12 +75,7 @@ final class Slice implements AutoCloseable {
                 VectorSource source = new VectorSource(
                         layerEnds.size(), new StoredDocuments(view.workspaceKey, head.asByteBuffer()), extent);
                 MemorySegment tail = head.asSlice(extent.documentBytes());
-                if (withSignPlanes && extent.hasPlanesInHead()) {
-                    source.signPlane = tail;
-                    source.secondPlane = tail.asSlice(extent.signPlaneBytes());
-                } else if (withSignPlanes && extent.hasPlanes()) {
-                    source.signPlane = sections.remove();
-                }
+                source.signPlane = withSignPlanes && extent.hasPlanes() ? sections.remove() : null;
                 source.records = !extent.hasPlanes() && tail.byteSize() == extent.getSizeBytes(Extent.Section.RECORDS)
                         ? tail
                         : findCachedSection(extent, Extent.Section.RECORDS);
@@ -100,9 +95,7 @@ final class Slice implements AutoCloseable {
      */
     void requestSecondPlane(VectorSource source, double savedCost) {
         Extent extent = source.getExtent();
-        if (source.secondPlane != null) {
-            return;
-        }
+
         if (savedCost > SectionCache.READ_COST_BYTES + extent.secondPlaneBytes()) {
             source.secondPlane = requestSection(extent, Extent.Section.SECOND_PLANE);
             return;

@@ -369,19 +369,6 @@ class ExtentDatabaseTest {
     }
 
     @Test
-    void newExtentsOfASearchedWorkspaceAreCachedWhenWritten() {
-        startReplica(1 << 20, 1 << 20);
-        replica.searchWorkspace("searched", "*", 0, 10, false);
-        replica.importDocuments("searched", 10);
-        replica.importDocuments("other", 10);
-        settleAndMeasureBytes();
-
-        assertThat(measureReadCost("searched")).isZero();
-        assertThat(measureReadCost("other")).isPositive();
-        replica.assertWorkspace("searched", "*");
-    }
-
-    @Test
     void readByKeyDoesNotReadTheOtherRecordsOfAnExtent() {
         startReplica(0, 1 << 20);
         replica.importDocuments("w", 100);
