@@ -9,6 +9,7 @@ import com.worthwise.runtime.RuntimeSettings;
 import com.worthwise.runtime.SystemCalls;
 import com.worthwise.runtime.TimeSlices;
 import com.worthwise.runtime.memory.MemoryPlan;
+import com.worthwise.runtime.memory.NativeHeapTrimmer;
 import com.worthwise.runtime.memory.OffHeapBudget;
 import com.worthwise.runtime.network.Addresses;
 import com.worthwise.runtime.server.NodeServer;
@@ -53,6 +54,7 @@ public final class NodeProcess {
         ClusterSecret nodeSecret = secret.deriveNodeSecret(settings.get(RuntimeSettings.CLUSTER_NAME));
         FileLock directoryLock = DataDirectory.lockDirectory(options.dataDirectory());
         MemoryPlan memoryPlan = planMemory(options);
+        NativeHeapTrimmer.startTrimming(memoryPlan);
         LocalDisk disk = new LocalDisk(options.dataDirectory(), memoryPlan.getBytes(OffHeapBudget.STORAGE_ENGINE));
         ProcessEnvironment environment =
                 new ProcessEnvironment(options.advertiseAddress(), memoryPlan, disk, nodeSecret);

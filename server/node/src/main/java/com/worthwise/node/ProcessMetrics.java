@@ -18,7 +18,6 @@ import java.security.cert.X509Certificate;
 
 /** The meters of the process, its disk and its certificate. */
 final class ProcessMetrics {
-    private static final String RESIDENT_PREFIX = "VmRSS:";
 
     private ProcessMetrics() {}
 
@@ -37,7 +36,12 @@ final class ProcessMetrics {
         FunctionCounter.builder("process.cpu", environment, _ -> readCpuSeconds())
                 .baseUnit("seconds")
                 .register(registry);
-        Gauge.builder("process.resident.memory", ProcessMetrics::readResidentBytes)
+        Gauge.builder(
+                        "process.resident.memory",
+                        () -> ProcessResources.readResidentBytes().stream()
+                                .asDoubleStream()
+                                .findFirst()
+                                .orElse(Double.NaN))
                 .baseUnit("bytes")
                 .register(registry);
         Gauge.builder("worthwise.disk.used", disk::measureUsedBytes)
@@ -67,18 +71,5 @@ final class ProcessMetrics {
 
     private static double readCpuSeconds() {
         return ProcessResources.getCpuTime().toMillis() / 1000.0;
-    }
-
-    /** Returns NaN on a system without {@code /proc}. */
-    private static double readResidentBytes() {
-        try {
-            return Files.readAllLines(Path.of("/proc/self/status")).stream()
-                    .filter(line -> line.startsWith(RESIDENT_PREFIX))
-                    .mapToDouble(line -> 1024.0 * Long.parseLong(line.replaceAll("\\D", "")))
-                    .findFirst()
-                    .orElse(Double.NaN);
-        } catch (IOException _) {
-            return Double.NaN;
-        }
     }
 }

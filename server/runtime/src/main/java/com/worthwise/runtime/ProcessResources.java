@@ -2,16 +2,23 @@ package com.worthwise.runtime;
 
 import com.sun.management.OperatingSystemMXBean;
 import com.sun.management.UnixOperatingSystemMXBean;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.OptionalLong;
 
-/** What this process uses and may use. Unlike {@link ProcessHandle#info}, it needs no free file descriptor. */
+/** What this process uses and may use. */
 public final class ProcessResources {
     private static final OperatingSystemMXBean SYSTEM =
             ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
 
+    private static final String RESIDENT_PREFIX = "VmRSS:";
+
     private ProcessResources() {}
 
+    /** Unlike {@link ProcessHandle#info}, it needs no free file descriptor. */
     public static Duration getCpuTime() {
         return Duration.ofNanos(SYSTEM.getProcessCpuTime());
     }
@@ -21,6 +28,18 @@ public final class ProcessResources {
         long descriptorCount =
                 SYSTEM instanceof UnixOperatingSystemMXBean unix ? unix.getMaxFileDescriptorCount() : Integer.MAX_VALUE;
         return Math.clamp(descriptorCount / 2, 1, Integer.MAX_VALUE);
+    }
+
+    /** The result is empty on a system without {@code /proc}, or while no file descriptor is free. */
+    public static OptionalLong readResidentBytes() {
+        try {
+            return Files.readAllLines(Path.of("/proc/self/status")).stream()
+                    .filter(line -> line.startsWith(RESIDENT_PREFIX))
+                    .mapToLong(line -> 1024 * Long.parseLong(line.replaceAll("\\D", "")))
+                    .findFirst();
+        } catch (IOException _) {
+            return OptionalLong.empty();
+        }
     }
 
     /** Returns the memory of this machine, or of its container. */

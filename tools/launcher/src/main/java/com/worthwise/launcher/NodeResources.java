@@ -39,9 +39,10 @@ public record NodeResources(long machineMemoryBytes, int coreCount, int nodeCoun
     /** Returns the options of {@code bin/node-jvm.options}, and those for {@code memoryBytes} and the share of cores. */
     List<String> computeJavaOptions(long memoryBytes) {
         List<String> options = new ArrayList<>(readDefaultOptions());
-        options.addAll(MemoryPlan.computeJavaOptions(memoryBytes, machineMemoryBytes));
         // Load is uneven, so a node sizes its pools for four times its share of the cores.
-        options.add("-XX:ActiveProcessorCount=" + Math.min(coreCount, Math.max(2, 4 * coreCount / nodeCount)));
+        int activeCoreCount = Math.min(coreCount, Math.max(2, 4 * coreCount / nodeCount));
+        options.addAll(MemoryPlan.computeJavaOptions(memoryBytes, machineMemoryBytes, activeCoreCount));
+        options.add("-XX:ActiveProcessorCount=" + activeCoreCount);
         options.add("-D" + ProcessEnvironment.OWN_CORE_COUNT_PROPERTY + "=" + coreCount / nodeCount);
         return options;
     }

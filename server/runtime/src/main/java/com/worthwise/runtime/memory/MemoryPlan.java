@@ -60,16 +60,37 @@ public record MemoryPlan(Settings settings, long totalBytes, long heapBytes, Set
         return Math.max(smallNodeBytes, (long) (HEAP_SHARE * totalBytes));
     }
 
-    /** Returns the JVM options for a node of {@code totalBytes}, on a machine of {@code machineBytes}. */
-    public static List<String> computeJavaOptions(long totalBytes, long machineBytes) {
+    /** Returns the JVM options for a node of {@code totalBytes} and {@code coreCount}, on a machine of {@code machineBytes}. */
+    public static List<String> computeJavaOptions(long totalBytes, long machineBytes, int coreCount) {
         // A percentage, so that either -Xmx or MaxRAMPercentage in WORTHWISE_JAVA_OPTIONS overrides it.
         String heapOption = String.format(
                 Locale.ROOT,
                 "-XX:MaxRAMPercentage=%.4f",
                 Math.min(100, 100.0 * computeHeapBytes(totalBytes) / machineBytes));
-        return totalBytes < SMALL_NODE_BYTES
-                ? List.of(heapOption, "-XX:TrimNativeHeapInterval=2000")
-                : List.of(heapOption);
+        if (!isSmallNode(totalBytes)) {
+            return List.of(heapOption);
+        }
+        // More threads would only wait for each other on so small a heap, and each compiler thread needs native memory.
+        int threadCount = Math.min(8, coreCount);
+        return List.of(
+                heapOption,
+                "-XX:ParallelGCThreads=" + threadCount,
+                "-XX:CICompilerCount=" + Math.max(2, Math.ceilDiv(threadCount, 2)),
+                // An import fills the heap before the default quarter of the cores has marked it.
+                "-XX:ConcGCThreads=" + Math.ceilDiv(threadCount, 2),
+                // The adaptive threshold reserves the whole young generation, so that marking never stops.
+                "-XX:-G1UseAdaptiveIHOP",
+                "-XX:InitiatingHeapOccupancyPercent=55",
+                "-XX:+UnlockExperimentalVMOptions",
+                "-XX:G1MaxNewSizePercent=45",
+                "-XX:G1ReservePercent=15",
+                "-XX:G1HeapRegionSize=2m",
+                // For memory that is freed while the process does not grow. NativeHeapTrimmer handles growth.
+                "-XX:TrimNativeHeapInterval=30000");
+    }
+
+    static boolean isSmallNode(long totalBytes) {
+        return totalBytes < SMALL_NODE_BYTES;
     }
 
     public long getBytes(HeapBudget budget) {

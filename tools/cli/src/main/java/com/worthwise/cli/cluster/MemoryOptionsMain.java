@@ -12,8 +12,12 @@ public final class MemoryOptionsMain {
 
     public static void main(String[] arguments) {
         long totalBytes = MemoryPlan.resolveTotalBytes(readSettings(arguments));
-        System.out.println(
-                String.join(" ", MemoryPlan.computeJavaOptions(totalBytes, ProcessResources.getMachineMemoryBytes())));
+        System.out.println(String.join(
+                " ",
+                MemoryPlan.computeJavaOptions(
+                        totalBytes,
+                        ProcessResources.getMachineMemoryBytes(),
+                        Runtime.getRuntime().availableProcessors())));
     }
 
     private static Settings readSettings(String[] arguments) {
