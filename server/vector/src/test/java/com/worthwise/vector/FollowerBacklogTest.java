@@ -76,6 +76,31 @@ class FollowerBacklogTest {
         assertThat(cluster.embedder.embeddedTexts).hasSize(56_000);
     }
 
+    /** A replica that catches up gives every change the age of the first one that it may have skipped. */
+    @Test
+    void adoptsThePendingAgesOfTheOwnerAfterItHasCaughtUp() {
+        follower.node.kill();
+        cluster.log.putDocument("large", "edited", "embedded");
+        cluster.runFor(20_000);
+        cluster.embedder.stallCalls();
+        cluster.importDocuments("large", 3000, 8);
+        cluster.log.putDocument("large", "edited", "embedded", "pending");
+        cluster.runFor(1000);
+
+        cluster.restartReplica(2);
+        TestReplica restarted = cluster.getReplica(2);
+        cluster.simulation.runUntil(
+                "the follower is ready",
+                Duration.ofSeconds(20),
+                () -> restarted.isCaughtUp() && restarted.store.isReadyToServe());
+
+        assertThat(cluster.readFreshness(2, "large")).isEqualTo(cluster.readFreshness(1, "large"));
+        assertThat(cluster.listHashes(2, "large")).containsExactly(VectorCluster.hashText("embedded"));
+        cluster.embedder.releaseCalls();
+        cluster.assertConverged();
+        assertThat(cluster.embedder.embeddedTexts).hasSize(24_002);
+    }
+
     private void importSmallWorkspaces(String prefix, int workspaceCount) {
         for (int index = 0; index < workspaceCount; index++) {
             cluster.importDocuments(prefix + index, 1, 8);

@@ -13,6 +13,7 @@ import com.worthwise.vector.message.PullVectorsResponse;
 import com.worthwise.vector.message.PulledVector;
 import com.worthwise.vector.message.RequestedChunk;
 import com.worthwise.vector.pending.PendingChunk;
+import com.worthwise.vector.pending.PendingDocument;
 import com.worthwise.vector.pending.PendingSet;
 import com.worthwise.vector.pending.RejectedChunks;
 import com.worthwise.vector.rows.DocumentRow;
@@ -21,8 +22,10 @@ import com.worthwise.vector.rows.VectorRows;
 import com.worthwise.vector.rows.VectorTables;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -159,12 +162,17 @@ public final class PullServer {
             }
             Iterator<byte @Nullable []> values =
                     replica.getDatabase().getValues(VectorTables.VECTORS, keys).iterator();
+            Map<ByteString, Map<ChunkHash, PendingChunk>> pendingChunksByDocument = new HashMap<>();
             for (int index = 0; index < chunks.size(); index++) {
                 PulledVector known = knownVectors.get(index);
                 response.addVectors(
                         known != null
                                 ? known
-                                : describeVector(chunks.get(index), values.next(), response.getAppliedVersion()));
+                                : describeVector(
+                                        chunks.get(index),
+                                        values.next(),
+                                        response.getAppliedVersion(),
+                                        pendingChunksByDocument));
             }
             return response.build();
         };
@@ -188,15 +196,26 @@ public final class PullServer {
         if (chunk.isRetry()) {
             return createMiss(PulledVector.Status.REJECTED);
         }
-        return createMiss(supplier.isSubmitted(chunk) ? PulledVector.Status.EMBEDDING : PulledVector.Status.PENDING);
+        return describePendingChunk(
+                chunk, supplier.isSubmitted(chunk) ? PulledVector.Status.EMBEDDING : PulledVector.Status.PENDING);
     }
 
     /** {@code value} is the chunk's row of {@link VectorTables#VECTORS}, or null. */
-    private PulledVector describeVector(RequestedChunk requested, byte @Nullable [] value, long appliedVersion) {
+    private PulledVector describeVector(
+            RequestedChunk requested,
+            byte @Nullable [] value,
+            long appliedVersion,
+            Map<ByteString, Map<ChunkHash, PendingChunk>> pendingChunksByDocument) {
         if (value != null) {
             return PulledVector.newBuilder().setCode(VectorRows.getCode(value)).build();
         }
         ChunkHash hash = ChunkHash.fromBytes(requested.getChunkHash());
+        PendingChunk spilled = pendingChunksByDocument
+                .computeIfAbsent(requested.getDocumentKey(), this::readPendingChunks)
+                .get(hash);
+        if (spilled != null && !spilled.isRetry()) {
+            return describePendingChunk(spilled, PulledVector.Status.PENDING);
+        }
         byte[] row = replica.getDatabase()
                 .getValue(VectorTables.DOCUMENTS, requested.getDocumentKey().toByteArray());
         if (row == null || !new DocumentRow(row).listHashes().contains(hash)) {
@@ -213,6 +232,25 @@ public final class PullServer {
 
     private @Nullable PendingChunk findResidentChunk(RequestedChunk requested) {
         return pendingSet.findResidentChunk(requested.getDocumentKey(), ChunkHash.fromBytes(requested.getChunkHash()));
+    }
+
+    private Map<ChunkHash, PendingChunk> readPendingChunks(ByteString documentKey) {
+        Map<ChunkHash, PendingChunk> chunksByHash = new HashMap<>();
+        byte[] row = replica.getDatabase().getValue(VectorTables.PENDING, documentKey.toByteArray());
+        if (row != null) {
+            PendingDocument.decodeRow(documentKey, row)
+                    .getChunks()
+                    .forEach(chunk -> chunksByHash.put(chunk.getHash(), chunk));
+        }
+        return chunksByHash;
+    }
+
+    private static PulledVector describePendingChunk(PendingChunk chunk, PulledVector.Status status) {
+        return PulledVector.newBuilder()
+                .setStatus(status)
+                .setPendingVersion(chunk.getAge().version())
+                .setPendingLogTimeMillis(chunk.getAge().logTimeMillis())
+                .build();
     }
 
     private static PulledVector createMiss(PulledVector.Status status) {

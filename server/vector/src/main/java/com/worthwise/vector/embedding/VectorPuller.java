@@ -9,6 +9,7 @@ import com.worthwise.vector.message.PullVectorsRequest;
 import com.worthwise.vector.message.PullVectorsResponse;
 import com.worthwise.vector.message.PulledVector;
 import com.worthwise.vector.message.RequestedChunk;
+import com.worthwise.vector.pending.PendingAge;
 import com.worthwise.vector.pending.PendingChunk;
 import com.worthwise.vector.pending.PendingSet;
 import java.time.Duration;
@@ -188,6 +189,7 @@ final class VectorPuller {
         private void storeResponse(PullVectorsResponse response) {
             List<VectorSink.ChunkVector> found = new ArrayList<>(chunks.size());
             List<PendingChunk> rejectedChunks = new ArrayList<>();
+            List<PendingChunk> raisedChunks = new ArrayList<>();
             for (int index = 0; index < chunks.size(); index++) {
                 PulledVector vector = response.getVectors(index);
                 if (vector.getStatus() == PulledVector.Status.FOUND) {
@@ -201,6 +203,13 @@ final class VectorPuller {
                 } else if (statuses.get(chunks.get(index)) != PulledVector.Status.EMBEDDING) {
                     statuses.put(chunks.get(index), vector.getStatus());
                 }
+                if (vector.getPendingVersion() > 0
+                        && chunks.get(index)
+                                .raiseAge(
+                                        new PendingAge(vector.getPendingVersion(), vector.getPendingLogTimeMillis()))) {
+                    raisedChunks.add(chunks.get(index));
+                    foundWorkspaceKeys.add(chunks.get(index).getWorkspaceKey());
+                }
             }
             for (ByteString workspaceKey : foundWorkspaceKeys) {
                 blockedQueue.chunks.removeWorkspace(workspaceKey).forEach(readyQueue.chunks::addLast);
@@ -210,6 +219,9 @@ final class VectorPuller {
             }
             if (!found.isEmpty()) {
                 context.metrics().pulledChunks.increment(sink.storeVectors(found));
+            }
+            if (!raisedChunks.isEmpty()) {
+                pendingSet.storeRaisedAges(raisedChunks, getNowMillis());
             }
         }
 
@@ -234,7 +246,7 @@ final class VectorPuller {
                     retriedChunks.add(chunk);
                     if (status != PulledVector.Status.SUPERSEDED
                             && (ownerActive || peers.haveOthersTimedOut(answeredPeers))) {
-                        pendingSet.markLevelWithPeers(chunk);
+                        pendingSet.markLevelWithPeers(chunk, getNowMillis());
                     }
                 }
             }

@@ -76,6 +76,7 @@ public final class VectorSupplier {
     }
 
     private void routeChunks(List<PendingChunk> chunks) {
+        long nowMillis = context.node().environment().getClock().getMonotonicMillis();
         List<EmbeddingTask> tasks = new ArrayList<>();
         for (PendingChunk chunk : chunks) {
             if (!chunk.isPending()) {
@@ -90,7 +91,7 @@ public final class VectorSupplier {
                 puller.addChunk(chunk);
                 continue;
             }
-            pendingSet.markLevelWithPeers(chunk);
+            pendingSet.markLevelWithPeers(chunk, nowMillis);
             if (text == null) {
                 textFetcher.addChunk(chunk);
             } else {

@@ -12,7 +12,7 @@ public final class PendingChunk {
     private final PendingDocument document;
 
     private final ChunkHash hash;
-    private final PendingAge age;
+    private volatile PendingAge age;
 
     boolean pending = true;
 
@@ -41,6 +41,21 @@ public final class PendingChunk {
 
     public PendingAge getAge() {
         return age;
+    }
+
+    /**
+     * Adopts the age that a peer has for this chunk, and returns true, if that is a closer bound. A version above the
+     * document's would belong to a later return of the chunk.
+     */
+    public boolean raiseAge(PendingAge peerAge) {
+        boolean closer = pending
+                && !peerAge.equals(age)
+                && peerAge.mergeAge(age).equals(age)
+                && peerAge.version() <= document.getVersion();
+        if (closer) {
+            age = peerAge;
+        }
+        return closer;
     }
 
     /** Returns false once the chunk has a vector, has left its document, or was evicted from memory. */

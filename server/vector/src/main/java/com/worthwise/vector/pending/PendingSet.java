@@ -16,6 +16,7 @@ import com.worthwise.vector.rows.VectorTables;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -56,6 +57,7 @@ public final class PendingSet {
     private static final int MAX_SWEEP_COUNT = 256;
     private static final int MAX_REPORTED_COUNT = 1024;
     private static final int RECOVERY_BATCH_SIZE = 4096;
+    private static final long COMPARISON_TIMEOUT_MILLIS = 1000;
 
     private final Database database;
     private final IntSupplier capacity;
@@ -264,12 +266,7 @@ public final class PendingSet {
             long minVersion = Long.MAX_VALUE;
             for (PendingDocument document : List.copyOf(backlog.residentDocuments.values())) {
                 minVersion = Math.min(minVersion, document.version);
-                if (document.chunks.stream().noneMatch(listener::isSubmitted)) {
-                    cancelChunks(backlog, document);
-                    metrics.evictedChunks.increment(document.chunks.size());
-                    backlog.residentDocuments.remove(document.getKey());
-                    spillDocument(backlog, document, mutations);
-                }
+                evictDocument(backlog, document, mutations);
             }
             budget.recordEviction(backlog);
             refillQueue.deferWorkspace(backlog, minVersion);
@@ -277,6 +274,34 @@ public final class PendingSet {
         }
         database.write(mutations);
         finishCommit();
+    }
+
+    /**
+     * Stores the {@link PendingChunk#raiseAge raised ages} of {@code chunks}, and replaces their documents in memory by
+     * those that now seem older. So a replica that has caught up compares each such document with its peers once. Call
+     * {@link #finishCommit} afterwards.
+     */
+    public void storeRaisedAges(List<PendingChunk> chunks, long nowMillis) {
+        Set<PendingDocument> documents = new LinkedHashSet<>();
+        for (PendingChunk chunk : chunks) {
+            budget.recordCompletion(getBacklog(chunk.getWorkspaceKey()));
+            documents.add(chunk.getDocument());
+        }
+        WriteBatch mutations = new WriteBatch();
+        Map<WorkspaceBacklog, Long> spilledVersions = new HashMap<>();
+        for (PendingDocument document : documents) {
+            WorkspaceBacklog backlog = getBacklog(document.getWorkspaceKey());
+            document.writeRow(mutations);
+            changedBacklogs.add(backlog);
+            if (document.age.version()
+                    > spilledVersions.computeIfAbsent(
+                            backlog, _ -> backlog.getSpilledAge().version())) {
+                evictDocument(backlog, document, mutations);
+                backlog.levelWithPeers = false;
+                backlog.comparingUntilMillis = nowMillis + COMPARISON_TIMEOUT_MILLIS;
+            }
+        }
+        database.write(mutations);
     }
 
     /** Refills memory from the spilled table, publishes the new ages, and gives new resident chunks to the listener. */
@@ -355,8 +380,9 @@ public final class PendingSet {
     }
 
     /** Records that the peers lack the vector of {@code chunk}, which is pending. */
-    public void markLevelWithPeers(PendingChunk chunk) {
-        getBacklog(chunk.getWorkspaceKey()).levelWithPeers = true;
+    public void markLevelWithPeers(PendingChunk chunk, long nowMillis) {
+        WorkspaceBacklog backlog = getBacklog(chunk.getWorkspaceKey());
+        backlog.levelWithPeers = nowMillis >= backlog.comparingUntilMillis;
     }
 
     /** Returns true if, up to {@code version}, each tracked workspace lacks only what the peers lack. */
@@ -510,6 +536,15 @@ public final class PendingSet {
         backlog.residentDocuments.put(document.getKey(), document);
         admittedChunks.addAll(document.chunks.subList(document.chunks.size() - newCount, document.chunks.size()));
         budget.countActiveChunks(backlog, newCount);
+    }
+
+    private void evictDocument(WorkspaceBacklog backlog, PendingDocument document, WriteBatch mutations) {
+        if (document.chunks.stream().noneMatch(listener::isSubmitted)) {
+            cancelChunks(backlog, document);
+            metrics.evictedChunks.increment(document.chunks.size());
+            backlog.residentDocuments.remove(document.getKey());
+            spillDocument(backlog, document, mutations);
+        }
     }
 
     private void cancelChunks(WorkspaceBacklog backlog, PendingDocument document) {

@@ -33,6 +33,9 @@ final class WorkspaceBacklog {
     /** True once the peers have lacked one of the chunks, which suggests that they lack the later ones too. */
     boolean levelWithPeers;
 
+    /** The monotonic time until which older documents are still being compared with the peers. */
+    long comparingUntilMillis = Long.MIN_VALUE;
+
     volatile PendingAge publishedAge = PendingAge.NONE;
 
     private @Nullable SpilledAges spilledAges;
