@@ -9,8 +9,8 @@ import java.nio.file.Path;
 
 /** The storage engine on a directory of the local file system, with RocksDB as its row store. */
 public final class LocalDisk extends StorageEngine {
-    /** The row caches save CPU, but memtables and cached blocks save disk I/O, so those come first. */
-    private static final long PREFERRED_ROCKS_BYTES = 256 << 20;
+    /** Of the row cache and the cache of derived values together. */
+    private static final double ROW_CACHE_SHARE = 0.15;
 
     private static final int CACHE_LINE_BYTES = 64;
     private static final long WRITE_BACK_BYTES = 4 << 20;
@@ -22,10 +22,7 @@ public final class LocalDisk extends StorageEngine {
 
     /** All databases share {@code memoryBytes} for the row caches, the memtables and the block cache. */
     public LocalDisk(Path root, long memoryBytes) {
-        this(
-                new LocalVolume(root),
-                memoryBytes,
-                Math.clamp((memoryBytes - PREFERRED_ROCKS_BYTES) / 2, memoryBytes / 32, memoryBytes / 3));
+        this(new LocalVolume(root), memoryBytes, (long) (ROW_CACHE_SHARE * memoryBytes));
     }
 
     private LocalDisk(LocalVolume volume, long memoryBytes, long rowCacheBytes) {
@@ -35,7 +32,7 @@ public final class LocalDisk extends StorageEngine {
                 ThreadTaskRunner.INSTANCE,
                 new RowMemory(
                         rowCacheBytes,
-                        memoryBytes / 16,
+                        new BufferBudget(memoryBytes / 16, ThreadTaskRunner.INSTANCE),
                         size -> Arena.global().allocate(size, CACHE_LINE_BYTES).asByteBuffer()),
                 WRITE_BACK_BYTES,
                 MIN_BLOB_FILE_BYTES,

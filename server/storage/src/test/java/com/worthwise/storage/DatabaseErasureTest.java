@@ -10,6 +10,7 @@ import com.worthwise.runtime.disk.Disk;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.Table;
 import com.worthwise.runtime.disk.WriteBatch;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -172,16 +173,23 @@ class DatabaseErasureTest {
         return names;
     }
 
-    private List<Path> listDataFiles() throws IOException {
+    private List<Path> listDataFiles() {
         return listFiles().stream()
                 .filter(file -> file.toString().matches(".*\\.(sst|blob|packed)"))
                 .toList();
     }
 
-    private List<Path> listFiles() throws IOException {
-        try (Stream<Path> paths = Files.walk(directory)) {
-            return paths.filter(Files::isRegularFile).toList();
+    private List<Path> listFiles() {
+        return listFiles(directory.toFile()).toList();
+    }
+
+    /** Unlike {@code Files.walk}, it tolerates that RocksDB deletes its empty log files in the background. */
+    private static Stream<Path> listFiles(File file) {
+        File[] children = file.listFiles();
+        if (children == null) {
+            return file.length() == 0 ? Stream.empty() : Stream.of(file.toPath());
         }
+        return Stream.of(children).flatMap(DatabaseErasureTest::listFiles);
     }
 
     private static byte[] toBytes(String text) {

@@ -4,6 +4,7 @@ import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.Disk;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.Table;
+import com.worthwise.storage.BufferBudget;
 import com.worthwise.storage.StorageEngine;
 import com.worthwise.storage.TaskRunner;
 import com.worthwise.storage.cache.RowMemory;
@@ -39,10 +40,11 @@ final class SimulatedStorage extends StorageEngine {
                 volume,
                 volume,
                 new NodeTaskRunner(node),
-                new RowMemory(CACHE_BYTES, 8 * WRITE_BACK_BYTES, sizeBytes -> {
-                    cacheSlabs.add(new byte[sizeBytes]);
-                    return ByteBuffer.wrap(cacheSlabs.getLast());
-                }),
+                new RowMemory(
+                        CACHE_BYTES, new BufferBudget(8 * WRITE_BACK_BYTES, new NodeTaskRunner(node)), sizeBytes -> {
+                            cacheSlabs.add(new byte[sizeBytes]);
+                            return ByteBuffer.wrap(cacheSlabs.getLast());
+                        }),
                 WRITE_BACK_BYTES,
                 MIN_BLOB_FILE_BYTES,
                 4 * CACHE_BYTES);

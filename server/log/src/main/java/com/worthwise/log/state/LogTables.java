@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class LogTables {
-    static final Table ROWS = new Table("rows", Table.Layout.WRITE_MOSTLY_VALUES);
+    static final Table ROWS = new Table("rows", Table.Layout.SMALL_VALUES);
     public static final Table TEXTS = new Table("texts", Table.Layout.ARCHIVED_VALUES);
     static final Table CHANGES = new Table("changes", Table.Layout.QUEUE);
     static final Table PURGES = new Table("purges", Table.Layout.QUEUE);

@@ -5,6 +5,7 @@ import com.worthwise.runtime.disk.DatabaseReader.Cursor;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.Table;
 import com.worthwise.runtime.disk.WriteBatch;
+import com.worthwise.storage.BufferBudget;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -12,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +34,7 @@ public final class CachingDatabase implements Database {
     private final Map<String, TableState> tablesByName = new HashMap<>();
     private final StampedLock stateLock = new StampedLock();
     private final ReentrantLock drainLock = new ReentrantLock();
-    private final AtomicBoolean drainScheduled = new AtomicBoolean();
+    private final BufferBudget.Buffer budgetedBuffer;
 
     private WriteBuffer activeBuffer = new WriteBuffer();
     /** Older than {@code activeBuffer}. It is empty unless a drain is running or has failed. */
@@ -46,10 +46,14 @@ public final class CachingDatabase implements Database {
     private static final class TableState {
         final int index;
         final @Nullable RowCache cache;
+        /** True if the block cache serves the table better, because a block also holds the rows of later reads. */
+        final boolean readsNeighbors;
+
         long namespace;
 
         TableState(Table table, int index, RowMemory memory) {
             this.index = index;
+            readsNeighbors = table.layout() != Table.Layout.SMALL_VALUES;
             cache = table.layout() == Table.Layout.SMALL_VALUES
                             || table.layout() == Table.Layout.CLUSTERED_VALUES
                             || table.layout() == Table.Layout.LARGE_VALUES
@@ -59,7 +63,7 @@ public final class CachingDatabase implements Database {
         }
     }
 
-    /** {@code executor} drains a buffer above {@code maxBufferedBytes}. At twice that size, the writer drains it. */
+    /** A buffer above {@code maxBufferedBytes} is drained in the background. At twice that size, the writer drains it. */
     public CachingDatabase(
             Database delegate, List<Table> tables, RowMemory memory, long maxBufferedBytes, Executor executor) {
         this.tables = List.copyOf(tables);
@@ -68,6 +72,7 @@ public final class CachingDatabase implements Database {
         this.memory = memory;
         this.maxBufferedBytes = maxBufferedBytes;
         tables.forEach(table -> tablesByName.put(table.name(), new TableState(table, tables.indexOf(table), memory)));
+        budgetedBuffer = memory.writeBackBudget.addBuffer(this::drainBuffer);
     }
 
     @Override
@@ -125,17 +130,17 @@ public final class CachingDatabase implements Database {
             if (!buffered) {
                 delegate.write(batch);
             }
-            long previousBytes = activeBuffer.getSizeBytes();
             applyMutations(batch, rowKeys, buffered);
             bufferedBytes = activeBuffer.getSizeBytes();
-            memory.addBufferedBytes(bufferedBytes - previousBytes);
+            budgetedBuffer.setSizeBytes(bufferedBytes + drainingBuffer.getSizeBytes());
         } finally {
             stateLock.unlockWrite(stamp);
         }
-        if (bufferedBytes > 2 * maxBufferedBytes || memory.isBufferBudgetExceeded()) {
+        memory.writeBackBudget.releaseLargestIfDue();
+        if (bufferedBytes > 2 * maxBufferedBytes || memory.writeBackBudget.isExceeded()) {
             drainBuffer();
-        } else if (bufferedBytes > maxBufferedBytes && !drainScheduled.getAndSet(true)) {
-            executor.execute(this::drainInBackground);
+        } else if (bufferedBytes > maxBufferedBytes) {
+            budgetedBuffer.releaseInBackground();
         }
     }
 
@@ -216,6 +221,7 @@ public final class CachingDatabase implements Database {
             try {
                 rotateBuffers(true);
                 rotateBuffers(false);
+                budgetedBuffer.close();
             } finally {
                 drainLock.unlock();
             }
@@ -237,7 +243,11 @@ public final class CachingDatabase implements Database {
                     byte[] value = loaded == null ? RowCache.ABSENT : loaded;
                     values.set(index, value);
                     if (state.cache != null && writeCount == observedWriteCount) {
-                        state.cache.putValue(state.namespace, keys[index], value);
+                        if (state.readsNeighbors) {
+                            state.cache.offerValue(state.namespace, keys[index], value);
+                        } else {
+                            state.cache.putValue(state.namespace, keys[index], value);
+                        }
                     }
                 }
             }
@@ -272,7 +282,7 @@ public final class CachingDatabase implements Database {
         return keys;
     }
 
-    /** Updates the cache and, if {@code buffered}, the buffer. */
+    /** Updates the rows that are cached and, if {@code buffered}, the buffer. */
     private void applyMutations(WriteBatch batch, Iterator<RowKey> rowKeys, boolean buffered) {
         List<WriteBatch.Mutation> mutations = batch.getMutations();
         for (int index = 0; index < mutations.size(); index++) {
@@ -289,7 +299,7 @@ public final class CachingDatabase implements Database {
     private void putRow(Table table, RowKey rowKey, byte[] value, boolean buffered, boolean inserted) {
         TableState state = getTableState(table);
         if (state.cache != null) {
-            state.cache.putValue(state.namespace, rowKey, value);
+            state.cache.updateValue(state.namespace, rowKey, value);
         }
         if (buffered) {
             activeBuffer.putRow(state.index, rowKey, value, inserted);
@@ -299,16 +309,6 @@ public final class CachingDatabase implements Database {
     private Database getDrainedDelegate() {
         drainBuffer();
         return delegate;
-    }
-
-    private void drainInBackground() {
-        try {
-            drainBuffer();
-        } catch (DiskException _) {
-            // The rows stay buffered, so the next drain of a writer, snapshot or flush reports the failure.
-        } finally {
-            drainScheduled.set(false);
-        }
     }
 
     private void drainBuffer() {
@@ -333,7 +333,7 @@ public final class CachingDatabase implements Database {
     private void rotateBuffers(boolean startsDrain) {
         long stamp = stateLock.writeLock();
         try {
-            memory.addBufferedBytes(-drainingBuffer.getSizeBytes());
+            budgetedBuffer.setSizeBytes(activeBuffer.getSizeBytes());
             if (startsDrain) {
                 drainingBuffer = activeBuffer;
                 activeBuffer = new WriteBuffer();

@@ -22,6 +22,8 @@ final class RowCache {
     /** Stands for a row that is known not to exist. An empty value is another array. */
     static final byte[] ABSENT = new byte[0];
 
+    private static final int ADMISSION_INTERVAL = 8;
+    private static final int START_LAP_COUNT = 2;
     private static final int MAX_SHARD_COUNT = 16;
     private static final long MIN_SHARD_BYTES = 4 << 20;
     private static final int MIN_SLAB_COUNT = 16;
@@ -67,11 +69,30 @@ final class RowCache {
 
     /** Adds or replaces the value of {@code key}, which can be {@link #ABSENT}. */
     void putValue(long namespace, RowKey key, byte[] value) {
+        storeValue(namespace, key, value, true);
+    }
+
+    /** Replaces the value of {@code key} if it is cached. */
+    void updateValue(long namespace, RowKey key, byte[] value) {
+        storeValue(namespace, key, value, false);
+    }
+
+    /**
+     * Adds a value that was not found. Once the cache is full, only one of {@link #ADMISSION_INTERVAL} calls does, so that
+     * values which are read once displace fewer of the frequent ones.
+     */
+    void offerValue(long namespace, RowKey key, byte[] value) {
+        if (getShard(computeHash(namespace, key)).admitsValue()) {
+            putValue(namespace, key, value);
+        }
+    }
+
+    private void storeValue(long namespace, RowKey key, byte[] value, boolean addsRecord) {
         long hash = computeHash(namespace, key);
         Shard shard = getShard(hash);
         shard.lock.lock();
         try {
-            shard.putValue(namespace, key.bytes, hash, value);
+            shard.storeValue(namespace, key.bytes, hash, value, addsRecord);
         } finally {
             shard.lock.unlock();
         }
@@ -131,13 +152,15 @@ final class RowCache {
         /** Only grows. It starts above the capacity, so that the position 0 of an empty slot counts as overwritten. */
         private long endPosition;
 
+        private int offerCount;
+
         Shard(long maxBytes, int minMeanRecordBytes, IntFunction<ByteBuffer> slabAllocator) {
             this.slabAllocator = slabAllocator;
             slabBytes = Integer.highestOneBit(Math.clamp(maxBytes / MIN_SLAB_COUNT, HEADER_BYTES, MAX_SLAB_BYTES));
             slabs = new AtomicReferenceArray<>((int) Math.max(1, maxBytes / slabBytes));
             capacityBytes = (long) slabBytes * slabs.length();
             setCount = (int) (1 + capacityBytes / minMeanRecordBytes / SLOTS_PER_SET);
-            endPosition = 2 * capacityBytes;
+            endPosition = START_LAP_COUNT * capacityBytes;
         }
 
         /** Reads without the lock, so the result means nothing. */
@@ -179,7 +202,12 @@ final class RowCache {
             return value;
         }
 
-        void putValue(long namespace, byte[] key, long hash, byte[] value) {
+        /** Runs without the lock, because a race changes only which value is admitted. */
+        boolean admitsValue() {
+            return endPosition < (START_LAP_COUNT + 1) * capacityBytes || ++offerCount % ADMISSION_INTERVAL == 0;
+        }
+
+        void storeValue(long namespace, byte[] key, long hash, byte[] value, boolean addsRecord) {
             int slotIndex = findSlot(namespace, key, hash);
             if (slotIndex >= 0) {
                 long position = slots.get(slotIndex) & POSITION_MASK;
@@ -191,7 +219,7 @@ final class RowCache {
                 }
                 slots.put(slotIndex, 0);
             }
-            if ((long) HEADER_BYTES + key.length + value.length <= slabBytes) {
+            if ((addsRecord || slotIndex >= 0) && (long) HEADER_BYTES + key.length + value.length <= slabBytes) {
                 appendRecord(findOldestSlot(hash), namespace, key, hash, value);
             }
         }

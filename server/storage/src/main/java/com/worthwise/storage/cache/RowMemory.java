@@ -1,6 +1,7 @@
 package com.worthwise.storage.cache;
 
 import com.worthwise.runtime.disk.ValueCache;
+import com.worthwise.storage.BufferBudget;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,15 +16,14 @@ public final class RowMemory {
 
     private final RowCache rows;
     private final RowCache derivedValues;
-    private final long maxBufferedBytes;
-    private final AtomicLong bufferedBytes = new AtomicLong();
+    final BufferBudget writeBackBudget;
     private final AtomicLong lastNamespace = new AtomicLong();
 
-    /** Rows and derived values get half of {@code cacheBytes} each. {@code maxBufferedBytes} is on the Java heap. */
-    public RowMemory(long cacheBytes, long maxBufferedBytes, IntFunction<ByteBuffer> slabAllocator) {
-        rows = new RowCache(cacheBytes / 2, MIN_MEAN_ROW_BYTES, slabAllocator);
-        derivedValues = new RowCache(cacheBytes / 2, MIN_MEAN_VALUE_BYTES, slabAllocator);
-        this.maxBufferedBytes = maxBufferedBytes;
+    /** Derived values get a third of {@code cacheBytes}, and rows the rest. The write-back buffers are on the Java heap. */
+    public RowMemory(long cacheBytes, BufferBudget writeBackBudget, IntFunction<ByteBuffer> slabAllocator) {
+        rows = new RowCache(cacheBytes - cacheBytes / 3, MIN_MEAN_ROW_BYTES, slabAllocator);
+        derivedValues = new RowCache(cacheBytes / 3, MIN_MEAN_VALUE_BYTES, slabAllocator);
+        this.writeBackBudget = writeBackBudget;
     }
 
     /** Returns the cache of the tables with small values. */
@@ -47,7 +47,7 @@ public final class RowMemory {
 
             @Override
             public void putValue(byte[] key, byte[] value) {
-                derivedValues.putValue(namespace, new RowKey(key), value);
+                derivedValues.offerValue(namespace, new RowKey(key), value);
             }
         };
     }
@@ -55,14 +55,5 @@ public final class RowMemory {
     /** Returns a namespace in which no row is cached. */
     long createNamespace() {
         return lastNamespace.incrementAndGet();
-    }
-
-    /** Adds {@code byteCount}, which can be negative, to the size of all write-back buffers. */
-    void addBufferedBytes(long byteCount) {
-        bufferedBytes.addAndGet(byteCount);
-    }
-
-    boolean isBufferBudgetExceeded() {
-        return bufferedBytes.get() > maxBufferedBytes;
     }
 }

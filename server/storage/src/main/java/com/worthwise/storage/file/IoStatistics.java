@@ -1,12 +1,14 @@
 package com.worthwise.storage.file;
 
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 
 /**
  * Counts the reads, writes and fsyncs of a volume by source and activity. Thread-safe. It counts the requests to the
@@ -70,6 +72,12 @@ public final class IoStatistics {
     /** Reports all later I/O to {@code target}. */
     public void registerMeters(MeterRegistry target) {
         registry.add(target);
+    }
+
+    public void registerMemory(String use, Supplier<Number> sizeBytes) {
+        Gauge.builder("worthwise.storage.memory.bytes", sizeBytes)
+                .tag("use", use)
+                .register(registry);
     }
 
     /** Returns the source that is named after the first directory of {@code path} and after {@code kind}. */

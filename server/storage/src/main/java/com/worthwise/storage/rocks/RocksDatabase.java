@@ -4,6 +4,7 @@ import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.Table;
 import com.worthwise.runtime.disk.WriteBatch;
 import com.worthwise.runtime.format.RowFormat;
+import com.worthwise.storage.BufferBudget;
 import com.worthwise.storage.file.LocalVolume;
 import com.worthwise.storage.file.Volume;
 import java.util.Arrays;
@@ -13,6 +14,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyHandle;
@@ -37,6 +40,12 @@ final class RocksDatabase implements Database {
         Arrays.fill(MAX_KEY, (byte) 0xFF);
     }
 
+    /** The sequence number and skip list node of a row. */
+    private static final int MEMTABLE_ROW_OVERHEAD_BYTES = 24;
+
+    /** A flush hook may need a lock that the writer holds, so a stall must end by itself. */
+    private static final int MAX_STALL_MILLIS = 500;
+
     private final LocalVolume volume;
     private final Executor executor;
     private final List<Table> tables;
@@ -45,6 +54,12 @@ final class RocksDatabase implements Database {
     private final RocksReader reader;
     private final RocksEraser eraser;
     private final Map<String, Integer> familyIds = new HashMap<>();
+    private final BufferBudget.Buffer memtables;
+    /** Guards the two totals. */
+    private final Object sizeLock = new Object();
+
+    private long writtenBytes;
+    private long flushedBytes;
 
     RocksDatabase(
             LocalVolume volume,
@@ -64,6 +79,7 @@ final class RocksDatabase implements Database {
             familyIds.put(table.name(), handle.getFamily(table).getID());
         }
         familyIds.put(FORMAT_TABLE.name(), handle.getFamily(FORMAT_TABLE).getID());
+        memtables = resources.memtableBudget.addBuffer(this::flush);
     }
 
     @Override
@@ -83,12 +99,23 @@ final class RocksDatabase implements Database {
 
     @Override
     public void write(WriteBatch batch) {
+        for (int millis = 0; millis < MAX_STALL_MILLIS && resources.memtableBudget.isExceeded(); millis++) {
+            resources.memtableBudget.releaseLargestIfDue();
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
+        }
+        byte[] encodedBatch =
+                RocksBatchEncoder.encodeBatch(batch, table -> Objects.requireNonNull(familyIds.get(table.name())));
         handle.runGuarded(database -> {
-            try (org.rocksdb.WriteBatch nativeBatch = new org.rocksdb.WriteBatch(RocksBatchEncoder.encodeBatch(
-                    batch, table -> Objects.requireNonNull(familyIds.get(table.name()))))) {
+            try (org.rocksdb.WriteBatch nativeBatch = new org.rocksdb.WriteBatch(encodedBatch)) {
                 database.write(resources.writeOptions, nativeBatch);
             }
+            updateSize(
+                    encodedBatch.length
+                            + (long) MEMTABLE_ROW_OVERHEAD_BYTES
+                                    * batch.getMutations().size(),
+                    0);
         });
+        resources.memtableBudget.releaseLargestIfDue();
     }
 
     @Override
@@ -99,10 +126,12 @@ final class RocksDatabase implements Database {
 
     @Override
     public void flush() {
+        long flushingBytes = updateSize(0, 0);
         handle.runGuarded(database -> {
             try (FlushOptions options = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
                 database.flush(options, handle.getFamilies());
             }
+            updateSize(0, flushingBytes);
         });
     }
 
@@ -189,6 +218,17 @@ final class RocksDatabase implements Database {
     @Override
     public void close() {
         handle.close();
+        memtables.close();
+    }
+
+    /** Records a write, or the end of a flush of the first {@code durableBytes}. Returns all bytes written so far. */
+    private long updateSize(long addedBytes, long durableBytes) {
+        synchronized (sizeLock) {
+            writtenBytes += addedBytes;
+            flushedBytes = Math.max(flushedBytes, durableBytes);
+            memtables.setSizeBytes(writtenBytes - flushedBytes);
+            return writtenBytes;
+        }
     }
 
     static byte[] getUpperBound(byte[] endKey) {

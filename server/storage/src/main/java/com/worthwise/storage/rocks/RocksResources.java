@@ -1,6 +1,7 @@
 package com.worthwise.storage.rocks;
 
 import com.worthwise.runtime.disk.Table;
+import com.worthwise.storage.BufferBudget;
 import com.worthwise.storage.file.LocalVolume;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -10,6 +11,7 @@ import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
+import java.util.concurrent.Executor;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
@@ -18,6 +20,7 @@ import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.DataBlockIndexType;
 import org.rocksdb.Env;
+import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
@@ -35,22 +38,27 @@ final class RocksResources {
     private static final long MAX_BACKGROUND_BYTES_PER_SECOND = 2560 * MIB;
     private static final long RATE_LIMITER_REFILL_MICROS = 4000;
     private static final long MAX_MEMTABLE_BYTES = 64 * MIB;
+    private static final int CACHE_SHARD_BITS = 4;
+    /** Blocks that are read only once cannot evict this part. */
+    private static final double PROTECTED_CACHE_SHARE = 0.35;
 
     static {
         loadNativeLibrary();
     }
 
+    /** Holds data, index and filter blocks, and is charged for the memtables. */
+    final Cache cache;
+
+    final BufferBudget memtableBudget;
     final DBOptions databaseOptions;
     final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
     final ReadOptions readOptions = new ReadOptions();
 
     private final Map<Table.Layout, ColumnFamilyOptions> tableOptions = new EnumMap<>(Table.Layout.class);
 
-    RocksResources(long memoryBytes) {
-        // Write buffers are charged to the cache and take about half of it at most.
-        Cache cache = new LRUCache(memoryBytes - memoryBytes / 5);
-        // The references of large values are so small that most fit here, whereas other blocks would evict them.
-        Cache referenceCache = new LRUCache(memoryBytes / 5);
+    RocksResources(long memoryBytes, Executor executor) {
+        cache = new LRUCache(memoryBytes, CACHE_SHARD_BITS, false, PROTECTED_CACHE_SHARE);
+        memtableBudget = new BufferBudget(memoryBytes * 55 / 100, executor);
         int threadCount =
                 Math.clamp(Math.min(Runtime.getRuntime().availableProcessors() / 2, memoryBytes / (128 * MIB)), 2, 6);
         Env.getDefault()
@@ -64,12 +72,14 @@ final class RocksResources {
                 .setAllowConcurrentMemtableWrite(false)
                 .setEnableWriteThreadAdaptiveYield(false)
                 .setAvoidUnnecessaryBlockingIO(true)
-                .setWriteBufferManager(new WriteBufferManager(memoryBytes / 2, cache))
+                // It flushes only if the unused parts of memtables, which memtableBudget omits, are large.
+                .setWriteBufferManager(new WriteBufferManager(memoryBytes * 3 / 4, cache))
                 .setRateLimiter(createRateLimiter())
                 .setMaxBackgroundJobs(4)
                 // Each input file of each compaction holds this much of the page cache.
                 .setCompactionReadaheadSize(Math.min(2 * MIB, Long.highestOneBit(memoryBytes / 512)))
                 .setMaxFileOpeningThreads(2)
+                .setTableCacheNumshardbits(0)
                 .setBytesPerSync(MIB)
                 .setAllowFAllocate(false)
                 .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
@@ -78,10 +88,7 @@ final class RocksResources {
                 .setStatsDumpPeriodSec(0)
                 .setStatsPersistPeriodSec(0);
         for (Table.Layout layout : Table.Layout.values()) {
-            tableOptions.put(
-                    layout,
-                    createTableOptions(
-                            layout, layout == Table.Layout.LARGE_VALUES ? referenceCache : cache, memoryBytes));
+            tableOptions.put(layout, createTableOptions(layout, cache, memoryBytes));
         }
     }
 
@@ -118,13 +125,18 @@ final class RocksResources {
         BlockBasedTableConfig format = new BlockBasedTableConfig()
                 .setBlockAlign(true)
                 .setBlockCache(cache)
-                .setFilterPolicy(new BloomFilter(10));
+                .setCacheIndexAndFilterBlocks(true)
+                .setCacheIndexAndFilterBlocksWithHighPriority(true)
+                .setPinL0FilterAndIndexBlocksInCache(true)
+                .setPinTopLevelIndexAndFilter(true)
+                // A miss then reads 4 KiB instead of the index of a whole file.
+                .setIndexType(IndexType.kTwoLevelIndexSearch);
         // Keys and values are mostly hashes, quantized vectors and compressed text, so compression gains little.
         ColumnFamilyOptions options = new ColumnFamilyOptions()
                 .setCompressionType(CompressionType.NO_COMPRESSION)
                 .setWriteBufferSize(MAX_MEMTABLE_BYTES)
                 // Each table of each replica has a partly used block.
-                .setArenaBlockSize(Math.clamp(Long.highestOneBit(memoryBytes / 2048), 16 << 10, MIB / 4))
+                .setArenaBlockSize(Math.clamp(Long.highestOneBit(memoryBytes / 4096), 16 << 10, MIB / 4))
                 .setMaxWriteBufferNumber(4)
                 // Keys are random, so each compaction of level 0 rewrites the whole next level.
                 .setLevel0FileNumCompactionTrigger(8)
@@ -133,16 +145,18 @@ final class RocksResources {
                 // Small memtables make level 0 small, so the next level must be small too.
                 .setMaxBytesForLevelBase(memoryBytes < 1024 * MIB ? memoryBytes / 2 : 1024 * MIB);
         switch (layout) {
-            case CLUSTERED_VALUES -> {
+            case SMALL_VALUES -> tuneForPointReads(options, format, memoryBytes);
+            case CLUSTERED_VALUES, LARGE_VALUES -> {
                 tuneForPointReads(options, format, memoryBytes);
-                format.setBlockSize(8192);
+                format.setBlockSize(16_384).setBlockRestartInterval(layout == Table.Layout.LARGE_VALUES ? 8 : 4);
+                // Each file of level 0 holds some rows of a request. The rows exist, so the last level needs no filter.
+                options.setLevel0FileNumCompactionTrigger(4).setOptimizeFiltersForHits(true);
             }
-            case LARGE_VALUES -> {
-                tuneForPointReads(options, format, memoryBytes);
-                format.setBlockSize(8192).setBlockRestartInterval(16);
+            case WRITE_MOSTLY_VALUES, ARCHIVED_VALUES -> {
+                format.setFilterPolicy(new BloomFilter(10));
+                options.setLevel0FileNumCompactionTrigger(16).setOptimizeFiltersForHits(true);
             }
-            case SMALL_VALUES, WRITE_MOSTLY_VALUES, ARCHIVED_VALUES -> tuneForPointReads(options, format, memoryBytes);
-            case QUEUE -> format.setBlockSize(4096);
+            case QUEUE -> format.setFilterPolicy(new BloomFilter(10));
             case SCANNED_VALUES -> {
                 // A search without cached full codes reads hundreds of these rows by key.
                 tuneForPointReads(options, format, memoryBytes);
@@ -153,7 +167,7 @@ final class RocksResources {
     }
 
     private static void tuneForPointReads(ColumnFamilyOptions options, BlockBasedTableConfig format, long memoryBytes) {
-        format.setBlockSize(4096)
+        format.setFilterPolicy(new BloomFilter(10))
                 .setBlockRestartInterval(4)
                 .setDataBlockIndexType(DataBlockIndexType.kDataBlockBinaryAndHash);
         // Each table of each replica allocates the Bloom filter of its memtable.

@@ -83,7 +83,9 @@ public final class RocksRowStore implements RowStore {
 
     private synchronized RocksResources getResources() {
         if (resources == null) {
-            resources = new RocksResources(memoryBytes);
+            resources = new RocksResources(memoryBytes, executor);
+            volume.getStatistics().registerMemory("cache", resources.cache::getUsage);
+            volume.getStatistics().registerMemory("pinned", resources.cache::getPinnedUsage);
         }
         return resources;
     }

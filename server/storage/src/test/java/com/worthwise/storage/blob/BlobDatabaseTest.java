@@ -8,6 +8,7 @@ import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.Table;
 import com.worthwise.runtime.disk.WriteBatch;
+import com.worthwise.storage.BufferBudget;
 import com.worthwise.storage.TaskRunner;
 import com.worthwise.storage.ThreadTaskRunner;
 import com.worthwise.storage.cache.CachingDatabase;
@@ -216,7 +217,11 @@ class BlobDatabaseTest {
                         syncCount.incrementAndGet();
                     });
                     return new CachingDatabase(
-                            rows, TABLES, new RowMemory(1 << 16, 1 << 20, ByteBuffer::allocate), 4096, executor);
+                            rows,
+                            TABLES,
+                            new RowMemory(1 << 16, new BufferBudget(1 << 20, executor), ByteBuffer::allocate),
+                            4096,
+                            executor);
                 });
     }
 

@@ -8,6 +8,8 @@ import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.Table;
 import com.worthwise.runtime.disk.WriteBatch;
+import com.worthwise.storage.BufferBudget;
+import com.worthwise.storage.ThreadTaskRunner;
 import com.worthwise.storage.file.LocalVolume;
 import com.worthwise.storage.rocks.RocksRowStore;
 import java.nio.ByteBuffer;
@@ -47,7 +49,8 @@ class CachingDatabaseTest {
     @CsvSource({"8192,0", "8192,4096", "65536,1000000", "0,4096"})
     void matchesSortedMapsAndRecoversWholeBatches(long cacheBytes, long maxBufferedBytes) {
         SplittableRandom random = new SplittableRandom(cacheBytes + maxBufferedBytes);
-        RowMemory memory = new RowMemory(cacheBytes, 1 << 20, ByteBuffer::allocate);
+        RowMemory memory =
+                new RowMemory(cacheBytes, new BufferBudget(1 << 20, ThreadTaskRunner.INSTANCE), ByteBuffer::allocate);
         Database database = openDatabase(memory, maxBufferedBytes);
         List<NavigableMap<Integer, byte[]>> model = TABLES.stream()
                 .<NavigableMap<Integer, byte[]>>map(_ -> new TreeMap<>())
@@ -95,7 +98,9 @@ class CachingDatabaseTest {
     void drainsForPrefixSnapshotOnlyIfPrefixIsBuffered() {
         Table table = TABLES.getFirst();
         byte[] key = "prefix-1/key".getBytes(StandardCharsets.US_ASCII);
-        try (Database database = openDatabase(new RowMemory(4096, 1 << 20, ByteBuffer::allocate), 1 << 20)) {
+        try (Database database = openDatabase(
+                new RowMemory(4096, new BufferBudget(1 << 20, ThreadTaskRunner.INSTANCE), ByteBuffer::allocate),
+                1 << 20)) {
             WriteBatch batch = new WriteBatch();
             batch.put(table, key, encodeInt(1));
             database.write(batch);
@@ -117,7 +122,9 @@ class CachingDatabaseTest {
                 .mapToObj(CachingDatabaseTest::encodeInt)
                 .toList();
         AtomicIntegerArray completedValues = new AtomicIntegerArray(KEY_COUNT);
-        try (Database database = openDatabase(new RowMemory(4096, 1 << 20, ByteBuffer::allocate), maxBufferedBytes);
+        try (Database database = openDatabase(
+                        new RowMemory(4096, new BufferBudget(1 << 20, ThreadTaskRunner.INSTANCE), ByteBuffer::allocate),
+                        maxBufferedBytes);
                 ExecutorService executor = Executors.newSingleThreadExecutor()) {
             Future<?> writer = executor.submit(() -> {
                 for (int value = 1; value < 100_000; value++) {
