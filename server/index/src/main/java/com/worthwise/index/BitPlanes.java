@@ -28,34 +28,14 @@ record BitPlanes(long[] words, int planeCount, float scale) {
         for (float value : values) {
             maxMagnitudeBits = Math.max(maxMagnitudeBits, Float.floatToRawIntBits(value) & Integer.MAX_VALUE);
         }
-        // Fixed-point arithmetic, because the compiler vectorizes integer sums but not floating-point ones.
         int halfRange = 1 << (FIXED_POINT_BITS - 1);
         float stepsPerUnit =
                 maxMagnitudeBits == 0 ? 0 : 0.9999f * (float) halfRange / Float.intBitsToFloat(maxMagnitudeBits);
-        EncodingBuffers buffers = EncodingBuffers.getBuffers(values.length);
-        int[] steps = buffers.steps();
-        for (int index = 0; index < steps.length; index++) {
-            steps[index] = (int) (values[index] * stepsPerUnit + (float) halfRange);
-        }
-        int shift = FIXED_POINT_BITS - planeCount;
-        byte[] levels = buffers.levels();
-        for (int index = 0; index < steps.length; index++) {
-            levels[index] = (byte) (steps[index] >> shift);
-        }
-        long squaredNorm = 0;
-        long innerProduct = 0;
-        for (int start = 0; start < steps.length; start += Long.SIZE) {
-            int partialNorm = 0;
-            int partialProduct = 0;
-            for (int index = start; index < start + Long.SIZE; index++) {
-                int value = 2 * (steps[index] - halfRange) + 1;
-                partialNorm += value * value;
-                partialProduct += value * (2 * (steps[index] >> shift) + 1 - (1 << planeCount));
-            }
-            squaredNorm += partialNorm;
-            innerProduct += partialProduct;
-        }
-        float scale = maxMagnitudeBits == 0 ? 0 : (float) (Math.sqrt((double) squaredNorm) / (double) innerProduct);
+        byte[] levels = EncodingBuffers.getBuffers(values.length).levels();
+        long[] sums = new long[2];
+        KernelSelection.getLevelKernels()
+                .quantizeValues(values, stepsPerUnit, FIXED_POINT_BITS, planeCount, levels, sums);
+        float scale = maxMagnitudeBits == 0 ? 0 : (float) (Math.sqrt((double) sums[0]) / (double) sums[1]);
         return new BitPlanes(packLevels(levels, planeCount), planeCount, scale);
     }
 
@@ -67,40 +47,27 @@ record BitPlanes(long[] words, int planeCount, float scale) {
         return 1 - 2f * (float) distance / (float) (leftSigns.length * Long.SIZE);
     }
 
-    /** The length must be a multiple of 4. Independent sums hide the latency of an addition. */
+    /** The length must be a multiple of 64. */
     static float computeInnerProduct(float[] left, float[] right) {
-        float sum0 = 0;
-        float sum1 = 0;
-        float sum2 = 0;
-        float sum3 = 0;
-        for (int index = 0; index < left.length; index += 4) {
-            sum0 += left[index] * right[index];
-            sum1 += left[index + 1] * right[index + 1];
-            sum2 += left[index + 2] * right[index + 2];
-            sum3 += left[index + 3] * right[index + 3];
-        }
-        return (sum0 + sum1) + (sum2 + sum3);
+        return KernelSelection.getLevelKernels().computeInnerProduct(left, right);
     }
 
     /** Returns the integer coordinates, normalized to unit length. */
     float[] decodeUnitVector() {
         int wordsPerPlane = getWordsPerPlane();
         byte[] levels = EncodingBuffers.getBuffers(wordsPerPlane * Long.SIZE).levels();
-        for (int start = 0; start < levels.length; start += Long.BYTES) {
-            int group = start / Long.BYTES % Byte.SIZE;
-            long eightLevels = 0;
-            for (int wordIndex = start / Long.SIZE; wordIndex < words.length; wordIndex += wordsPerPlane) {
-                eightLevels = (eightLevels << 1) | ((words[wordIndex] >>> group) & LOWEST_BIT_OF_EACH_BYTE);
+        long[] rows = new long[Byte.SIZE];
+        for (int wordIndex = 0; wordIndex < wordsPerPlane; wordIndex++) {
+            for (int bit = 0; bit < Byte.SIZE; bit++) {
+                rows[bit] = bit < planeCount ? words[(planeCount - 1 - bit) * wordsPerPlane + wordIndex] : 0;
             }
-            LONG_VIEW.set(levels, start, eightLevels);
+            transposeBits(rows);
+            for (int group = 0; group < Byte.SIZE; group++) {
+                LONG_VIEW.set(levels, wordIndex * Long.SIZE + group * Long.BYTES, rows[group]);
+            }
         }
         float[] vector = new float[levels.length];
-        int squaredNorm = 0;
-        for (int index = 0; index < vector.length; index++) {
-            int value = 2 * Byte.toUnsignedInt(levels[index]) + 1 - (1 << planeCount);
-            squaredNorm += value * value;
-            vector[index] = (float) value;
-        }
+        int squaredNorm = KernelSelection.getLevelKernels().convertLevels(levels, planeCount, vector);
         float factor = (float) (1 / Math.sqrt(squaredNorm));
         for (int index = 0; index < vector.length; index++) {
             vector[index] *= factor;

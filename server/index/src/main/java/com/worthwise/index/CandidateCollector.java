@@ -1,163 +1,212 @@
 package com.worthwise.index;
 
-import it.unimi.dsi.fastutil.doubles.DoubleHeapPriorityQueue;
 import it.unimi.dsi.fastutil.floats.FloatArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 
-/** Keeps the entries of one search whose estimates are within their error of the best ones. */
+/**
+ * Keeps the postings of one search whose estimates are within their error of the best ones. Most of them drop out as the
+ * search finds better ones, so it accepts a posting, which costs cache misses for its handle, as late as possible.
+ */
 final class CandidateCollector {
-    /** In standard errors. A full code is scored if its estimate is at most this far below the last result's score. */
-    static final float RERANK_MARGIN = 2.25f;
+    /** Wider than {@link Candidate#SIGN_MARGIN}, because the best estimates are on average above their true scores. */
+    static final float COLLECTION_MARGIN = Candidate.SIGN_MARGIN + 1.25f;
 
-    /** Wider than {@link #RERANK_MARGIN}, because the best estimates are on average above their true scores. */
-    static final float COLLECTION_MARGIN = RERANK_MARGIN + 1.25f;
-
-    /** {@link #RERANK_MARGIN} for an estimate from residual planes, whose error is close to the gaps between results. */
-    private static final float REFINED_MARGIN = 1.5f;
-
-    private static final int BASE_SHORTLIST_SIZE = 8000;
+    private static final int BASE_SHORTLIST_SIZE = 16_000;
     private static final int SHORTLIST_SIZE_PER_RESULT = 10;
 
+    private final DocumentSet documents;
     private final int resultCount;
     private final int sampleCount;
     private final int maxShortlistSize;
-    private final DoubleHeapPriorityQueue resultEstimates = new DoubleHeapPriorityQueue();
-    private final DoubleHeapPriorityQueue sampleEstimates = new DoubleHeapPriorityQueue();
-    private final FloatArrayList roundEstimates = new FloatArrayList();
-    private final LongSet seenHandles = new LongOpenHashSet(1024);
-    private final Long2IntOpenHashMap copyCounts = new Long2IntOpenHashMap(1024);
-    private LongArrayList handles = new LongArrayList();
-    private FloatArrayList upperBounds = new FloatArrayList();
-    private float minResultEstimate = Float.NEGATIVE_INFINITY;
-    private float minSampleEstimate = Float.NEGATIVE_INFINITY;
+    private final TopScores resultEstimates;
+    private final TopScores sampleEstimates;
+
+    // Each estimate that entered the sample, and the number of codes that had been scanned by then.
+    private final FloatArrayList sampledEstimates = new FloatArrayList();
+    private final IntArrayList sampledScanCounts = new IntArrayList();
+
+    /** Not accepted yet, and good enough for the sample. */
+    private final List<Candidate> leading = new ArrayList<>();
+
+    /** Not accepted yet, and not good enough for the sample. */
+    private List<Candidate> deferred = new ArrayList<>();
+
+    /** Distinct entries that pass the filter. */
+    private final List<Candidate> accepted = new ArrayList<>();
+
+    private final LongSet acceptedHandles = new LongOpenHashSet(256);
+    private final Long2IntOpenHashMap copyCounts = new Long2IntOpenHashMap(256);
     private float minUpperBound = Float.NEGATIVE_INFINITY;
     private int scannedCount;
 
-    /** Returns a better estimate of an entry than that of its signs, or null if there is none. */
-    interface Refiner {
-        ResidualScorer.@Nullable Estimate refineEstimate(int documentId, int chunkTag);
-    }
-
-    CandidateCollector(int resultCount, double workspaceShare) {
+    CandidateCollector(DocumentSet documents, int resultCount, int minSampleCount) {
+        this.documents = documents;
         this.resultCount = resultCount;
-        sampleCount = Math.max(resultCount, StopRule.computeSampleCount(workspaceShare));
+        sampleCount = Math.max(resultCount, minSampleCount);
         maxShortlistSize = BASE_SHORTLIST_SIZE + SHORTLIST_SIZE_PER_RESULT * resultCount;
+        resultEstimates = new TopScores(resultCount);
+        sampleEstimates = new TopScores(sampleCount);
     }
 
     /** Returns what the estimate of a candidate plus {@link #COLLECTION_MARGIN} must reach. */
     float getMinBound() {
-        return minResultEstimate;
+        return resultEstimates.getMinScore();
     }
 
     float getMinSampleEstimate() {
-        return minSampleEstimate;
+        return sampleEstimates.getMinScore();
+    }
+
+    int getScannedCount() {
+        return scannedCount;
     }
 
     void countScannedCodes(int count) {
         scannedCount += count;
     }
 
-    /** Entries with an equal {@code vectorHash} are copies of one vector, of which a few suffice. */
-    void offerEntry(int documentId, int chunkTag, long vectorHash, float estimate, float standardError) {
-        float upperBound = estimate + RERANK_MARGIN * standardError;
-        long handle = (long) documentId << Integer.SIZE | Integer.toUnsignedLong(chunkTag);
-        if (upperBound <= minUpperBound || copyCounts.get(vectorHash) > sampleCount || !seenHandles.add(handle)) {
-            return;
-        }
-        copyCounts.addTo(vectorHash, 1);
-        handles.add(handle);
-        upperBounds.add(upperBound);
-        if (estimate > minSampleEstimate) {
-            roundEstimates.add(estimate);
-            minSampleEstimate = addEstimate(sampleEstimates, sampleCount, estimate);
-        }
-        if (estimate > minResultEstimate) {
-            minResultEstimate = addEstimate(resultEstimates, resultCount, estimate);
-        }
-        if (handles.size() == 2 * maxShortlistSize) {
-            sortAndTruncate();
-            minUpperBound = upperBounds.getFloat(maxShortlistSize - 1);
-        }
-    }
-
-    /** Returns the share of the sample that was found since the previous call. */
-    double finishRound() {
-        long recentCount = roundEstimates
-                .doubleStream()
-                .filter(estimate -> estimate >= minSampleEstimate)
-                .count();
-        roundEstimates.clear();
-        return (double) recentCount / sampleCount;
-    }
-
-    Shortlist createShortlist(Refiner refiner) {
-        sortAndTruncate();
-        int promisingCount = refineBounds(refiner);
-        int[] documentIds = new int[handles.size()];
-        int[] chunkTags = new int[handles.size()];
-        for (int rank = 0; rank < documentIds.length; rank++) {
-            documentIds[rank] = (int) (handles.getLong(rank) >>> Integer.SIZE);
-            chunkTags[rank] = (int) handles.getLong(rank);
-        }
-        // Until it has resultCount entries, a search skips no band and drops no entry.
-        return new Shortlist(
-                documentIds,
-                chunkTags,
-                upperBounds.toFloatArray(),
-                minResultEstimate,
-                documentIds.length < resultCount,
-                scannedCount,
-                promisingCount);
-    }
-
-    /** Narrows the bounds of the entries whose signs leave them a chance to be results, and returns their number. */
-    private int refineBounds(Refiner refiner) {
-        DoubleHeapPriorityQueue refinedEstimates = new DoubleHeapPriorityQueue();
-        float minRefinedEstimate = Float.NEGATIVE_INFINITY;
-        float minBound = minResultEstimate;
-        int rank = 0;
-        for (; rank < handles.size() && upperBounds.getFloat(rank) >= minBound; rank++) {
-            long handle = handles.getLong(rank);
-            ResidualScorer.Estimate estimate = refiner.refineEstimate((int) (handle >>> Integer.SIZE), (int) handle);
-            if (estimate != null) {
-                upperBounds.set(rank, estimate.score() + REFINED_MARGIN * estimate.standardError());
-                minRefinedEstimate = addEstimate(refinedEstimates, resultCount, estimate.score());
-                // The last result may score below its estimate, and the bounds that then count must be narrow too.
-                minBound = minRefinedEstimate - estimate.standardError();
+    void offerCandidate(Candidate candidate) {
+        if (candidate.estimate > sampleEstimates.getMinScore()) {
+            leading.add(candidate);
+            if (leading.size() >= sampleCount) {
+                updateThresholds();
+            }
+        } else if (candidate.upperBound > minUpperBound) {
+            deferred.add(candidate);
+            if (deferred.size() >= 2 * maxShortlistSize) {
+                acceptDeferred(Float.NEGATIVE_INFINITY);
+                sortAndTruncate();
             }
         }
-        if (!refinedEstimates.isEmpty()) {
-            minResultEstimate = refinedEstimates.size() == resultCount ? minRefinedEstimate : minResultEstimate;
-            sortAndTruncate();
-        }
-        return rank;
     }
 
-    /** Returns the lowest of the best {@code capacity} estimates, or negative infinity if there are fewer. */
-    private static float addEstimate(DoubleHeapPriorityQueue best, int capacity, float estimate) {
-        best.enqueue(estimate);
-        if (best.size() > capacity) {
-            best.dequeueDouble();
+    /** Lets the offered candidates raise {@link #getMinBound} and {@link #getMinSampleEstimate}. */
+    void updateThresholds() {
+        readHandles(leading);
+        for (Candidate candidate : leading) {
+            if (candidate.estimate <= sampleEstimates.getMinScore()) {
+                deferred.add(candidate);
+            } else if (tryAccept(candidate)) {
+                sampledEstimates.add(candidate.estimate);
+                sampledScanCounts.add(scannedCount);
+                sampleEstimates.addScore(candidate.estimate);
+                resultEstimates.addScore(candidate.estimate);
+            }
         }
-        return best.size() == capacity ? (float) best.firstDouble() : Float.NEGATIVE_INFINITY;
+        leading.clear();
+    }
+
+    /** Returns the share of the sample that was found after the first {@code earlyCount} scanned codes. */
+    double computeLateShare(int earlyCount) {
+        int lateCount = 0;
+        for (int index = sampledEstimates.size() - 1;
+                index >= 0 && sampledScanCounts.getInt(index) > earlyCount;
+                index--) {
+            lateCount += sampledEstimates.getFloat(index) >= sampleEstimates.getMinScore() ? 1 : 0;
+        }
+        return (double) lateCount / sampleCount;
+    }
+
+    /** With {@code hasResidualPlanes}, it narrows the bounds of the entries whose signs leave them a chance to be results. */
+    Shortlist createShortlist(boolean hasResidualPlanes) {
+        float expectedMinScore = resultEstimates.getMinScore();
+        acceptDeferred(hasResidualPlanes ? expectedMinScore : Float.NEGATIVE_INFINITY);
+        List<Candidate> unrefined = new ArrayList<>();
+        List<Candidate> promising = selectCandidates(accepted, expectedMinScore, unrefined);
+        int promisingCount = promising.size();
+        if (hasResidualPlanes) {
+            TopScores estimates = new TopScores(resultCount);
+            TopScores lowerBounds = new TopScores(resultCount);
+            refineCandidates(promising, estimates, lowerBounds);
+            // The last result may score below its estimate, and the bounds that then count must be narrow too.
+            int acceptedCount = accepted.size();
+            acceptDeferred(lowerBounds.getMinScore());
+            unrefined.addAll(accepted.subList(acceptedCount, accepted.size()));
+            promising = selectCandidates(unrefined, lowerBounds.getMinScore(), new ArrayList<>());
+            refineCandidates(promising, estimates, lowerBounds);
+            promisingCount += promising.size();
+            expectedMinScore = estimates.getMinScore();
+        }
+        sortAndTruncate();
+        int[] documentIds = new int[accepted.size()];
+        int[] chunkTags = new int[documentIds.length];
+        float[] upperBounds = new float[documentIds.length];
+        for (int rank = 0; rank < documentIds.length; rank++) {
+            Candidate candidate = accepted.get(rank);
+            documentIds[rank] = candidate.getDocumentId();
+            chunkTags[rank] = candidate.getChunkTag();
+            upperBounds[rank] = candidate.upperBound;
+        }
+        // Until it has resultCount entries, a search skips no band and drops no entry.
+        boolean complete = documentIds.length < resultCount;
+        return new Shortlist(
+                documentIds, chunkTags, upperBounds, expectedMinScore, complete, scannedCount, promisingCount);
+    }
+
+    private static void refineCandidates(List<Candidate> candidates, TopScores estimates, TopScores lowerBounds) {
+        ResidualScorer.refineCandidates(candidates);
+        for (Candidate candidate : candidates) {
+            estimates.addScore(candidate.estimate);
+            lowerBounds.addScore(candidate.estimate - (candidate.upperBound - candidate.estimate) / 2);
+        }
+    }
+
+    private void acceptDeferred(float minBound) {
+        List<Candidate> remaining = new ArrayList<>();
+        List<Candidate> selected = selectCandidates(deferred, minBound, remaining);
+        deferred = remaining;
+        selected.removeIf(candidate -> candidate.estimate
+                        + (candidate.upperBound - candidate.estimate) * (COLLECTION_MARGIN / Candidate.SIGN_MARGIN)
+                < getMinBound());
+        readHandles(selected);
+        selected.forEach(this::tryAccept);
+    }
+
+    /** Returns the candidates whose upper bounds reach {@code minBound}, and adds the others to {@code remaining}. */
+    private static List<Candidate> selectCandidates(
+            List<Candidate> candidates, float minBound, List<Candidate> remaining) {
+        List<Candidate> selected = new ArrayList<>();
+        for (Candidate candidate : candidates) {
+            (candidate.upperBound >= minBound ? selected : remaining).add(candidate);
+        }
+        return selected;
+    }
+
+    /** A loop of its own lets the cache misses overlap. */
+    private static void readHandles(List<Candidate> candidates) {
+        for (Candidate candidate : candidates) {
+            candidate.readHandle();
+        }
+    }
+
+    /** A few of the copies of one vector suffice. */
+    private boolean tryAccept(Candidate candidate) {
+        if (!documents.containsDocument(candidate.getDocumentId())
+                || copyCounts.get(candidate.vectorHash) > sampleCount
+                || !acceptedHandles.add(candidate.handle)) {
+            return false;
+        }
+        copyCounts.addTo(candidate.vectorHash, 1);
+        return accepted.add(candidate);
     }
 
     private void sortAndTruncate() {
-        long[] order = new long[handles.size()];
-        Arrays.setAll(order, index -> Ranking.packRanked(-upperBounds.getFloat(index), index));
+        Candidate[] unsorted = accepted.toArray(Candidate[]::new);
+        long[] order = new long[unsorted.length];
+        Arrays.setAll(order, index -> Ranking.packRanked(-unsorted[index].upperBound, index));
         Arrays.sort(order);
-        LongArrayList sortedHandles = new LongArrayList(order.length);
-        FloatArrayList sortedBounds = new FloatArrayList(order.length);
+        accepted.clear();
         for (int rank = 0; rank < Math.min(order.length, maxShortlistSize); rank++) {
-            sortedHandles.add(handles.getLong((int) order[rank]));
-            sortedBounds.add(upperBounds.getFloat((int) order[rank]));
+            accepted.add(unsorted[(int) order[rank]]);
         }
-        handles = sortedHandles;
-        upperBounds = sortedBounds;
+        if (order.length > maxShortlistSize) {
+            minUpperBound = accepted.getLast().upperBound;
+        }
     }
 }

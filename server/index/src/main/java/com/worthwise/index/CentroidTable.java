@@ -17,14 +17,9 @@ final class CentroidTable {
     /** A lookup scores this many centroids, the nearest by their signs, with all planes. */
     private static final int RESCORED_COUNT = 8;
 
-    private static final int BLOCK_SIZE = 64;
-
     private final VectorCodec codec;
-    private final byte[][] codes;
-
-    /** The planes of each {@link #BLOCK_SIZE} centroids, interleaved as if each plane were a sign code. */
-    private final long[][] planeBlocks;
-
+    private final int codeBytes;
+    private final byte[] codes;
     private final float[] planeScales;
     private final float[] inverseNorms;
     private final @Nullable CentroidTable groups;
@@ -35,19 +30,18 @@ final class CentroidTable {
     /** {@code codes} are codes of {@code codec}, which has {@link #PLANE_COUNT} planes. */
     CentroidTable(VectorCodec codec, byte[][] codes) {
         this.codec = codec;
-        this.codes = codes;
+        codeBytes = codec.getCodeBytes();
+        this.codes = new byte[codes.length * codeBytes];
         inverseNorms = new float[codes.length];
         int wordCount = codec.getWordsPerPlane();
         planeScales = new float[codes.length];
-        planeBlocks = new long[Math.ceilDiv(codes.length, BLOCK_SIZE)]
-                [Kernels.roundUpToGroup(Math.min(codes.length, BLOCK_SIZE) * PLANE_COUNT) * wordCount];
         List<long[]> signCodes = new ArrayList<>();
         for (int id = 0; id < codes.length; id++) {
             BitPlanes planes = codec.readPlanes(codes[id], 0);
             float squaredNorm = codec.createScorer(planes).scoreCode(codes[id], 0);
             inverseNorms[id] = (float) (1 / Math.sqrt(squaredNorm));
             planeScales[id] = planes.scale() * inverseNorms[id];
-            interleaveWords(planes.words(), planeBlocks[id / BLOCK_SIZE], id % BLOCK_SIZE * PLANE_COUNT, wordCount);
+            System.arraycopy(codes[id], 0, this.codes, id * codeBytes, codeBytes);
             signCodes.add(codec.readSignCode(codes[id], 0));
         }
         if (codes.length <= MAX_UNGROUPED_COUNT) {
@@ -73,16 +67,21 @@ final class CentroidTable {
     }
 
     int getCount() {
-        return codes.length;
+        return inverseNorms.length;
     }
 
-    byte[] getCode(int id) {
-        return codes[id];
+    /** Returns the concatenated codes, which the caller must not change. */
+    byte[] getCodes() {
+        return codes;
+    }
+
+    void prefetchCentroid(int id, Prefetcher prefetcher) {
+        prefetcher.prefetchBytes(codes, id * codeBytes, (id + 1) * codeBytes);
     }
 
     /** Returns the planes of a centroid, with the scale that makes it a unit vector. */
     BitPlanes readCentroid(int id) {
-        return new BitPlanes(codec.readPlanes(codes[id], 0).words(), PLANE_COUNT, planeScales[id]);
+        return new BitPlanes(codec.readPlanes(codes, id * codeBytes).words(), PLANE_COUNT, planeScales[id]);
     }
 
     VectorCodec.CodeScorer createScorer(BitPlanes vector) {
@@ -90,29 +89,39 @@ final class CentroidTable {
     }
 
     float scoreCentroid(VectorCodec.CodeScorer scorer, int id) {
-        return scorer.scoreCode(codes[id], 0) * inverseNorms[id];
+        return scorer.scoreCode(codes, id * codeBytes) * inverseNorms[id];
     }
 
-    /** Returns the cosine of each centroid to {@code vector}, which has four planes. */
-    float[] scoreAllCentroids(BitPlanes vector) {
-        float[] scores = new float[codes.length];
-        long[] distances = new long[BLOCK_SIZE * PLANE_COUNT];
-        long maxProduct = vector.getMaxInnerProduct(PLANE_COUNT);
-        for (int start = 0; start < scores.length; start += BLOCK_SIZE) {
-            int count = Math.min(BLOCK_SIZE, scores.length - start);
+    /** Returns all IDs, in descending order of the scores of their signs, which it divides into {@code bucketCount} values. */
+    short[] sortBySigns(BitPlanes vector, int bucketCount) {
+        CoarseQuery query = new CoarseQuery(vector);
+        // A bucket is linear in the distance, here in fixed-point arithmetic.
+        long offset = (long) ((1 - query.estimateScore(0)) * bucketCount * 0x1p31);
+        long factor = (long) ((query.estimateScore(0) - query.estimateScore(1 << 16)) * bucketCount * 0x1p15);
+        long[] distances = new long[Kernels.roundUpToGroup(maxGroupSize)];
+        short[] buckets = new short[getCount()];
+        int[] starts = new int[bucketCount + 1];
+        for (int group = 0, index = 0; group < idsByGroup.length; group++) {
+            int size = idsByGroup[group].length;
             KernelSelection.getQueryKernels()
-                    .computeQueryDistances(
-                            planeBlocks[start / BLOCK_SIZE], count * PLANE_COUNT, vector.words(), distances);
-            for (int index = 0; index < count; index++) {
-                long distance = 0;
-                for (int plane = 0; plane < PLANE_COUNT; plane++) {
-                    distance = 2 * distance + distances[index * PLANE_COUNT + plane];
-                }
-                scores[start + index] =
-                        (float) (maxProduct - 2 * distance) * vector.scale() * planeScales[start + index];
+                    .computeQueryDistances(signsByGroup[group], size, vector.words(), distances);
+            for (int position = 0; position < size; position++) {
+                int bucket = Math.clamp((offset + factor * distances[position]) >> Integer.SIZE, 0, bucketCount - 1);
+                buckets[index++] = (short) bucket;
+                starts[bucket + 1]++;
             }
         }
-        return scores;
+        for (int bucket = 1; bucket < starts.length; bucket++) {
+            starts[bucket] += starts[bucket - 1];
+        }
+        short[] sorted = new short[buckets.length];
+        int index = 0;
+        for (int[] ids : idsByGroup) {
+            for (int id : ids) {
+                sorted[starts[buckets[index++]]++] = (short) id;
+            }
+        }
+        return sorted;
     }
 
     /** Returns the ID of a centroid near {@code vector}, which has one or four planes. */
@@ -153,11 +162,8 @@ final class CentroidTable {
     }
 
     private static void interleaveWords(long[] words, long[] target, int position, int wordCount) {
-        for (int index = 0; index < words.length; index++) {
-            target[
-                            Kernels.getWordOffset(position + index / wordCount, wordCount)
-                                    + index % wordCount * Kernels.GROUP_SIZE] =
-                    words[index];
+        for (int index = 0; index < wordCount; index++) {
+            target[Kernels.getWordOffset(position, wordCount) + index * Kernels.GROUP_SIZE] = words[index];
         }
     }
 

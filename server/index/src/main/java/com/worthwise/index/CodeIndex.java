@@ -30,9 +30,6 @@ public final class CodeIndex implements AutoCloseable {
     private static final int DOCUMENT_HEAP_BYTES = 22;
     private static final double MAX_OUTLIER_SHARE = 3 * CodebookTrainer.OUTLIER_SHARE;
 
-    /** Below this share of the documents, most groups of sign codes have no match. */
-    private static final double MAX_SELECTIVE_SHARE = 0.04;
-
     /** A filter that passes at most this many entries gets a scan of all of them. */
     private static final int MAX_EXHAUSTIVE_COUNT = 1024;
 
@@ -47,7 +44,7 @@ public final class CodeIndex implements AutoCloseable {
     private int generation;
     private int documentCount;
 
-    /** Creates an empty index. Searches scan all of it while it has fewer than {@code probingThreshold} entries. */
+    /** Creates an empty index. Searches scan all of it while its workspace has fewer than {@code probingThreshold} entries. */
     public CodeIndex(Codebook codebook, int probingThreshold) {
         this.probingThreshold = probingThreshold;
         files[0] = new InvertedFile(codebook);
@@ -189,52 +186,55 @@ public final class CodeIndex implements AutoCloseable {
      */
     public Shortlist findCandidates(QueryVector query, int resultCount, DocumentSet documents, double workspaceShare) {
         try {
-            return searchFiles(query, new CandidateCollector(resultCount, workspaceShare), documents);
+            return searchFiles(query, resultCount, documents, workspaceShare);
         } finally {
             // An unreachable file frees its lists.
             Reference.reachabilityFence(this);
         }
     }
 
-    private Shortlist searchFiles(QueryVector query, CandidateCollector collector, DocumentSet documents) {
-        ResidualScorer[] scorers = new ResidualScorer[files.length];
+    private Shortlist searchFiles(QueryVector query, int resultCount, DocumentSet documents, double workspaceShare) {
+        CandidateCollector collector =
+                new CandidateCollector(documents, resultCount, StopRule.computeSampleCount(workspaceShare));
         int matchCount = documents.countDocuments();
-        boolean selective = matchCount < MAX_SELECTIVE_SHARE * documentCount;
+        Selectivity selectivity = Selectivity.classifyFilter(matchCount, documentCount);
         for (int fileGeneration = 0; fileGeneration < files.length; fileGeneration++) {
             InvertedFile file = files[fileGeneration];
             if (file == null) {
                 continue;
             }
-            BitSet centroidIds = new BitSet();
-            int centroidCount = file.codebook.centroids.getCount();
+            short[] centroidIds = null;
             int entryCount = file.getEntryCount();
-            if (selective && matchCount < centroidCount) {
-                entryCount = collectPrimaryIds(documents, fileGeneration, centroidIds);
-            } else {
-                centroidIds.set(0, centroidCount);
+            if (selectivity == Selectivity.SELECTIVE && matchCount < file.codebook.centroids.getCount()) {
+                BitSet primaryIds = new BitSet();
+                entryCount = collectPrimaryIds(documents, fileGeneration, primaryIds);
+                centroidIds = listIds(primaryIds);
             }
             if (entryCount > 0) {
-                CenteredVector centered = CenteredVector.centerVector(query.getPlanes(), file.codebook.meanDirection);
-                if (file.getResidualPlaneCount() > 0) {
-                    scorers[fileGeneration] = new ResidualScorer(file, centered);
-                }
+                ResidualScorer scorer = new ResidualScorer(
+                        file,
+                        CenteredVector.centerVector(query.getPlanes(), file.codebook.meanDirection),
+                        (documentId, chunkTag) ->
+                                (int) getEntries(documentId)[findEntry(getEntries(documentId), chunkTag)]);
                 InvertedFileSearch search =
-                        new InvertedFileSearch(file, centroidIds, centered, documents, selective, collector);
-                if (entryCount <= MAX_EXHAUSTIVE_COUNT || getEntryCount() < probingThreshold) {
+                        new InvertedFileSearch(file, centroidIds, scorer, documents, selectivity, collector);
+                if (entryCount <= MAX_EXHAUSTIVE_COUNT || getEntryCount() < probingThreshold * workspaceShare) {
                     search.scanAllLists();
                 } else {
                     search.scanNearestLists();
                 }
             }
         }
-        if (getFile(generation).getResidualPlaneCount() == 0) {
-            return collector.createShortlist((_, _) -> null);
+        return collector.createShortlist(getFile(generation).getResidualPlaneCount() > 0);
+    }
+
+    private static short[] listIds(BitSet centroidIds) {
+        short[] ids = new short[centroidIds.cardinality()];
+        for (int index = 0, id = -1; index < ids.length; index++) {
+            id = centroidIds.nextSetBit(id + 1);
+            ids[index] = (short) id;
         }
-        return collector.createShortlist((documentId, chunkTag) -> {
-            long[] entries = getEntries(documentId);
-            long entry = entries[findEntry(entries, chunkTag)];
-            return scorers[getGeneration(entry)].estimateScore(documentId, chunkTag, (int) entry);
-        });
+        return ids;
     }
 
     /** Frees the memory outside the heap. The index must not be used afterwards. */

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The postings of one centroid, outside the heap. They are sorted into bands by their cosine to the centroid, the
- * outliers first. Later additions follow unsorted, and a removal leaves a tombstone, until the next reallocation.
+ * outliers last. Later additions follow unsorted, and a removal leaves a tombstone, until the next reallocation.
  *
  * <pre>
  * memory = groups | document IDs (4 bytes each) | chunk tags (4 bytes each)
@@ -28,6 +28,9 @@ final class CodeList {
     private static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED;
     private static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED;
 
+    /** The centroid of a primary list, or {@link InvertedFile#NO_CENTROID}. */
+    final int centroidId;
+
     private final int wordCount;
 
     /** One signed byte for each band. */
@@ -43,7 +46,8 @@ final class CodeList {
     private int sortedCount;
     private int tombstoneCount;
 
-    CodeList(int wordCount) {
+    CodeList(int wordCount, int centroidId) {
+        this.centroidId = centroidId;
         this.wordCount = wordCount;
     }
 
@@ -59,9 +63,11 @@ final class CodeList {
         return memory.byteSize();
     }
 
-    /** Returns a multiple of the kernels' group size. The unsorted postings start at band {@link #BAND_COUNT}. */
-    int getBandStart(int band) {
-        return Math.ceilDiv(sortedCount / Kernels.GROUP_SIZE * band, BAND_COUNT) * Kernels.GROUP_SIZE;
+    /** Returns the start of the unsorted postings and the {@code bandCount} outermost bands, or the size for no band. */
+    int getSuffixStart(int bandCount) {
+        return bandCount == 0
+                ? size
+                : (sortedCount * (BAND_COUNT - bandCount) / BAND_COUNT + Kernels.GROUP_SIZE / 4) & -Kernels.GROUP_SIZE;
     }
 
     float getBandCosine(int band) {
@@ -76,19 +82,22 @@ final class CodeList {
         return NativeMemory.ALL.get(INT, getDocumentAddress(capacity + position));
     }
 
-    /** {@code start} must be a multiple of the kernels' group size. */
-    void copyGroups(int start, int count, long[] groups) {
-        MemorySegment.copy(
-                NativeMemory.ALL,
-                LONG,
-                getWordAddress(start, 0),
-                groups,
-                0,
-                Kernels.roundUpToGroup(count) * (wordCount + 1));
+    /** Returns the start of the first group from {@code start} on that has a posting of {@code documents}, or {@code end}. */
+    int findMatchingGroup(int start, int end, DocumentSet documents) {
+        long firstAddress = getDocumentAddress(0);
+        for (int position = start; position < end; position++) {
+            if (documents.containsDocument(NativeMemory.ALL.get(INT, firstAddress + (long) position * Integer.BYTES))) {
+                return position & -Kernels.GROUP_SIZE;
+            }
+        }
+        return end;
     }
 
-    void copyDocumentIds(int start, int count, int[] documentIds) {
-        MemorySegment.copy(NativeMemory.ALL, INT, getDocumentAddress(start), documentIds, 0, count);
+    void prefetchPosting(int position, Prefetcher prefetcher) {
+        if (residualPlanes != null) {
+            prefetcher.prefetchBytes(getWordAddress(position, 0), getWordAddress(position, wordCount) + Long.BYTES);
+            residualPlanes.prefetchPosition(position, prefetcher);
+        }
     }
 
     /** Copies the signs of a posting to the start of {@code code}. */
@@ -169,11 +178,11 @@ final class CodeList {
         long[] order = new long[size - tombstoneCount];
         for (int position = 0, count = 0; position < size; position++) {
             if (getDocumentId(position) != NO_DOCUMENT) {
-                order[count++] = Ranking.packRanked(Posting.getCosine(getWeights(position)), position);
+                order[count++] = Ranking.packRanked(-Posting.getCosine(getWeights(position)), position);
             }
         }
         Arrays.sort(order);
-        CodeList sorted = new CodeList(wordCount);
+        CodeList sorted = new CodeList(wordCount, centroidId);
         sorted.capacity = Kernels.roundUpToGroup(order.length + order.length / GROWTH_DIVISOR + 1);
         MemorySegment allocated =
                 NativeMemory.allocateBytes((long) sorted.capacity * getPostingBytes(wordCount) + WORD_STRIDE);
@@ -204,7 +213,7 @@ final class CodeList {
         size = order.length;
         sortedCount = size;
         for (int band = 0; size > 0 && band < BAND_COUNT; band++) {
-            float cosine = Posting.getCosine(getWeights((int) ((band + 0.5) * size / BAND_COUNT)));
+            float cosine = Posting.getCosine(getWeights((int) ((BAND_COUNT - band - 0.5) * size / BAND_COUNT)));
             bandCosines |= (Math.round(Math.clamp(cosine, -1, 1) * Byte.MAX_VALUE) & 0xFFL) << (Byte.SIZE * band);
         }
     }
@@ -219,7 +228,7 @@ final class CodeList {
                 + (long) (position % Kernels.GROUP_SIZE) * Long.BYTES;
     }
 
-    private long getDocumentAddress(int position) {
+    long getDocumentAddress(int position) {
         return getWordAddress(capacity, 0) + (long) position * Integer.BYTES;
     }
 }

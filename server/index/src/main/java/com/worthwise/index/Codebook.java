@@ -89,10 +89,7 @@ public final class Codebook {
         for (float value : meanDirection) {
             bytes.putFloat(value);
         }
-        for (int id = 0; id < centroids.getCount(); id++) {
-            bytes.put(centroids.getCode(id));
-        }
-        return bytes.array();
+        return bytes.put(centroids.getCodes()).array();
     }
 
     /** Assigns the full code at {@code offset} to one or two centroids. This is most of the cost of adding an entry. */
@@ -136,7 +133,7 @@ public final class Codebook {
     }
 
     int getSizeBytes() {
-        return HEADER_BYTES + meanDirection.length * Float.BYTES + centroids.getCount() * centroids.getCode(0).length;
+        return HEADER_BYTES + meanDirection.length * Float.BYTES + centroids.getCodes().length;
     }
 
     /** Also writes the part of {@code vector} that the centroid does not explain to {@code residual}. */

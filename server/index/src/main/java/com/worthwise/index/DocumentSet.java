@@ -2,38 +2,51 @@ package com.worthwise.index;
 
 import java.util.BitSet;
 import java.util.stream.IntStream;
-import org.roaringbitmap.BitSetUtil;
-import org.roaringbitmap.IntConsumer;
+import org.roaringbitmap.ContainerPointer;
 import org.roaringbitmap.RoaringBitmap;
 
 /** The documents that one search may return, as one bit for each document ID. */
 public final class DocumentSet {
+    private static final int CONTAINER_WORD_COUNT = 1024;
+    private static final int UNCOUNTED = -1;
+
     private final long[] words;
+    private int documentCount = UNCOUNTED;
 
     /** Creates an empty set for the IDs from 1 up to, but excluding, {@code idLimit}. */
     public DocumentSet(int idLimit) {
         words = new long[idLimit / Long.SIZE + 1];
     }
 
+    DocumentSet(long[] words) {
+        this.words = words;
+    }
+
+    /** The set must not have been counted or searched. */
     public void addDocument(int documentId) {
         words[documentId >> 6] |= 1L << documentId;
     }
 
     void addDocuments(RoaringBitmap documentIds) {
-        if (documentIds.getCardinality() > 4 * words.length) {
-            addWords(BitSetUtil.toLongArray(documentIds));
-        } else {
-            documentIds.forEach((IntConsumer) this::addDocument);
+        long[] containerWords = null;
+        for (ContainerPointer pointer = documentIds.getContainerPointer();
+                pointer.getContainer() != null;
+                pointer.advance()) {
+            if (pointer.isBitmapContainer()) {
+                containerWords = containerWords == null ? new long[CONTAINER_WORD_COUNT] : containerWords;
+                pointer.getContainer().copyBitmapTo(containerWords, 0);
+                int start = pointer.key() * CONTAINER_WORD_COUNT;
+                int count = Math.min(CONTAINER_WORD_COUNT, words.length - start);
+                for (int index = 0; index < count; index++) {
+                    words[start + index] |= containerWords[index];
+                }
+            } else {
+                pointer.getContainer().forEach(pointer.key(), this::addDocument);
+            }
         }
     }
 
-    void addWords(long[] otherWords) {
-        for (int index = 0; index < Math.min(otherWords.length, words.length); index++) {
-            words[index] |= otherWords[index];
-        }
-    }
-
-    /** {@code other} must have the same ID limit. */
+    /** {@code other} must have at least the same ID limit. */
     void retainDocuments(DocumentSet other) {
         for (int index = 0; index < words.length; index++) {
             words[index] &= other.words[index];
@@ -45,24 +58,17 @@ public final class DocumentSet {
     }
 
     int countDocuments() {
-        int count = 0;
-        for (long word : words) {
-            count += Long.bitCount(word);
+        if (documentCount == UNCOUNTED) {
+            int count = 0;
+            for (long word : words) {
+                count += Long.bitCount(word);
+            }
+            documentCount = count;
         }
-        return count;
+        return documentCount;
     }
 
     public IntStream streamDocumentIds() {
         return BitSet.valueOf(words).stream();
-    }
-
-    /** Returns the first index from {@code start} at which {@code documentIds} has a member, or {@code end}. */
-    int findMember(int[] documentIds, int start, int end) {
-        for (int index = start; index < end; index++) {
-            if (containsDocument(documentIds[index])) {
-                return index;
-            }
-        }
-        return end;
     }
 }

@@ -2,6 +2,9 @@ package com.worthwise.index;
 
 import java.lang.ref.Cleaner;
 import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
 
 /** A primary and a secondary list for each centroid of one codebook. */
 final class InvertedFile {
@@ -10,13 +13,14 @@ final class InvertedFile {
 
     private static final int CENTROID_BITS = 15;
 
-    /** Two lists, and the centroid's signs and array header. */
+    /** Two lists, and the centroid's signs and scales. */
     private static final int HEAP_BYTES_PER_CENTROID = 384;
 
     private static final Cleaner CLEANER = Cleaner.create();
 
     final Codebook codebook;
 
+    private final Map<Selectivity, QueryDifficulty> difficulties = new EnumMap<>(Selectivity.class);
     private final CodeList[] lists;
     private final Cleaner.Cleanable cleanable;
     private int entryCount;
@@ -27,8 +31,11 @@ final class InvertedFile {
     InvertedFile(Codebook codebook) {
         this.codebook = codebook;
         CodeList[] created = new CodeList[2 * codebook.centroids.getCount()];
-        Arrays.setAll(created, _ -> new CodeList(codebook.codec.getWordsPerPlane()));
+        Arrays.setAll(
+                created,
+                index -> new CodeList(codebook.codec.getWordsPerPlane(), index % 2 == 0 ? index / 2 : NO_CENTROID));
         lists = created;
+        Arrays.stream(Selectivity.values()).forEach(key -> difficulties.put(key, new QueryDifficulty()));
         cleanable = CLEANER.register(this, () -> Arrays.stream(created).forEach(CodeList::freeMemory));
     }
 
@@ -46,6 +53,10 @@ final class InvertedFile {
 
     CodeList getList(int centroidId, boolean secondary) {
         return lists[2 * centroidId + (secondary ? 1 : 0)];
+    }
+
+    QueryDifficulty getDifficulty(Selectivity selectivity) {
+        return Objects.requireNonNull(difficulties.get(selectivity));
     }
 
     int getEntryCount() {

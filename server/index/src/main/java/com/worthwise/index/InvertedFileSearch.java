@@ -1,62 +1,69 @@
 package com.worthwise.index;
 
-import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /** One search of one {@link InvertedFile}: it ranks the centroids and scans the bands that {@link StopRule} selects. */
 final class InvertedFileSearch {
     private static final int PREFETCH_COUNT = 32;
 
+    /** The yield of the first round is that of the codes after this share of it. */
+    private static final float EARLY_SHARE = 0.6f;
+
     private final InvertedFile file;
     private final CandidateCollector collector;
     private final CenteredVector query;
-    private final boolean selective;
+    private final Selectivity selectivity;
     private final ListScanner scanner;
-    private final float[] scoresById;
-    private final int[] idsByRank;
+    private final CentroidRanking ranking;
+    private final Prefetcher prefetcher = new Prefetcher();
 
-    /** Searches the lists of {@code centroidIds}, which must not be empty. */
+    /** Searches the lists of {@code centroidIds}, which must not be empty, or all lists if that is null. */
     InvertedFileSearch(
             InvertedFile file,
-            BitSet centroidIds,
-            CenteredVector query,
+            short @Nullable [] centroidIds,
+            ResidualScorer scorer,
             DocumentSet documents,
-            boolean selective,
+            Selectivity selectivity,
             CandidateCollector collector) {
         this.file = file;
-        this.selective = selective;
+        this.selectivity = selectivity;
         this.collector = collector;
-        this.query = query;
+        query = scorer.query;
         BitPlanes planes = BitPlanes.quantizeVector(query.remainder(), Kernels.COARSE_PLANE_COUNT);
-        scanner = new ListScanner(query, planes, documents, selective, collector);
-        scoresById = file.codebook.centroids.scoreAllCentroids(planes);
-        idsByRank = sortByScore(centroidIds.stream().toArray());
+        scanner = new ListScanner(scorer, planes, documents, selectivity, collector);
+        ranking = new CentroidRanking(file.codebook.centroids, planes, scorer.centroidScorer, centroidIds);
     }
 
     void scanAllLists() {
-        for (int id : idsByRank) {
-            CodeList list = file.getList(id, false);
-            scanner.queueRange(list, 0, list.getSize(), scoresById[id]);
+        ranking.rankCentroids(ranking.getCount());
+        for (int rank = 0; rank < ranking.getCount(); rank++) {
+            CodeList list = file.getList(ranking.getId(rank), false);
+            scanner.queueRange(list, 0, list.getSize(), ranking.getScore(rank));
         }
         scanner.scanQueuedRanges();
     }
 
     /** Data without cluster structure keeps adding results as the budget doubles, and so gets a longer scan. */
     void scanNearestLists() {
-        StopRule rule = new StopRule(scoresById[idsByRank[0]], file.codebook, selective);
-        byte[] primaryBandCounts = new byte[idsByRank.length];
-        byte[] secondaryBandCounts = new byte[idsByRank.length];
+        QueryDifficulty difficulty = file.getDifficulty(selectivity);
+        int listCount = ranking.getCount();
+        prefetchLists(0);
+        StopRule rule = new StopRule(ranking.getScore(0), file.codebook, selectivity, difficulty.getMeanYield());
+        byte[] primaryBandCounts = new byte[listCount];
+        byte[] secondaryBandCounts = new byte[listCount];
         float meanProjection = file.codebook.calibration.meanProjection();
         float scoreOffset = meanProjection * query.meanProjection();
         float scoreScale = 1 / (CenteredVector.computeSine(meanProjection) * query.length());
+        int startCount = collector.getScannedCount();
+        int checkedCount = 0;
         int bandCount = 0;
-        int checkedBandCount = 0;
-        while (bandCount < idsByRank.length * CodeList.BAND_COUNT) {
-            for (int rank = 0; rank < idsByRank.length; rank++) {
+        while (bandCount < listCount * CodeList.BAND_COUNT) {
+            for (int rank = 0; rank < listCount; rank++) {
                 if (rank % PREFETCH_COUNT == 0) {
                     prefetchLists(rank);
                 }
                 rule.setRequiredScore((collector.getMinSampleEstimate() - scoreOffset) * scoreScale);
-                if (rule.isBeyondBudget(rank + 1, scoresById[idsByRank[rank]])) {
+                if (rule.isBeyondBudget(rank + 1, ranking.getScore(rank))) {
                     break;
                 }
                 bandCount += scanBands(rule, rank, false, primaryBandCounts);
@@ -65,12 +72,19 @@ final class InvertedFileSearch {
                 }
             }
             scanner.scanQueuedRanges();
-            // A doubling that read few bands is no evidence of convergence.
-            if (bandCount > checkedBandCount + checkedBandCount / 4) {
-                if (rule.hasConverged(collector.finishRound()) && checkedBandCount > 0) {
+            int count = collector.getScannedCount() - startCount;
+            // A doubling that read few codes is no evidence of convergence.
+            if (count > checkedCount + checkedCount / 4) {
+                int earlyCount = checkedCount > 0 ? checkedCount : (int) (EARLY_SHARE * (float) count);
+                float yield = (float) (collector.computeLateShare(startCount + earlyCount)
+                        / StrictMath.log((double) count / earlyCount));
+                if (checkedCount == 0) {
+                    difficulty.recordYield(yield);
+                }
+                if (rule.hasConverged(yield)) {
                     return;
                 }
-                checkedBandCount = bandCount;
+                checkedCount = count;
             }
             rule.doubleBudget();
         }
@@ -78,45 +92,25 @@ final class InvertedFileSearch {
 
     /** The cache misses of several lists overlap here. */
     private void prefetchLists(int startRank) {
-        for (int rank = startRank; rank < Math.min(startRank + PREFETCH_COUNT, idsByRank.length); rank++) {
-            scanner.consumeValue((long) file.getList(idsByRank[rank], false).getSize()
-                    + file.getList(idsByRank[rank], true).getSize());
+        int endRank = Math.min(startRank + PREFETCH_COUNT, ranking.getCount());
+        ranking.rankCentroids(endRank);
+        for (int rank = startRank; rank < endRank; rank++) {
+            prefetcher.consumeValue(
+                    (long) file.getList(ranking.getId(rank), false).getSize()
+                            + file.getList(ranking.getId(rank), true).getSize());
         }
     }
 
     /** Returns the number of bands that it read. */
     private int scanBands(StopRule rule, int rank, boolean secondary, byte[] bandCounts) {
-        CodeList list = file.getList(idsByRank[rank], secondary);
-        float score = scoresById[idsByRank[rank]];
-        int startBand = bandCounts[rank];
-        int endBand = rule.countBands(list, startBand, rank + 1, score, secondary);
-        if (endBand > startBand) {
-            scanner.queueRange(list, list.getBandStart(startBand), list.getBandStart(endBand), score);
-            if (startBand == 0) {
-                scanner.queueRange(list, list.getBandStart(CodeList.BAND_COUNT), list.getSize(), score);
-            }
-            bandCounts[rank] = (byte) endBand;
+        CodeList list = file.getList(ranking.getId(rank), secondary);
+        float score = ranking.getScore(rank);
+        int readCount = bandCounts[rank];
+        int bandCount = rule.countBands(list, readCount, rank + 1, score, secondary);
+        if (bandCount > readCount) {
+            scanner.queueRange(list, list.getSuffixStart(bandCount), list.getSuffixStart(readCount), score);
+            bandCounts[rank] = (byte) bandCount;
         }
-        return endBand - startBand;
-    }
-
-    /** A counting sort in descending order, to a precision of 0.001. */
-    private int[] sortByScore(int[] ids) {
-        int[] starts = new int[computeBucket(-1) + 2];
-        for (int id : ids) {
-            starts[computeBucket(scoresById[id]) + 1]++;
-        }
-        for (int bucket = 1; bucket < starts.length; bucket++) {
-            starts[bucket] += starts[bucket - 1];
-        }
-        int[] sorted = new int[ids.length];
-        for (int id : ids) {
-            sorted[starts[computeBucket(scoresById[id])]++] = id;
-        }
-        return sorted;
-    }
-
-    private static int computeBucket(float score) {
-        return Math.clamp((int) ((1 - score) * 1000), 0, 2000);
+        return bandCount - readCount;
     }
 }

@@ -1,5 +1,8 @@
 package com.worthwise.index;
 
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -29,6 +32,7 @@ public final class KernelSelection {
     private static volatile Kernels postingKernels = SCALAR;
     private static volatile Kernels hammingKernels = SCALAR;
     private static volatile Kernels transformKernels = SCALAR;
+    private static volatile Kernels levelKernels = SCALAR;
 
     private KernelSelection() {}
 
@@ -56,7 +60,12 @@ public final class KernelSelection {
         float[] values = new float[wordCount * Long.SIZE];
         int segmentLength = Rotation.computeSegmentLength(values.length);
         PostingQuery postingQuery = new PostingQuery(coarseQuery);
-        long[] groups = random.longs(MAX_CODE_COUNT * (wordCount + 1L)).toArray();
+        MemorySegment groups = Arena.ofAuto()
+                .allocateFrom(
+                        ValueLayout.JAVA_LONG,
+                        random.longs(MAX_CODE_COUNT * (wordCount + 1L)).toArray());
+        byte[] levels = new byte[values.length];
+        float[] decoded = new float[values.length];
         // The calls vary as real ones do, since a path that the profile has not seen would discard the compiled code.
         List<Comparison> comparisons = List.of(
                 new Comparison(
@@ -76,11 +85,19 @@ public final class KernelSelection {
                         "transform",
                         () -> transformKernels = SIMD,
                         (kernels, _) -> kernels.transformSegments(values, segmentLength)),
+                new Comparison("levels", () -> levelKernels = SIMD, (kernels, call) -> {
+                    distances[2] += kernels.convertLevels(levels, 1 + call % Byte.SIZE, decoded);
+                    distances[3] += (long) kernels.computeInnerProduct(decoded, decoded);
+                    kernels.quantizeValues(decoded, call, 12, 1 + call % Byte.SIZE, levels, distances);
+                }),
                 new Comparison(
                         "posting",
                         () -> postingKernels = SIMD,
                         (kernels, call) -> distances[0] += kernels.estimatePostings(
-                                groups, 1 + call % (MAX_CODE_COUNT / Kernels.GROUP_SIZE), postingQuery, distances)));
+                                groups.address(),
+                                1 + call % (MAX_CODE_COUNT / Kernels.GROUP_SIZE),
+                                postingQuery,
+                                distances)));
         List<Comparison> undecided = new ArrayList<>(comparisons);
         for (int round = 0; !undecided.isEmpty() && nanoClock.getAsLong() - deadlineNanos < 0; round++) {
             undecided.removeIf(comparison -> comparison.trySelectSimd(nanoClock));
@@ -108,6 +125,10 @@ public final class KernelSelection {
 
     static Kernels getHammingKernels() {
         return hammingKernels;
+    }
+
+    static Kernels getLevelKernels() {
+        return levelKernels;
     }
 
     static Kernels getTransformKernels() {

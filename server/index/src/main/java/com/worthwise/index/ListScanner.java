@@ -1,16 +1,17 @@
 package com.worthwise.index;
 
-import java.util.ArrayList;
-import java.util.List;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /**
  * Estimates the scores of one query for the postings that pass a filter, and offers them to a collector. Most ranges are
- * short, so it queues them and lets their cache misses overlap.
+ * short and none is in the CPU's cache. So it queues them, and reads their cache lines in a loop whose misses overlap.
  */
 final class ListScanner {
     private static final int BLOCK_SIZE = Long.SIZE;
-    private static final int QUEUE_CAPACITY = 16;
-    private static final int PREFETCHED_LINE_COUNT = 4;
+    private static final int QUEUE_CAPACITY = 32;
+
+    /** The prefetched postings must fit the second-level cache. */
+    private static final int MAX_QUEUED_POSTING_COUNT = 768;
 
     /** The value of a score of 1 in fixed-point arithmetic. */
     private static final float SCORE_UNIT = 0x1p44f;
@@ -22,36 +23,54 @@ final class ListScanner {
     private static final float QUERY_VARIANCE = 0.016f;
 
     private final CandidateCollector collector;
+    private final ResidualScorer scorer;
     private final DocumentSet documents;
-    private final boolean selective;
+    private final Selectivity selectivity;
     private final PostingQuery query;
     private final float lengthFactor;
     private final float errorFactor;
-    private final long[] groups;
     private final long[] estimates = new long[BLOCK_SIZE];
-    private final int[] documentIds = new int[8 * BLOCK_SIZE];
-    private final List<Range> unfilteredRanges = new ArrayList<>();
-    private final List<Range> ranges = new ArrayList<>();
+    private final RangeQueue unfilteredRanges = new RangeQueue();
+    private final RangeQueue ranges = new RangeQueue();
+    private final LongArrayList groupAddresses = new LongArrayList();
+    private final Prefetcher prefetcher = new Prefetcher();
 
-    @SuppressWarnings("UnusedVariable") // It keeps the compiler from removing the prefetches.
-    private long prefetchedSum;
+    private static final class RangeQueue {
+        final CodeList[] lists = new CodeList[QUEUE_CAPACITY];
+        final int[] starts = new int[QUEUE_CAPACITY];
+        final int[] ends = new int[QUEUE_CAPACITY];
+        final float[] centroidScores = new float[QUEUE_CAPACITY];
+        int size;
+        int postingCount;
 
-    private record Range(CodeList list, int start, int end, float centroidScore) {}
+        void addRange(CodeList list, int start, int end, float centroidScore) {
+            lists[size] = list;
+            starts[size] = start;
+            ends[size] = end;
+            centroidScores[size++] = centroidScore;
+            postingCount += end - start;
+        }
 
-    /** With {@code selective}, it tests the filter before it reads a sign code, and otherwise after. */
+        void clear() {
+            size = 0;
+            postingCount = 0;
+        }
+    }
+
     ListScanner(
-            CenteredVector queryVector,
+            ResidualScorer scorer,
             BitPlanes planes,
             DocumentSet documents,
-            boolean selective,
+            Selectivity selectivity,
             CandidateCollector collector) {
+        this.scorer = scorer;
         this.collector = collector;
         this.documents = documents;
-        this.selective = selective;
+        this.selectivity = selectivity;
+        CenteredVector queryVector = scorer.query;
         lengthFactor = queryVector.length() * SCORE_UNIT / Posting.WEIGHT_UNIT;
         errorFactor = lengthFactor / (float) Math.sqrt(queryVector.remainder().length);
         long signFactor = (long) (errorFactor * planes.scale());
-        groups = new long[BLOCK_SIZE * (planes.getWordsPerPlane() + 1)];
         query = new PostingQuery(planes.words());
         query.meanFactor = (long) (queryVector.meanProjection() * SCORE_UNIT / Posting.WEIGHT_UNIT);
         query.signOffset = signFactor * planes.getMaxInnerProduct(1);
@@ -60,85 +79,105 @@ final class ListScanner {
 
     /** {@code start} must be a multiple of the kernels' group size. */
     void queueRange(CodeList list, int start, int end, float centroidScore) {
-        List<Range> queue = selective ? unfilteredRanges : ranges;
-        if (start < end) {
-            queue.add(new Range(list, start, end, centroidScore));
+        if (start >= end) {
+            return;
         }
-        if (queue.size() == QUEUE_CAPACITY) {
-            scanQueuedRanges();
+        if (selectivity != Selectivity.SELECTIVE) {
+            queueCodes(list, start, end, centroidScore);
+            return;
+        }
+        unfilteredRanges.addRange(list, start, end, centroidScore);
+        if (unfilteredRanges.size == QUEUE_CAPACITY) {
+            filterRanges();
         }
     }
 
     void scanQueuedRanges() {
-        for (Range range : unfilteredRanges) {
-            consumeValue((long) range.list.getDocumentId(range.start) + range.list.getDocumentId(range.end - 1));
-        }
-        unfilteredRanges.forEach(this::queueMatchingGroups);
-        unfilteredRanges.clear();
+        filterRanges();
         scanRanges();
     }
 
-    /** Takes a value that was read only to bring it into the CPU's cache. */
-    void consumeValue(long value) {
-        prefetchedSum += value;
-    }
-
-    private void queueMatchingGroups(Range range) {
-        for (int start = range.start; start < range.end; start += documentIds.length) {
-            int count = Math.min(documentIds.length, range.end - start);
-            range.list.copyDocumentIds(start, count, documentIds);
-            for (int index = documents.findMember(documentIds, 0, count); index < count; ) {
-                int groupStart = index & -Kernels.GROUP_SIZE;
-                int groupEnd = Math.min(count, groupStart + Kernels.GROUP_SIZE);
-                ranges.add(new Range(range.list, start + groupStart, start + groupEnd, range.centroidScore));
-                index = documents.findMember(documentIds, groupEnd, count);
+    private void queueCodes(CodeList list, int start, int end, float centroidScore) {
+        for (int position = start; position < end; position += MAX_QUEUED_POSTING_COUNT) {
+            ranges.addRange(list, position, Math.min(end, position + MAX_QUEUED_POSTING_COUNT), centroidScore);
+            if (ranges.size == QUEUE_CAPACITY || ranges.postingCount >= MAX_QUEUED_POSTING_COUNT) {
+                scanRanges();
             }
         }
+    }
+
+    private void filterRanges() {
+        RangeQueue queue = unfilteredRanges;
+        for (int index = 0; index < queue.size; index++) {
+            CodeList list = queue.lists[index];
+            prefetcher.prefetchBytes(
+                    list.getDocumentAddress(queue.starts[index]), list.getDocumentAddress(queue.ends[index]));
+        }
+        for (int index = 0; index < queue.size; index++) {
+            CodeList list = queue.lists[index];
+            int end = queue.ends[index];
+            for (int start = list.findMatchingGroup(queue.starts[index], end, documents); start < end; ) {
+                int groupEnd = Math.min(end, start + Kernels.GROUP_SIZE);
+                queueCodes(list, start, groupEnd, queue.centroidScores[index]);
+                start = list.findMatchingGroup(groupEnd, end, documents);
+            }
+        }
+        queue.clear();
     }
 
     private void scanRanges() {
-        long sum = 0;
-        for (Range range : ranges) {
-            long start = range.list.getWordAddress(range.start, 0);
-            long end = Math.min(
-                    start + PREFETCHED_LINE_COUNT * CodeList.WORD_STRIDE,
-                    range.list.getWordAddress(Kernels.roundUpToGroup(range.end), 0));
-            for (long address = start; address < end; address += CodeList.WORD_STRIDE) {
-                sum += NativeMemory.readLong(address);
+        int groupBytes = (query.words.length / Kernels.COARSE_PLANE_COUNT + 1) * (int) CodeList.WORD_STRIDE;
+        groupAddresses.clear();
+        for (int index = 0; index < ranges.size; index++) {
+            CodeList list = ranges.lists[index];
+            long start = list.getWordAddress(ranges.starts[index], 0);
+            long end = list.getWordAddress(Kernels.roundUpToGroup(ranges.ends[index]), 0);
+            for (long address = start; address < end; address += groupBytes) {
+                groupAddresses.add(address);
             }
         }
-        consumeValue(sum);
-        ranges.forEach(this::scanRange);
+        prefetcher.prefetchBlocks(groupAddresses.elements(), groupAddresses.size(), groupBytes);
+        for (int index = 0; index < ranges.size; index++) {
+            scanRange(ranges.lists[index], ranges.starts[index], ranges.ends[index], ranges.centroidScores[index]);
+        }
         ranges.clear();
+        collector.updateThresholds();
     }
 
-    private void scanRange(Range range) {
-        float score = range.centroidScore;
+    private void scanRange(CodeList list, int rangeStart, int end, float score) {
         float errorPerWeight =
                 errorFactor * (float) Math.sqrt(SIGN_VARIANCE * Math.max(0, 1 - score * score) + QUERY_VARIANCE);
         query.centroidFactor = (long) (lengthFactor * score);
         query.marginFactor = (long) (CandidateCollector.COLLECTION_MARGIN * errorPerWeight);
-        collector.countScannedCodes(range.end - range.start);
-        CodeList list = range.list;
-        for (int start = range.start; start < range.end; start += BLOCK_SIZE) {
-            int count = Math.min(BLOCK_SIZE, range.end - start);
+        collector.countScannedCodes(end - rangeStart);
+        for (int start = rangeStart; start < end; start += BLOCK_SIZE) {
+            int count = Math.min(BLOCK_SIZE, end - start);
             query.minBound = convertThreshold(collector.getMinBound());
             query.minEstimate = convertThreshold(collector.getMinSampleEstimate());
-            list.copyGroups(start, count, groups);
             long matches = KernelSelection.getPostingKernels()
-                    .estimatePostings(groups, Math.ceilDiv(count, Kernels.GROUP_SIZE), query, estimates);
-            for (matches &= -1L >>> (BLOCK_SIZE - count); matches != 0; matches &= matches - 1) {
-                int index = Long.numberOfTrailingZeros(matches);
-                int documentId = list.getDocumentId(start + index);
-                if (documents.containsDocument(documentId)) {
-                    float error = errorPerWeight * Posting.getSignWeight(list.getWeights(start + index));
-                    collector.offerEntry(
-                            documentId,
-                            list.getChunkTag(start + index),
-                            estimates[index],
-                            (float) estimates[index] / SCORE_UNIT,
-                            error / SCORE_UNIT);
-                }
+                    .estimatePostings(
+                            list.getWordAddress(start, 0), Math.ceilDiv(count, Kernels.GROUP_SIZE), query, estimates);
+            matches &= -1L >>> (BLOCK_SIZE - count);
+            if (matches != 0) {
+                offerMatches(list, start, matches, score, errorPerWeight);
+            }
+        }
+    }
+
+    private void offerMatches(CodeList list, int start, long matches, float centroidScore, float errorPerWeight) {
+        boolean filtered = selectivity != Selectivity.BROAD;
+        for (long remaining = matches; remaining != 0; remaining &= remaining - 1) {
+            int index = Long.numberOfTrailingZeros(remaining);
+            if (!filtered || documents.containsDocument(list.getDocumentId(start + index))) {
+                float error = errorPerWeight * Posting.getSignWeight(list.getWeights(start + index));
+                collector.offerCandidate(new Candidate(
+                        scorer,
+                        list,
+                        start + index,
+                        centroidScore,
+                        estimates[index],
+                        (float) estimates[index] / SCORE_UNIT,
+                        error / SCORE_UNIT));
             }
         }
     }

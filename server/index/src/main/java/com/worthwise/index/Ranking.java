@@ -9,4 +9,9 @@ final class Ranking {
         int bits = Float.floatToRawIntBits(value);
         return (long) (bits ^ ((bits >> 31) >>> 1)) << Integer.SIZE | index;
     }
+
+    static float getValue(long ranked) {
+        int bits = (int) (ranked >> Integer.SIZE);
+        return Float.intBitsToFloat(bits ^ ((bits >> 31) >>> 1));
+    }
 }

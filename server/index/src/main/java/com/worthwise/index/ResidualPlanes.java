@@ -70,6 +70,12 @@ final class ResidualPlanes {
         return Integer.toUnsignedLong(NativeMemory.ALL.get(INT, getWeightAddress(plane, position))) << Short.SIZE;
     }
 
+    void prefetchPosition(int position, Prefetcher prefetcher) {
+        for (int plane = 0; plane < addresses.length; plane++) {
+            prefetcher.prefetchBytes(getAddress(plane, position), getAddress(plane, position + 1));
+        }
+    }
+
     void copyPosition(int position, ResidualPlanes target, int targetPosition) {
         target.allocatePlanes(addresses.length);
         for (int plane = 0; plane < addresses.length; plane++) {

@@ -1,68 +1,109 @@
 package com.worthwise.index;
 
-import org.jspecify.annotations.Nullable;
+import java.util.List;
+import java.util.function.IntBinaryOperator;
 
-/** Estimates the scores of one query from the signs and the {@link ResidualPlanes} of primary postings. */
+/** Estimates the scores of one query in one file from the signs and the {@link ResidualPlanes} of primary postings. */
 final class ResidualScorer {
-    private static final int QUERY_PLANE_COUNT = 6;
+    /** {@link Candidate#SIGN_MARGIN} for these estimates, whose error is close to the gaps between results. */
+    private static final float MARGIN = 1.25f;
+
+    private static final int QUERY_PLANE_COUNT = 5;
+    private static final int BATCH_SIZE = 16;
 
     /** By the number of planes after the signs: the variance of the quantizer, relative to that of a coordinate. */
     private static final float[] VARIANCES = {0, 0.143f, 0.041f};
 
     /** The variance of the difference between a plain and a refined full code, and of the query's planes. */
-    private static final float BASE_VARIANCE = 0.002f;
+    private static final float BASE_VARIANCE = 0.005f;
+
+    final CenteredVector query;
+    final VectorCodec.CodeScorer centroidScorer;
 
     private final InvertedFile file;
-    private final CenteredVector query;
-    private final VectorCodec.CodeScorer centroidScorer;
+    private final IntBinaryOperator assignmentLookup;
     private final VectorCodec.CodeScorer[] scorers = new VectorCodec.CodeScorer[CodeIndex.MAX_RESIDUAL_PLANE_COUNT];
+    private final Prefetcher prefetcher = new Prefetcher();
+    private final float inverseDimensionRoot;
     private final byte[] code;
 
-    /** A score and its standard error. */
-    record Estimate(float score, float standardError) {}
-
-    ResidualScorer(InvertedFile file, CenteredVector query) {
+    /** {@code assignmentLookup} takes the document ID and the chunk tag of an entry of {@code file}. */
+    ResidualScorer(InvertedFile file, CenteredVector query, IntBinaryOperator assignmentLookup) {
         this.file = file;
         this.query = query;
+        this.assignmentLookup = assignmentLookup;
         BitPlanes planes = BitPlanes.quantizeVector(query.remainder(), QUERY_PLANE_COUNT);
         centroidScorer = file.codebook.centroids.createScorer(planes);
         for (int plane = 0; plane < scorers.length; plane++) {
             scorers[plane] = file.codebook.codec.createScorer(planes, plane + 2);
         }
+        inverseDimensionRoot = (float) (1 / Math.sqrt(query.remainder().length));
         code = new byte[ResidualCode.MAX_PLANE_COUNT * planes.getWordsPerPlane() * Long.BYTES];
     }
 
-    /** Returns null if the entry has no plane but its signs. */
-    @Nullable
-    Estimate estimateScore(int documentId, int chunkTag, int assignment) {
-        int centroidId = InvertedFile.getPrimaryId(assignment);
-        CodeList list = file.getList(centroidId, false);
+    /** Replaces the estimate and the bound of each candidate that has residual planes. Their handles must have been read. */
+    static void refineCandidates(List<Candidate> candidates) {
+        // Each step is a loop of its own, so that the cache misses of a batch overlap.
+        for (int start = 0; start < candidates.size(); start += BATCH_SIZE) {
+            int end = Math.min(candidates.size(), start + BATCH_SIZE);
+            for (int index = start; index < end; index++) {
+                candidates.get(index).scorer.selectPrimaryList(candidates.get(index));
+            }
+            for (int index = start; index < end; index++) {
+                candidates.get(index).scorer.prefetchPosting(candidates.get(index));
+            }
+            for (int index = start; index < end; index++) {
+                candidates.get(index).scorer.refineCandidate(candidates.get(index));
+            }
+        }
+    }
+
+    private void selectPrimaryList(Candidate candidate) {
+        if (candidate.list.centroidId == InvertedFile.NO_CENTROID) {
+            int assignment = assignmentLookup.applyAsInt(candidate.getDocumentId(), candidate.getChunkTag());
+            candidate.list = file.getList(InvertedFile.getPrimaryId(assignment), false);
+            candidate.position = -1;
+            candidate.centroidScore = Float.NaN;
+        }
+    }
+
+    private void prefetchPosting(Candidate candidate) {
+        CodeList list = candidate.list;
+        if (candidate.position < 0) {
+            file.codebook.centroids.prefetchCentroid(list.centroidId, prefetcher);
+            candidate.position = list.findPosting(candidate.getDocumentId(), candidate.getChunkTag());
+        }
+        list.prefetchPosting(candidate.position, prefetcher);
+    }
+
+    private void refineCandidate(Candidate candidate) {
+        CodeList list = candidate.list;
         ResidualPlanes planes = list.getResidualPlanes();
-        if (planes == null) {
-            return null;
+        int planeCount = planes == null ? 0 : planes.readPlanes(candidate.position, code);
+        if (planes == null || planeCount == 0) {
+            return;
         }
-        int position = list.findPosting(documentId, chunkTag);
-        list.copySigns(position, code);
-        int planeCount = planes.readPlanes(position, code);
-        if (planeCount == 0) {
-            return null;
-        }
-        long signWeights = list.getWeights(position);
-        long weights = planes.getWeights(planeCount - 1, position);
-        float centroidScore = file.codebook.centroids.scoreCentroid(centroidScorer, centroidId);
+        list.copySigns(candidate.position, code);
+        long signWeights = list.getWeights(candidate.position);
+        long weights = planes.getWeights(planeCount - 1, candidate.position);
+        float centroidScore = Float.isNaN(candidate.centroidScore)
+                ? file.codebook.centroids.scoreCentroid(centroidScorer, list.centroidId)
+                : candidate.centroidScore;
         float remainderScore = Posting.getCentroidWeight(weights) * centroidScore
                 + Posting.getSignWeight(weights)
                         * scorers[planeCount - 1].computeProduct(code, 0)
-                        / (float) Math.sqrt(query.remainder().length);
+                        * inverseDimensionRoot;
         float score = Posting.getMeanWeight(signWeights) * query.meanProjection() + remainderScore * query.length();
         // The weight of Gaussian signs is the length of the residual times sqrt(pi / 2).
-        float signWeight = query.length() * Posting.getSignWeight(signWeights) / Posting.WEIGHT_UNIT;
+        float signWeight = Posting.getSignWeight(signWeights) / Posting.WEIGHT_UNIT;
         double variance = VARIANCES[planeCount]
                         * signWeight
                         * signWeight
                         * (2 / Math.PI)
                         * Math.max(0, 1 - centroidScore * centroidScore)
-                + BASE_VARIANCE * query.length() * query.length();
-        return new Estimate(score / Posting.WEIGHT_UNIT, (float) Math.sqrt(variance / query.remainder().length));
+                + BASE_VARIANCE;
+        candidate.estimate = score / Posting.WEIGHT_UNIT;
+        candidate.upperBound =
+                candidate.estimate + MARGIN * query.length() * inverseDimensionRoot * (float) Math.sqrt(variance);
     }
 }

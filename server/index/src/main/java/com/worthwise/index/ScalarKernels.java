@@ -35,17 +35,18 @@ final class ScalarKernels implements Kernels {
     }
 
     @Override
-    public long estimatePostings(long[] groups, int groupCount, PostingQuery query, long[] estimates) {
+    public long estimatePostings(long address, int groupCount, PostingQuery query, long[] estimates) {
         long[] planes = query.words;
         int wordCount = planes.length / COARSE_PLANE_COUNT;
         long matches = 0;
         for (int position = 0; position < groupCount * GROUP_SIZE; position++) {
-            int start = Kernels.getWordOffset(position, wordCount + 1);
+            long start = address + (long) Kernels.getWordOffset(position, wordCount + 1) * Long.BYTES;
             int distance = 0;
             for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
-                distance += computeWordDistance(groups[start + wordIndex * GROUP_SIZE], planes, wordIndex, wordCount);
+                distance += computeWordDistance(
+                        NativeMemory.readLong(start + wordIndex * CodeList.WORD_STRIDE), planes, wordIndex, wordCount);
             }
-            long weights = groups[start + wordCount * GROUP_SIZE];
+            long weights = NativeMemory.readLong(start + wordCount * CodeList.WORD_STRIDE);
             long signWeight = Posting.getSignWeight(weights);
             long estimate = Posting.getMeanWeight(weights) * query.meanFactor
                     + Posting.getCentroidWeight(weights) * query.centroidFactor
@@ -75,6 +76,61 @@ final class ScalarKernels implements Kernels {
             }
             distances[position] = distance;
         }
+    }
+
+    @Override
+    public void quantizeValues(
+            float[] values, float stepsPerUnit, int rangeBits, int planeCount, byte[] levels, long[] sums) {
+        int halfRange = 1 << (rangeBits - 1);
+        int maxLevel = (1 << planeCount) - 1;
+        long squaredNorm = 0;
+        long innerProduct = 0;
+        for (int start = 0; start < values.length; start += Long.SIZE) {
+            int partialNorm = 0;
+            int partialProduct = 0;
+            for (int index = start; index < start + Long.SIZE; index++) {
+                int step = (int) (values[index] * stepsPerUnit + (float) halfRange);
+                int level = Math.min(Math.max(step >> (rangeBits - planeCount), 0), maxLevel);
+                int number = 2 * (step - halfRange) + 1;
+                levels[index] = (byte) level;
+                partialNorm += number * number;
+                partialProduct += number * (2 * level - maxLevel);
+            }
+            squaredNorm += partialNorm;
+            innerProduct += partialProduct;
+        }
+        sums[0] = squaredNorm;
+        sums[1] = innerProduct;
+    }
+
+    @Override
+    public int convertLevels(byte[] levels, int planeCount, float[] values) {
+        int squaredNorm = 0;
+        for (int index = 0; index < values.length; index++) {
+            int value = 2 * Byte.toUnsignedInt(levels[index]) + 1 - (1 << planeCount);
+            squaredNorm += value * value;
+            values[index] = (float) value;
+        }
+        return squaredNorm;
+    }
+
+    @Override
+    public float computeInnerProduct(float[] left, float[] right) {
+        float[] sums = new float[PARTIAL_SUM_COUNT];
+        for (int start = 0; start < left.length; start += PARTIAL_SUM_COUNT) {
+            for (int lane = 0; lane < PARTIAL_SUM_COUNT; lane++) {
+                sums[lane] += left[start + lane] * right[start + lane];
+            }
+        }
+        return addPartialSums(sums);
+    }
+
+    static float addPartialSums(float[] sums) {
+        float total = 0;
+        for (int lane = 0; lane < PARTIAL_SUM_COUNT; lane += 4) {
+            total += (sums[lane] + sums[lane + 1]) + (sums[lane + 2] + sums[lane + 3]);
+        }
+        return total;
     }
 
     @Override

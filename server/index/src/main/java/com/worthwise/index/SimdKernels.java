@@ -2,13 +2,19 @@ package com.worthwise.index;
 
 import static jdk.incubator.vector.VectorOperators.ADD;
 import static jdk.incubator.vector.VectorOperators.ASHR;
+import static jdk.incubator.vector.VectorOperators.B2I;
 import static jdk.incubator.vector.VectorOperators.BIT_COUNT;
+import static jdk.incubator.vector.VectorOperators.F2I;
 import static jdk.incubator.vector.VectorOperators.GE;
+import static jdk.incubator.vector.VectorOperators.I2B;
+import static jdk.incubator.vector.VectorOperators.I2F;
 import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.XOR;
 
+import java.nio.ByteOrder;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.FloatVector;
+import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorSpecies;
 
@@ -20,6 +26,13 @@ final class SimdKernels implements Kernels {
 
     private static final VectorSpecies<Float> FLOATS =
             FloatVector.SPECIES_PREFERRED.length() >= 8 ? FloatVector.SPECIES_256 : FloatVector.SPECIES_128;
+
+    private static final VectorSpecies<Integer> INTS = FLOATS.withLanes(int.class);
+
+    /** The narrowest vector of bytes has 8 lanes, so narrower registers cannot convert it. */
+    private static final boolean CONVERTS_BYTES = FLOATS.length() == ByteVector.SPECIES_64.length();
+
+    private static final ScalarKernels SCALAR = new ScalarKernels();
 
     /** Returns false if the JVM has no SIMD population count, which needs AVX2 on x86, and so would emulate it. */
     static boolean isSupported() {
@@ -91,22 +104,26 @@ final class SimdKernels implements Kernels {
     }
 
     @Override
-    public long estimatePostings(long[] groups, int groupCount, PostingQuery query, long[] estimates) {
+    public long estimatePostings(long address, int groupCount, PostingQuery query, long[] estimates) {
         // Two methods, because one would exceed the compiler's inlining limit and allocate its vectors.
-        computePostingDistances(groups, groupCount, query.words, estimates);
-        return weighDistances(groups, groupCount, query, estimates);
+        computePostingDistances(address, groupCount, query.words, estimates);
+        return weighDistances(address, groupCount, query, estimates);
     }
 
-    private static void computePostingDistances(long[] groups, int groupCount, long[] query, long[] distances) {
+    private static LongVector readWords(long address) {
+        return LongVector.fromMemorySegment(LONGS, NativeMemory.ALL, address, ByteOrder.nativeOrder());
+    }
+
+    private static void computePostingDistances(long address, int groupCount, long[] query, long[] distances) {
         int wordCount = query.length / COARSE_PLANE_COUNT;
         for (int position = 0; position < groupCount * GROUP_SIZE; position += LONGS.length()) {
-            int start = Kernels.getWordOffset(position, wordCount + 1);
+            long start = address + (long) Kernels.getWordOffset(position, wordCount + 1) * Long.BYTES;
             LongVector sum0 = LongVector.zero(LONGS);
             LongVector sum1 = sum0;
             LongVector sum2 = sum0;
             LongVector sum3 = sum0;
             for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
-                LongVector words = LongVector.fromArray(LONGS, groups, start + wordIndex * GROUP_SIZE);
+                LongVector words = readWords(start + wordIndex * CodeList.WORD_STRIDE);
                 sum0 = sum0.add(words.lanewise(XOR, query[wordIndex]).lanewise(BIT_COUNT));
                 sum1 = sum1.add(
                         words.lanewise(XOR, query[wordCount + wordIndex]).lanewise(BIT_COUNT));
@@ -124,12 +141,12 @@ final class SimdKernels implements Kernels {
     }
 
     /** Replaces each distance in {@code values} by its estimate. */
-    private static long weighDistances(long[] groups, int groupCount, PostingQuery query, long[] values) {
+    private static long weighDistances(long address, int groupCount, PostingQuery query, long[] values) {
         int wordCount = query.words.length / COARSE_PLANE_COUNT;
         long matches = 0;
         for (int position = 0; position < groupCount * GROUP_SIZE; position += LONGS.length()) {
-            int start = Kernels.getWordOffset(position, wordCount + 1);
-            LongVector weights = LongVector.fromArray(LONGS, groups, start + wordCount * GROUP_SIZE);
+            long start = address + (long) Kernels.getWordOffset(position, wordCount + 1) * Long.BYTES;
+            LongVector weights = readWords(start + wordCount * CodeList.WORD_STRIDE);
             LongVector signWeights = weights.lanewise(LSHL, 16).lanewise(ASHR, 48);
             LongVector estimates = LongVector.fromArray(LONGS, values, position)
                     .mul(query.distanceFactor)
@@ -156,6 +173,70 @@ final class SimdKernels implements Kernels {
             }
             sum.intoArray(distances, position);
         }
+    }
+
+    @Override
+    public void quantizeValues(
+            float[] values, float stepsPerUnit, int rangeBits, int planeCount, byte[] levels, long[] sums) {
+        if (!CONVERTS_BYTES) {
+            SCALAR.quantizeValues(values, stepsPerUnit, rangeBits, planeCount, levels, sums);
+            return;
+        }
+        int halfRange = 1 << (rangeBits - 1);
+        int maxLevel = (1 << planeCount) - 1;
+        long squaredNorm = 0;
+        long innerProduct = 0;
+        for (int start = 0; start < values.length; start += Long.SIZE) {
+            IntVector partialNorm = IntVector.zero(INTS);
+            IntVector partialProduct = partialNorm;
+            for (int index = start; index < start + Long.SIZE; index += INTS.length()) {
+                IntVector steps = (IntVector) FloatVector.fromArray(FLOATS, values, index)
+                        .mul(stepsPerUnit)
+                        .add((float) halfRange)
+                        .convert(F2I, 0);
+                IntVector level =
+                        steps.lanewise(ASHR, rangeBits - planeCount).max(0).min(maxLevel);
+                IntVector number = steps.add(steps).add(1 - 2 * halfRange);
+                ((ByteVector) level.convertShape(I2B, ByteVector.SPECIES_64, 0)).intoArray(levels, index);
+                partialNorm = partialNorm.add(number.mul(number));
+                partialProduct = partialProduct.add(number.mul(level.add(level).add(-maxLevel)));
+            }
+            squaredNorm += partialNorm.reduceLanes(ADD);
+            innerProduct += partialProduct.reduceLanes(ADD);
+        }
+        sums[0] = squaredNorm;
+        sums[1] = innerProduct;
+    }
+
+    @Override
+    public int convertLevels(byte[] levels, int planeCount, float[] values) {
+        if (!CONVERTS_BYTES) {
+            return SCALAR.convertLevels(levels, planeCount, values);
+        }
+        IntVector squaredNorm = IntVector.zero(INTS);
+        for (int index = 0; index < values.length; index += INTS.length()) {
+            IntVector level = ((IntVector) ByteVector.fromArray(ByteVector.SPECIES_64, levels, index)
+                            .convertShape(B2I, INTS, 0))
+                    .and(0xFF);
+            IntVector value = level.add(level).add(1 - (1 << planeCount));
+            squaredNorm = squaredNorm.add(value.mul(value));
+            ((FloatVector) value.convert(I2F, 0)).intoArray(values, index);
+        }
+        return squaredNorm.reduceLanes(ADD);
+    }
+
+    @Override
+    public float computeInnerProduct(float[] left, float[] right) {
+        float[] sums = new float[PARTIAL_SUM_COUNT];
+        for (int lane = 0; lane < PARTIAL_SUM_COUNT; lane += FLOATS.length()) {
+            FloatVector sum = FloatVector.zero(FLOATS);
+            for (int index = lane; index < left.length; index += PARTIAL_SUM_COUNT) {
+                sum = sum.add(
+                        FloatVector.fromArray(FLOATS, left, index).mul(FloatVector.fromArray(FLOATS, right, index)));
+            }
+            sum.intoArray(sums, lane);
+        }
+        return ScalarKernels.addPartialSums(sums);
     }
 
     @Override

@@ -11,27 +11,29 @@ final class StopRule {
 
     private static final int WORKSPACE_SAMPLE_COUNT = 50;
 
-    /** A search doubles its budget again while the last doubling found more than this share of the sample. */
-    private static final double MAX_RECENT_SHARE = 0.09;
+    /** A search stops at {@link #MAX_FINAL_YIELD} while the mean yield of first rounds is at most this. */
+    private static final float EASY_MEAN_YIELD = 0.08f;
+
+    private static final float MAX_FINAL_YIELD = 0.45f;
+
+    /** The yield at which a search of difficult data stops. */
+    private static final float MIN_FINAL_YIELD = 0.07f;
 
     /** Refined full codes lose about 0.013 less recall than plain ones, which the scan may lose instead. */
     private static final float REFINEMENT_DISCOUNT = 0.3f;
 
     /** The first budget for {@link #REFERENCE_LIST_COUNT} lists. More lists divide a topic further, and get more. */
-    private static final float REFERENCE_BUDGET = 150;
+    private static final float REFERENCE_BUDGET = 320;
 
-    private static final float MIN_BUDGET = 85;
+    private static final float MIN_BUDGET = 170;
 
     private static final double REFERENCE_LIST_COUNT = 2000;
     private static final double LIST_COUNT_EXPONENT = 0.4;
 
-    /** The matches of a selective filter are spread over more lists, each of which costs less to read. */
-    private static final float SELECTIVE_FACTOR = 1.5f;
-
-    private static final float SECONDARY_COST = 3;
+    private static final float SECONDARY_COST = 4;
     private static final float REFERENCE_GAP = 0.2f;
     private static final float MIN_GAP = 0.02f;
-    private static final double SCORE_EXPONENT = 7;
+    private static final double SCORE_EXPONENT = 9;
     private static final float[] BAND_COSTS = new float[CodeList.BAND_COUNT];
 
     static {
@@ -41,22 +43,21 @@ final class StopRule {
     }
 
     private final float bestCentroidScore;
-    private final double maxRecentShare;
+    private final float maxYield;
     private float budget;
     private float requiredScore = Float.NEGATIVE_INFINITY;
     private float scoreFactor = Float.POSITIVE_INFINITY;
 
-    StopRule(float bestCentroidScore, Codebook codebook, boolean selective) {
+    StopRule(float bestCentroidScore, Codebook codebook, Selectivity selectivity, float meanYield) {
         Codebook.Calibration calibration = codebook.calibration;
         // A model with a common component needs its refinement to reach the recall of other models.
         boolean hasCommonComponent =
                 calibration.meanProjection() * calibration.meanProjection() > AdaptiveEncoder.MIN_MEAN_SIMILARITY;
         float discount = hasCommonComponent ? 1 : 1 - REFINEMENT_DISCOUNT * calibration.refinedShare();
         double sizeFactor = StrictMath.pow(codebook.centroids.getCount() / REFERENCE_LIST_COUNT, LIST_COUNT_EXPONENT);
-        budget = Math.max(MIN_BUDGET, REFERENCE_BUDGET * (float) sizeFactor)
-                * discount
-                * (selective ? SELECTIVE_FACTOR : 1);
-        maxRecentShare = selective ? MAX_RECENT_SHARE : MAX_RECENT_SHARE / discount;
+        budget = Math.max(MIN_BUDGET, REFERENCE_BUDGET * (float) sizeFactor) * discount * selectivity.budgetFactor;
+        float ease = EASY_MEAN_YIELD / Math.max(EASY_MEAN_YIELD, meanYield);
+        maxYield = Math.max(MIN_FINAL_YIELD, MAX_FINAL_YIELD * ease * ease * ease);
         this.bestCentroidScore = bestCentroidScore;
     }
 
@@ -64,9 +65,9 @@ final class StopRule {
         return Math.max(MIN_SAMPLE_COUNT, (int) (WORKSPACE_SAMPLE_COUNT * workspaceShare));
     }
 
-    /** {@code recentShare} is the share of the sample that the last doubling found. */
-    boolean hasConverged(double recentShare) {
-        return recentShare <= maxRecentShare;
+    /** {@code yield} is the share of the sample that the scan found last, for each factor of e by which it grew. */
+    boolean hasConverged(float yield) {
+        return yield <= maxYield;
     }
 
     void doubleBudget() {

@@ -1,8 +1,8 @@
 package com.worthwise.index;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -29,7 +29,9 @@ public final class TermPostings {
     /** By a lower bound of their terms. */
     private final NavigableMap<byte[], TermBlock> blocks = new TreeMap<>(Arrays::compareUnsigned);
 
-    private final BitSet liveIds = new BitSet();
+    /** One bit for each ID. */
+    private long[] liveWords = {0};
+
     private final IntArrayList freeIds = new IntArrayList();
     private RoaringBitmap removedIds = new RoaringBitmap();
     private RoaringBitmap sweptIds = new RoaringBitmap();
@@ -48,7 +50,8 @@ public final class TermPostings {
     /** Returns the ID of a new document with {@code terms}. IDs are positive and dense. */
     public int addDocument(List<byte[]> terms) {
         int documentId = freeIds.isEmpty() ? idLimit++ : freeIds.popInt();
-        liveIds.set(documentId);
+        liveWords = LongArrays.grow(liveWords, idLimit / Long.SIZE + 1);
+        liveWords[documentId / Long.SIZE] |= 1L << documentId;
         for (byte[] term : terms) {
             Map.Entry<byte[], TermBlock> entry = Objects.requireNonNull(blocks.floorEntry(term));
             TermBlock block = entry.getValue();
@@ -66,7 +69,7 @@ public final class TermPostings {
     }
 
     public void removeDocument(int documentId) {
-        liveIds.clear(documentId);
+        liveWords[documentId / Long.SIZE] &= ~(1L << documentId);
         removedIds.add(documentId);
         if (nextSweptKey == null && removedIds.getCardinality() > idLimit / SWEEP_DIVISOR) {
             sweptIds = removedIds;
@@ -76,10 +79,9 @@ public final class TermPostings {
         sweepNextBlock();
     }
 
-    /** Returns the documents that have, for each of {@code clauses}, a term in one of its ranges. */
+    /** Returns the documents that have, for each of {@code clauses}, a term in one of its ranges. It is valid until the next change. */
     public DocumentSet findDocuments(List<List<TermRange>> clauses) {
-        DocumentSet result = new DocumentSet(idLimit);
-        result.addWords(liveIds.toLongArray());
+        DocumentSet result = new DocumentSet(liveWords);
         for (List<TermRange> clause : clauses) {
             DocumentSet matches = new DocumentSet(idLimit);
             for (TermRange range : clause) {
@@ -89,7 +91,8 @@ public final class TermPostings {
                             .forEach(block -> block.collectDocuments(range.start(), range.end(), matches));
                 }
             }
-            result.retainDocuments(matches);
+            matches.retainDocuments(result);
+            result = matches;
             if (result.countDocuments() == 0) {
                 break;
             }

@@ -3,6 +3,7 @@ package com.worthwise.index;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -79,12 +80,38 @@ class KernelsTest {
         query.marginFactor = random.nextInt();
         query.minEstimate = 1L << 44;
         for (int groupCount = 1; groupCount <= 8; groupCount++) {
-            long[] groups = random.longs(64L * (wordCount + 1)).toArray();
+            long[] words = random.longs(64L * (wordCount + 1)).toArray();
+            MemorySegment memory =
+                    NativeMemory.allocateBytes((long) words.length * Long.BYTES).copyFrom(MemorySegment.ofArray(words));
+            long groups = memory.address();
             long[] expected = new long[64];
             long[] actual = new long[64];
             assertThat(new SimdKernels().estimatePostings(groups, groupCount, query, actual))
                     .isEqualTo(new ScalarKernels().estimatePostings(groups, groupCount, query, expected));
             assertThat(actual).isEqualTo(expected);
+            NativeMemory.freeBytes(memory);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {64, 192, 768, 8192})
+    void levelsAndInnerProductsAreIdentical(int dimensions) {
+        float[] vector = new TestVectors(1, dimensions).createIsotropic();
+        // The largest coordinates are clipped.
+        float stepsPerUnit = 60 * (float) Math.sqrt(dimensions);
+        for (int planeCount = 1; planeCount <= 8; planeCount++) {
+            List<Object[]> results = new ArrayList<>();
+            for (Kernels kernels : implementations) {
+                byte[] levels = new byte[dimensions];
+                long[] sums = new long[2];
+                float[] decoded = new float[dimensions];
+                kernels.quantizeValues(vector, stepsPerUnit, 8, planeCount, levels, sums);
+                int squaredNorm = kernels.convertLevels(levels, planeCount, decoded);
+                float product = kernels.computeInnerProduct(vector, decoded);
+                assertThat(product / Math.sqrt(squaredNorm)).isBetween(planeCount < 3 ? 0.7 : 0.95, 1.0);
+                results.add(new Object[] {levels, sums, decoded, squaredNorm, product});
+            }
+            assertThat(results.getLast()).isEqualTo(results.getFirst());
         }
     }
 

@@ -136,7 +136,7 @@ public final class LargeWorkspaceBenchmark {
                 "simd_kernels=" + KernelSelection.selectKernels(benchmark.codec, System::nanoTime, Thread::onSpinWait));
         IntStream.range(0, benchmark.pageCount).parallel().forEach(benchmark::embedPage);
         IndexedDocuments index = benchmark.buildIndex();
-        for (int planeCount = CodeIndex.MAX_RESIDUAL_PLANE_COUNT; planeCount >= 0; planeCount--) {
+        for (int planeCount : new int[] {CodeIndex.MAX_RESIDUAL_PLANE_COUNT, 0}) {
             index.codes.setResidualPlaneCount(planeCount);
             for (int shape = 0; shape < shapes.size(); shape++) {
                 benchmark.measureShape(

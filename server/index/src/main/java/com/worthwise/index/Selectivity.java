@@ -1,0 +1,30 @@
+package com.worthwise.index;
+
+/** How a search treats its filter, by the share of the documents that pass it. */
+enum Selectivity {
+    /** It tests the filter only for the best estimates. */
+    BROAD(1),
+
+    /** It tests the filter for each estimate that may be a result. */
+    NARROW(1.3f),
+
+    /** Most groups of sign codes have no match, so it tests the filter before it reads them. */
+    SELECTIVE(2);
+
+    private static final double MAX_NARROW_SHARE = 0.3;
+    private static final double MAX_SELECTIVE_SHARE = 0.08;
+
+    /** Fewer matches are spread over more lists. */
+    final float budgetFactor;
+
+    Selectivity(float budgetFactor) {
+        this.budgetFactor = budgetFactor;
+    }
+
+    static Selectivity classifyFilter(int matchCount, int documentCount) {
+        if (matchCount < MAX_SELECTIVE_SHARE * documentCount) {
+            return SELECTIVE;
+        }
+        return matchCount < MAX_NARROW_SHARE * documentCount ? NARROW : BROAD;
+    }
+}
