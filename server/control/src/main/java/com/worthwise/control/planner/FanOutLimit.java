@@ -2,11 +2,12 @@ package com.worthwise.control.planner;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.protocol.StoreTrait;
+import com.worthwise.protocol.message.Role;
 import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Limits the optional splits of one round. Each vector shard adds work to every search of its workspace, and more of them
+ * Limits the optional splits of one round. Each shard adds calls to the searches of its workspace, and more of them
  * spread nothing once the workspace has a replica on every node.
  */
 final class FanOutLimit {
@@ -28,9 +29,16 @@ final class FanOutLimit {
         this.pool = pool;
     }
 
+    /** A growing workspace that would cover most nodes gets all of them, because later splits would leave unequal shards. */
+    int roundUpParts(ReplicaSet set, int partCount) {
+        return StoreTrait.SCANS.appliesTo(pool.role) && !set.load().hasSiblings() && 2 * partCount > maxShardCount
+                ? Math.max(partCount, Math.min(maxShardCount, SplitRules.MAX_PART_COUNT))
+                : partCount;
+    }
+
     /** Returns the number of parts, up to {@code partCount}, into which {@code set} may be split. 1 forbids the split. */
     int reserveParts(ReplicaSet set, int partCount) {
-        if (!StoreTrait.SCANS.appliesTo(pool.role)) {
+        if (pool.role == Role.LOG) {
             return partCount;
         }
         if (!set.load().hasSiblings()) {

@@ -22,7 +22,7 @@ public record PlannerLimits(
     /** Every search of a divided workspace reads all of its vector shards. */
     private static final long SIBLING_SHARD_CHUNKS = 16_000_000;
 
-    /** The largest such shard, relative to the mean node's chunks. Above 1, so that a node can have just one. */
+    /** The largest shard of a divided workspace, relative to the mean node's chunks. Above 1, so that a node can have just one. */
     private static final double MAX_SIBLING_NODE_SHARE = 1.5;
 
     /** Text and metadata are read by key, at a cost that does not depend on the shard's size. */
@@ -36,9 +36,11 @@ public record PlannerLimits(
         if (maxShardChunks > 0) {
             return maxShardChunks;
         }
-        if (StoreTrait.SCANS.appliesTo(store) && ReplicaLoad.dividesWorkspace(range)) {
+        if (ReplicaLoad.dividesWorkspace(range)) {
             return Math.clamp(
-                    (long) (MAX_SIBLING_NODE_SHARE * meanNodeChunkCount), VECTOR_SHARD_CHUNKS, SIBLING_SHARD_CHUNKS);
+                    (long) (MAX_SIBLING_NODE_SHARE * meanNodeChunkCount),
+                    VECTOR_SHARD_CHUNKS,
+                    StoreTrait.SCANS.appliesTo(store) ? SIBLING_SHARD_CHUNKS : KEYED_SHARD_CHUNKS);
         }
         return Math.clamp(
                 (long) meanNodeChunkCount / MIN_LARGE_SHARDS_PER_NODE,

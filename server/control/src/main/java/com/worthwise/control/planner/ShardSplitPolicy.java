@@ -21,6 +21,9 @@ final class ShardSplitPolicy {
     private static final double MIN_EARLY_SPLIT_FILL = 0.125;
     private static final long MIN_LARGE_WORKSPACE_CHUNKS = 1_000_000;
 
+    /** A search of a smaller part of a workspace costs hardly less, so a split would multiply the load. */
+    private static final long MIN_SEARCHED_PART_CHUNKS = 200_000;
+
     /** New parts are busy with cold caches and indexing, and each further part adds work to every search. */
     private static final int RESPLIT_WINDOW_COUNT = 12;
     /** Below 1, so that the idle workspaces of a shard are divided too. */
@@ -60,6 +63,9 @@ final class ShardSplitPolicy {
         int partCount = Math.max(
                 SplitRules.countParts((double) chunkCount, partChunkCount),
                 Math.min(SplitRules.countParts(projectedCount, partChunkCount), pool.getRetainedNodeCount()));
+        if (addedChunksPerSecond > Math.max(MIN_IMPORT_CHUNKS_PER_SECOND, 2 * medianAddedChunksPerSecond)) {
+            partCount = fanOutLimit.roundUpParts(set, partCount);
+        }
         if (chunkCount > maxChunkCount) {
             int requiredCount = SplitRules.countParts((double) chunkCount, partChunkCount);
             return Optional.of(set.createSplit(
@@ -139,6 +145,12 @@ final class ShardSplitPolicy {
                 && busyMicrosPerSecond > Math.max(2 * partMicrosPerSecond, 2 * meanNodeMicrosPerSecond)) {
             partCount = SplitRules.countParts(
                     busyMicrosPerSecond, Math.max(partMicrosPerSecond / 2, meanNodeMicrosPerSecond));
+            if (StoreTrait.SCANS.appliesTo(pool.role) && set.load().hasSiblings()) {
+                partCount = (int) Math.min(partCount, set.load().chunkCount() / MIN_SEARCHED_PART_CHUNKS);
+                if (partCount < 2) {
+                    return Optional.empty();
+                }
+            }
             reason = "a replica is busy for " + Math.round(busyMicrosPerSecond / 1000)
                     + " ms a second, and the mean node for " + Math.round(meanNodeMicrosPerSecond / 1000);
         } else {

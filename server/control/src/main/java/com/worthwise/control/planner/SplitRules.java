@@ -31,7 +31,7 @@ final class SplitRules {
     /** The pending chunks of a shard that indicate an import. */
     static final long MIN_IMPORT_BACKLOG_CHUNKS = 100_000;
 
-    private static final int MAX_PART_COUNT = 8;
+    static final int MAX_PART_COUNT = 8;
 
     /** The chunks of a node, relative to the mean, up to which the parts of a split stay on it. */
     private static final double MAX_IN_PLACE_FILL = 1.3;

@@ -42,7 +42,7 @@ final class SpreadRules {
                 pool.computeMean(load -> load.chunkCount) / 2,
                 MIN_UNEVEN_SHARD_FILL
                         * (double) round.limits.getMaxChunkCount(StoreTrait.SCANS.getStore(), KeyRanges.ALL_KEYS, 0));
-        FanOutLimit fanOutLimit = new FanOutLimit(round, pool, 2);
+        FanOutLimit fanOutLimit = new FanOutLimit(round, pool, uneven ? 2 : 1);
         for (ReplicaSet set : listLargestSets(round, pool, nodeCount)) {
             double chunkCount = (double) set.load().chunkCount();
             boolean oversized = uneven && chunkCount > maxChunkCount;

@@ -80,6 +80,19 @@ class PlannerLoadTest {
     }
 
     @Test
+    void searchesDoNotDivideAWorkspaceIntoTinyPartsOnManyNodes() {
+        LoadSimulation simulation = new LoadSimulation(40);
+        simulation.workload.large.importChunksPerSecond = 1.4e6 / 400;
+        simulation.runSeconds(400);
+        simulation.workload.large.importChunksPerSecond = 0;
+        simulation.workload.large.searchesPerSecond = 2000;
+
+        simulation.runSeconds(500);
+
+        assertThat(simulation.listLargeShards(Role.VECTOR)).hasSizeBetween(2, 8);
+    }
+
+    @Test
     void splitsTheShardsOfAWorkspaceWith20000EditsPerSecondBeforeIsolatingIt() {
         LoadSimulation simulation = new LoadSimulation(3);
         loadReferenceCorpus(simulation, 2e6, 20);
