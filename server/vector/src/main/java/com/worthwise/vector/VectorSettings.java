@@ -29,7 +29,7 @@ public final class VectorSettings {
             50_000,
             1,
             Integer.MAX_VALUE,
-            "Size of a workspace in one shard from which a search gives it an index.");
+            "Size of a workspace in one shard from which a search gives it an index. An eighth of it suffices at 25 searches a second.");
     public static final Setting<Integer> CLUSTERING_THRESHOLD = Setting.ofInteger(
             "vector.clustering_threshold_chunks",
             100_000,

@@ -171,6 +171,20 @@ class SearchTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"10, 1", "100, 0"})
+    void workspaceBelowTheThresholdGetsAnIndexOnlyIfItIsScannedFrequently(int intervalMillis, int expectedLoadCount) {
+        IntStream.range(0, 10).forEach(document -> putPage("w", document));
+        cluster.assertConverged();
+
+        for (int count = 0; count < 200; count++) {
+            cluster.searchReplica(2, createSearch("w", "any", 1));
+            cluster.runFor(intervalMillis);
+        }
+
+        assertThat(cluster.getReplica(2).getMeter("index.loads")).isEqualTo(expectedLoadCount);
+    }
+
     @Test
     void deletedWorkspaceLeavesTheCache() {
         IntStream.range(0, 100).forEach(document -> putPage("w", document));

@@ -45,6 +45,10 @@ public final class ReplicaIndexes {
 
     private static final int AGE_CHECKS_PER_ERASURE_DELAY = 20;
 
+    /** A frequently scanned workspace gets its index early. Otherwise its scans starve a load that an import outruns. */
+    private static final int FREQUENT_THRESHOLD_DIVISOR = 8;
+
+    private final FrequentScans frequentScans = new FrequentScans();
     private final SearchContext context;
     private final ReplicaHandle replica;
     private final Map<ByteString, CachedWorkspace> workspaces = new ConcurrentHashMap<>();
@@ -188,7 +192,10 @@ public final class ReplicaIndexes {
 
     /** Reports a scan of {@code vectorCount} vectors. Thread-safe. */
     void recordScan(ByteString workspaceKey, long vectorCount) {
-        if (vectorCount < context.cacheThreshold()) {
+        if (vectorCount < context.cacheThreshold() / FREQUENT_THRESHOLD_DIVISOR
+                || (vectorCount < context.cacheThreshold()
+                        && !frequentScans.countScan(
+                                workspaceKey, context.clock().getMonotonicMillis()))) {
             return;
         }
         ByteString key = UnsafeByteOperations.unsafeWrap(workspaceKey.toByteArray());
