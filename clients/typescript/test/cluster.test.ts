@@ -23,8 +23,16 @@ test("writes, searches, patches and deletes a document", async () => {
     [[documentId, "Espresso machine manual 😀"]],
   );
 
-  await client.patchDocument(workspaceId, documentId, { title: "Coffee", if_version: put.version });
+  const patch = await client.patchDocument(workspaceId, documentId, { title: "Coffee", if_version: put.version });
   assert.equal((await client.getDocument(workspaceId, documentId))?.title, "Coffee");
+  const byTitle = await client.searchWorkspace(workspaceId, {
+    ...request,
+    query: "coffee",
+    mode: "keyword",
+    max_hits_per_document: 1,
+    min_version: patch.version,
+  });
+  assert.equal(byTitle.hits[0]?.document_id, documentId);
   await assert.rejects(
     client.deleteDocument(workspaceId, documentId, { if_version: put.version }),
     /412 version_mismatch/,

@@ -1,5 +1,9 @@
 package com.worthwise.realembedder;
 
+import static com.worthwise.realembedder.ModelCluster.TIMEOUT;
+import static com.worthwise.realembedder.KernelDocumentation.readQuestions;
+import com.worthwise.realembedder.KernelDocumentation.Question;
+import org.junit.jupiter.api.AutoClose;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -45,17 +49,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Embeds part of the Linux kernel's documentation with a real model, and prints the figures of docs/embedders.md. */
 final class RealEmbedderTest {
-    private static final Path CORPUS_DIRECTORY =
-            Path.of(System.getProperty("corpusDirectory", "/usr/share/doc/linux-doc-6.1/html/_sources"));
-    private static final List<String> SECTIONS =
-            List.of("admin-guide", "core-api", "dev-tools", "filesystems", "networking", "process");
-    private static final String SUFFIX = ".rst.txt";
     private static final String WORKSPACE_ID = "kernel";
-    private static final Duration TIMEOUT = Duration.ofMinutes(30);
     private static final int EXCERPT_COUNT = 270;
     private static final int EXCERPT_WORD_COUNT = 12;
 
-    private static PortRange ports;
+    @AutoClose
+    private static ModelCluster modelCluster;
+
     private static ModelServer server;
     private static TemporaryCluster temporary;
     private static WorthwiseClient client;
@@ -66,44 +66,16 @@ final class RealEmbedderTest {
 
     private static final List<String> chunkDocumentIds = new ArrayList<>();
 
-    private record Question(String documentId, String text) {}
 
     @BeforeAll
     static void loadCorpus(@TempDir Path directory) throws IOException, OrtException {
-        assertThat(CORPUS_DIRECTORY)
-                .as("install the Debian package linux-doc-6.1, or set -DcorpusDirectory to its html/_sources")
-                .isDirectory();
-        String embedderKey = UUID.randomUUID().toString();
-        ports = PortRange.reserveFreeRange();
-        server = new ModelServer(new MiniLmModel(), embedderKey, ports.getBasePort());
-        temporary = TemporaryCluster.startCluster(ClusterSpec.parseNodes("all=3")
-                .withSettings(Map.of(
-                        "embedder.document_url", server.getUrl(),
-                        "embedder.api_key_file",
-                                Files.writeString(directory.resolve("key"), embedderKey)
-                                        .toString(),
-                        "embedder.model", MiniLmModel.NAME,
-                        "embedder.dimensions", Integer.toString(MiniLmModel.DIMENSIONS),
-                        "embedder.max_batch_inputs", Integer.toString(ModelServer.MAX_BATCH_INPUTS))));
-        client = temporary.getCluster().createClient();
-
-        List<WriteOperation> puts = new ArrayList<>();
-        Map<String, String> documents = readDocuments();
-        documents.forEach((documentId, text) -> {
-            textBytes += text.getBytes(UTF_8).length;
-            puts.add(WriteOperation.put(
-                    WORKSPACE_ID, documentId, DocumentWrite.ofText(text).withSourceVersion(1)));
-        });
-        assertThat(client.writeBatch(puts)).allMatch(BatchResult::isAcknowledged);
-        assertThat(Polling.waitUntil(
-                        TIMEOUT,
-                        () -> client.getWorkspace(WORKSPACE_ID)
-                                        .orElseThrow()
-                                        .freshness()
-                                        .lagMs()
-                                == 0))
-                .as("every chunk is embedded")
-                .isTrue();
+        modelCluster = ModelCluster.startCluster(directory);
+        server = modelCluster.server();
+        temporary = modelCluster.temporary();
+        client = modelCluster.client();
+        Map<String, DocumentWrite> documents = KernelDocumentation.readDocuments(KernelDocumentation.TEST_SECTIONS);
+        documents.values().forEach(document -> textBytes += document.text().getBytes(UTF_8).length);
+        modelCluster.putDocuments(WORKSPACE_ID, documents);
         for (String documentId : documents.keySet()) {
             client.getDocument(WORKSPACE_ID, documentId).orElseThrow().chunks().stream()
                     .map(chunk -> chunk.text())
@@ -115,15 +87,6 @@ final class RealEmbedderTest {
         }
         System.out.printf(
                 "corpus: documents=%d chunks=%d text_bytes=%d%n", documents.size(), chunkTexts.size(), textBytes);
-    }
-
-    @AfterAll
-    static void stopProcesses() throws Exception {
-        for (AutoCloseable resource : Arrays.asList(client, temporary, server, ports)) {
-            if (resource != null) {
-                resource.close();
-            }
-        }
     }
 
     @Test
@@ -294,28 +257,4 @@ final class RealEmbedderTest {
                 .toList();
     }
 
-    private static List<Question> readQuestions() throws IOException {
-        try (InputStream input = RealEmbedderTest.class.getResourceAsStream("/questions.txt")) {
-            return new String(input.readAllBytes(), UTF_8)
-                    .lines()
-                    .filter(line -> !line.startsWith("#"))
-                    .map(line -> line.split(" ", 2))
-                    .map(fields -> new Question(fields[0], fields[1]))
-                    .toList();
-        }
-    }
-
-    private static Map<String, String> readDocuments() throws IOException {
-        Map<String, String> documents = new TreeMap<>();
-        for (String section : SECTIONS) {
-            try (Stream<Path> paths = Files.walk(CORPUS_DIRECTORY.resolve(section))) {
-                for (Path file :
-                        paths.filter(path -> path.toString().endsWith(SUFFIX)).toList()) {
-                    documents.put(
-                            CORPUS_DIRECTORY.relativize(file).toString().replace(SUFFIX, ""), Files.readString(file));
-                }
-            }
-        }
-        return documents;
-    }
 }

@@ -14,6 +14,7 @@ export async function runSearch(sendRequest) {
     const workspacePath = `/v1/workspaces/${encodeURIComponent(getElement("workspace").value)}`;
     const response = await sendRequest(`${workspacePath}/search`, {
       query: getElement("query").value,
+      mode: getElement("mode").value,
       principals: getElement("principals")
         .value.split(",")
         .map((principal) => principal.trim()),

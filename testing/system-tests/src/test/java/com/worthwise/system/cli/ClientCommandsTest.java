@@ -125,6 +125,17 @@ final class ClientCommandsTest {
         // With the embedder stalled, the import becomes searchable only if it needs no embedding.
         embedder.setDocumentRate(0);
         try {
+            assertThat(runInWorkspace(
+                                    "search",
+                                    "Page 78",
+                                    "--mode",
+                                    "keyword",
+                                    "--max-hits-per-document",
+                                    "1",
+                                    "--top-k",
+                                    "1")
+                            .requireOutput())
+                    .contains("\"Page 78\"");
             assertThat(runInWorkspace("import", directory.toString(), "--wait").requireOutput())
                     .startsWith("Imported 300 documents");
         } finally {

@@ -290,6 +290,16 @@ final class ConsoleTest {
     }
 
     @Test
+    void findsATitleInKeywordMode() {
+        putSearchable("titles", "a", DocumentWrite.ofText("").withTitle("Incident INC-4711"));
+        putSearchable("titles", "b", DocumentWrite.ofText("quarterly figures"));
+        signInAsAdministrator();
+        findElement("#mode").sendKeys("keyword");
+        submitSearch("titles", "inc-4711");
+        waitForText("#results", text -> text.contains("1 hit") && text.contains("Incident INC-4711"));
+    }
+
+    @Test
     void findsTheRangesOfAWorkspaceAndKeepsTheResultsOfOperations() {
         putSearchable("single", "page", DocumentWrite.ofText("one page cannot be split"));
         signInAsAdministrator();

@@ -1,5 +1,6 @@
 package com.worthwise.testkit.history;
 
+import com.worthwise.client.model.SearchMode;
 import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.Futures;
@@ -24,6 +25,9 @@ public final class CheckedTraffic {
 
     private static final int HOT_PAGE_COUNT = 4;
     private static final int MAX_PARAGRAPH_COUNT = 60;
+    /** One in this many searches is repeated in keyword or hybrid mode. */
+    private static final int REPETITION_INTERVAL = 4;
+
     private static final int USER_COUNT = 3;
     private static final int GROUP_COUNT = 4;
 
@@ -35,6 +39,7 @@ public final class CheckedTraffic {
     private final List<WorkspaceHistory> workspaces;
     private final Shape shape;
     private int inFlightCount;
+    private long searchCount;
     private boolean running;
     private int generation;
 
@@ -180,14 +185,23 @@ public final class CheckedTraffic {
     }
 
     private CompletableFuture<?> sendSearch(DocumentHistory document) {
-        Probe probe = Probe.createExactProbe(document, random.nextInt(), random.nextInt(10) < 7 ? 10 : 50)
+        int chunkSelector = random.nextInt();
+        Probe probe = Probe.createExactProbe(document, chunkSelector, random.nextInt(10) < 7 ? 10 : 50)
                 // An exact search scans the whole workspace.
                 .withExact(shape.exactSearches
                         && random.nextInt(2 + document.workspace.getDocuments().size() / 500) == 0)
                 .withAccess(
                         random.nextBoolean() ? 0 : 1 + random.nextInt(USER_COUNT),
                         random.nextInt(5) == 0 ? random.nextInt(GROUP_COUNT) : null);
-        return client.runSearch(random.nextInt(20) == 0 ? probe.withMinVersion(document.getLatestVersion()) : probe);
+        if (random.nextInt(20) == 0) {
+            probe = probe.withMinVersion(document.getLatestVersion());
+        }
+        if (shape.exactSearches && ++searchCount % REPETITION_INTERVAL == 0) {
+            trackOperation(client.runSearch(probe.withRanking(
+                    searchCount % (2 * REPETITION_INTERVAL) == 0 ? SearchMode.KEYWORD : SearchMode.HYBRID,
+                    Math.floorMod(chunkSelector, 3))));
+        }
+        return client.runSearch(probe);
     }
 
     private DocumentHistory chooseDocument() {

@@ -1,5 +1,6 @@
 package com.worthwise.testkit.history;
 
+import com.worthwise.client.model.SearchMode;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param group the required value of the attribute {@code group}, or null
  * @param minVersion 0 for none
  * @param timeoutMillis 0 for the default
+ * @param maxHitsPerDocument 0 for no limit
  */
 public record Probe(
         DocumentHistory document,
@@ -21,29 +23,40 @@ public record Probe(
         @Nullable Integer group,
         boolean exact,
         long minVersion,
-        int timeoutMillis) {
+        int timeoutMillis,
+        SearchMode mode,
+        int maxHitsPerDocument) {
     /** Returns an unfiltered exact search for one chunk, selected by {@code chunkSelector}, of the latest text sent. */
     public static Probe createExactProbe(DocumentHistory document, int chunkSelector, int topK) {
         int chunkCount = document.draft.getChunkCount();
         String query =
                 chunkCount == 0 ? "empty page" : document.draft.renderChunk(Math.floorMod(chunkSelector, chunkCount));
-        return new Probe(document, query, topK, 0, null, true, 0, 0);
+        return new Probe(document, query, topK, 0, null, true, 0, 0, SearchMode.VECTOR, 0);
     }
 
     public Probe withAccess(int userIndex, @Nullable Integer group) {
-        return new Probe(document, query, topK, userIndex, group, exact, minVersion, timeoutMillis);
+        return new Probe(
+                document, query, topK, userIndex, group, exact, minVersion, timeoutMillis, mode, maxHitsPerDocument);
     }
 
     public Probe withExact(boolean exact) {
-        return new Probe(document, query, topK, userIndex, group, exact, minVersion, timeoutMillis);
+        return new Probe(
+                document, query, topK, userIndex, group, exact, minVersion, timeoutMillis, mode, maxHitsPerDocument);
     }
 
     public Probe withMinVersion(long minVersion) {
-        return new Probe(document, query, topK, userIndex, group, exact, minVersion, timeoutMillis);
+        return new Probe(
+                document, query, topK, userIndex, group, exact, minVersion, timeoutMillis, mode, maxHitsPerDocument);
     }
 
     public Probe withTimeout(int timeoutMillis) {
-        return new Probe(document, query, topK, userIndex, group, exact, minVersion, timeoutMillis);
+        return new Probe(
+                document, query, topK, userIndex, group, exact, minVersion, timeoutMillis, mode, maxHitsPerDocument);
+    }
+
+    public Probe withRanking(SearchMode mode, int maxHitsPerDocument) {
+        return new Probe(
+                document, query, topK, userIndex, group, exact, minVersion, timeoutMillis, mode, maxHitsPerDocument);
     }
 
     boolean admitsAccess(Access access) {
@@ -67,6 +80,12 @@ public record Probe(
         }
         if (timeoutMillis != 0) {
             body.put("timeout_ms", timeoutMillis);
+        }
+        if (mode != SearchMode.VECTOR) {
+            body.put("mode", mode);
+        }
+        if (maxHitsPerDocument != 0) {
+            body.put("max_hits_per_document", maxHitsPerDocument);
         }
         return body;
     }

@@ -1,6 +1,7 @@
 package com.worthwise.testkit.history;
 
 import com.worthwise.client.model.Freshness;
+import com.worthwise.client.model.SearchMode;
 import com.worthwise.client.model.SearchResponse;
 import com.worthwise.client.model.SearchResponse.Hit;
 import com.worthwise.embedder.fake.FakeEmbedding;
@@ -16,6 +17,8 @@ import java.util.concurrent.TimeUnit;
 
 /** The checks of one search response. */
 final class SearchCheck {
+
+    private static final int MIN_DISTINCTIVE_QUERY_LENGTH = 200;
 
     private final HistoryChecker checker;
     private final Probe probe;
@@ -35,7 +38,9 @@ final class SearchCheck {
 
     void runChecks(int dimensions) {
         response.hits().forEach(this::checkHit);
-        checkScores(dimensions);
+        if (probe.mode() == SearchMode.VECTOR) {
+            checkScores(dimensions);
+        }
         checkFreshness();
         if (!response.partial()) {
             checkCompleteness();
@@ -45,6 +50,12 @@ final class SearchCheck {
     private void checkHit(Hit hit) {
         ChunkHash hash = hashText(hit.text());
         rules.checkHit(hit.documentId(), hit.version(), hash.high(), hit.score());
+        if (probe.maxHitsPerDocument() != 0
+                && rules.getChunkIds(hit.documentId()).size() > probe.maxHitsPerDocument()) {
+            report(
+                    Promise.HITS_ARE_LIMITED,
+                    hit.documentId() + " exceeds max_hits_per_document=" + probe.maxHitsPerDocument());
+        }
         if (hit.documentId().startsWith(HistoryChecker.UNTRACKED_ID_PREFIX)) {
             return;
         }
@@ -104,25 +115,41 @@ final class SearchCheck {
         }
     }
 
-    /** A full response must hold the probed chunk, and a short one every chunk, of each settled, searchable document. */
+    /** Returns whether the probed chunk must rank among the first {@code top_k}. */
+    private boolean isProbedChunkAmongBest() {
+        boolean hasDistinctiveTerms = probe.query().length() >= MIN_DISTINCTIVE_QUERY_LENGTH;
+        return switch (probe.mode()) {
+            case VECTOR -> probe.exact() && response.hits().getLast().score() <= 1 - 2 * SearchRules.SCORE_TOLERANCE;
+            case KEYWORD -> hasDistinctiveTerms;
+            case HYBRID -> probe.exact() && hasDistinctiveTerms;
+        };
+    }
+
+    /**
+     * Of the settled, searchable documents, a response must hold the probed chunk. A short one must hold every chunk,
+     * unless it has only those that match a keyword.
+     */
     private void checkCompleteness() {
         boolean full = response.hits().size() >= probe.topK();
-        if (full && (!probe.exact() || response.hits().getLast().score() > 1 - 2 * SearchRules.SCORE_TOLERANCE)) {
+        if (full && !isProbedChunkAmongBest()) {
             return;
         }
+        boolean expectsEveryChunk = !full && probe.mode() != SearchMode.KEYWORD;
         long probedHash = hashText(probe.query()).high();
-        for (DocumentHistory document : full ? List.of(probe.document()) : workspace.getDocuments()) {
+        for (DocumentHistory document : expectsEveryChunk ? workspace.getDocuments() : List.of(probe.document())) {
             Write settled = document.findSettledWrite();
             Write put = settled == null ? null : document.findTextWrite(settled);
             if (settled == null
                     || put == null
                     || settled.version > response.freshness().searchableVersion()
-                    || !probe.admitsAccess(settled.access)) {
+                    || !probe.admitsAccess(settled.access)
+                    || (probe.maxHitsPerDocument() != 0
+                            && rules.getChunkIds(document.getId()).size() == probe.maxHitsPerDocument())) {
                 continue;
             }
             for (int chunkIndex = 0; chunkIndex < put.content.getChunkCount(); chunkIndex++) {
                 long hash = put.content.getChunkHash(chunkIndex);
-                if ((!full || hash == probedHash)
+                if ((expectsEveryChunk || hash == probedHash)
                         && !rules.getChunkIds(document.getId()).contains(hash)) {
                     report(
                             Promise.SEARCH_IS_COMPLETE,
@@ -136,7 +163,7 @@ final class SearchCheck {
     }
 
     private void report(Promise promise, String description) {
-        checker.getViolations().addViolation(promise, "search in " + workspace + ": " + description);
+        checker.getViolations().addViolation(promise, probe.mode() + " search in " + workspace + ": " + description);
     }
 
     private static ChunkHash hashText(String text) {
