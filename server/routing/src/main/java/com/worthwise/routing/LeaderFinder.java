@@ -57,8 +57,8 @@ final class LeaderFinder {
 
     synchronized void removeRead(Read read, boolean succeeded) {
         if (succeeded) {
-            stallPolicy.recordLatency(environment.getClock().getMonotonicMillis()
-                    - read.getLatestAttempt().sentMillis());
+            stallPolicy.recordCall(
+                    read.getLatestAttempt().sentMillis(), environment.getClock().getMonotonicMillis());
         }
         reads.remove(read);
     }

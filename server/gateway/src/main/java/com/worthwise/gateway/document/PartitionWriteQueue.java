@@ -216,7 +216,7 @@ final class PartitionWriteQueue {
             if (failure == null) {
                 throttle.recordAnsweredWrites(singleCount, writes.getFirst().getEnqueuedMillis());
                 lastResponseMillis = getNowMillis();
-                stallPolicy.recordLatency(getNowMillis() - sentMillis);
+                stallPolicy.recordCall(sentMillis, getNowMillis());
                 deferred = handleResponse(writes, response);
             } else {
                 throttle.recordFailedWrites(singleCount);

@@ -10,10 +10,13 @@ public final class HedgePolicy {
     /** Far lower than TCP's, because a node records thousands of latencies a second. */
     private static final double SAMPLE_WEIGHT = 1.0 / 128;
 
+    private static final double MAX_SAMPLE_WEIGHT = 1.0 / 8;
+    private static final double ADAPTATION_MILLIS = 5000;
     private static final int DEVIATION_COUNT = 4;
 
     private final long minDelayMillis;
     private final long maxDelayMillis;
+    private double lastSampleMillis = Double.NEGATIVE_INFINITY;
     private double meanMillis;
     private double deviationMillis;
     private volatile long delayMillis;
@@ -27,10 +30,24 @@ public final class HedgePolicy {
 
     /** Records a successful call. Leave out calls that wait on purpose, such as long polls. */
     public synchronized void recordLatency(long latencyMillis) {
+        addSample(latencyMillis, SAMPLE_WEIGHT);
+    }
+
+    /**
+     * Records a successful call of a kind that can be rare, such as those from one of 100 gateways to one partition. Its
+     * weight grows with the time since the previous one, so the delay adapts in seconds at any rate.
+     */
+    public synchronized void recordCall(long sentMillis, long nowMillis) {
+        double weight = (nowMillis - lastSampleMillis) / ADAPTATION_MILLIS;
+        lastSampleMillis = (double) nowMillis;
+        addSample(nowMillis - sentMillis, Math.clamp(weight, SAMPLE_WEIGHT, MAX_SAMPLE_WEIGHT));
+    }
+
+    private void addSample(long latencyMillis, double weight) {
         // The late responses of a peer that was paused would otherwise dominate the mean.
         double errorMillis = Math.min(latencyMillis, maxDelayMillis) - meanMillis;
-        meanMillis += SAMPLE_WEIGHT * errorMillis;
-        deviationMillis += SAMPLE_WEIGHT * (Math.abs(errorMillis) - deviationMillis);
+        meanMillis += weight * errorMillis;
+        deviationMillis += weight * (Math.abs(errorMillis) - deviationMillis);
         delayMillis =
                 Math.clamp(Math.round(meanMillis + DEVIATION_COUNT * deviationMillis), minDelayMillis, maxDelayMillis);
     }
