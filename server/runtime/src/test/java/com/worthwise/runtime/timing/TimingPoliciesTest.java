@@ -13,6 +13,17 @@ import org.junit.jupiter.api.Test;
 
 class TimingPoliciesTest {
     @Test
+    void hedgeDelayAdaptsToRareCallsWithinAFewSamples() {
+        HedgePolicy policy = new HedgePolicy(Duration.ofMillis(75), Duration.ofMillis(500));
+        int hedgeCount = 0;
+        for (long sentMillis = 0; sentMillis < 60_000; sentMillis += 1000) {
+            hedgeCount += policy.isDue(sentMillis, sentMillis + 150) ? 1 : 0;
+            policy.recordCall(sentMillis, sentMillis + 150 + sentMillis % 3 * 10);
+        }
+        assertThat(hedgeCount).isLessThanOrEqualTo(2);
+    }
+
+    @Test
     void retryDelayDoublesUpToItsMaximumWithoutOverflow() {
         RetryPolicy policy = RetryPolicy.ofMillis(50, 300);
         assertThat(LongStream.of(0, 1, 2, 3, 4, 40, 64, Long.MAX_VALUE)

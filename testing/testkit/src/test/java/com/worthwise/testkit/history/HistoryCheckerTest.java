@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.worthwise.client.model.Freshness;
+import com.worthwise.client.model.SearchMode;
 import com.worthwise.client.model.SearchResponse;
 import com.worthwise.client.model.SearchResponse.Hit;
 import com.worthwise.protocol.ChunkHash;
@@ -133,6 +134,22 @@ class HistoryCheckerTest implements Clock {
         Write patch = checker.beginPatch(document, new Access(2, 0), 0);
         checkSearch(new Freshness(11, 11, 0), createHit(patch, 11, 1));
         assertViolated(Promise.HIT_IS_PERMITTED);
+    }
+
+    @Test
+    void acceptsAnyScoreButNoMissingChunkInKeywordMode() {
+        probe = probe.withRanking(SearchMode.KEYWORD, 0);
+        checkSearch(new Freshness(10, 10, 0), createHit(put, 10, 17));
+        assertViolated();
+        checkSearch(new Freshness(10, 10, 0));
+        assertViolated(Promise.SEARCH_IS_COMPLETE);
+    }
+
+    @Test
+    void rejectsMoreHitsOfADocumentThanRequested() {
+        probe = probe.withRanking(SearchMode.HYBRID, 1);
+        checkSearch(new Freshness(10, 10, 0), createHit(put, 10, 1), createHit(put, 10, 1));
+        assertViolated(Promise.NO_DUPLICATE_HIT, Promise.HITS_ARE_LIMITED);
     }
 
     @Test
