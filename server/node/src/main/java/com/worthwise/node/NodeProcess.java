@@ -58,6 +58,7 @@ public final class NodeProcess {
         LocalDisk disk = new LocalDisk(options.dataDirectory(), memoryPlan.getBytes(OffHeapBudget.STORAGE_ENGINE));
         ProcessEnvironment environment =
                 new ProcessEnvironment(options.advertiseAddress(), memoryPlan, disk, nodeSecret);
+        environment.getMemoryGovernor().start();
         NodeDescriptor descriptor = NodeDescriptor.newBuilder()
                 .setName(options.name())
                 .addAllRoles(options.roles())

@@ -2,6 +2,7 @@ package com.worthwise.runtime;
 
 import com.worthwise.runtime.disk.Disk;
 import com.worthwise.runtime.http.HttpClient;
+import com.worthwise.runtime.memory.MemoryGovernor;
 import com.worthwise.runtime.memory.MemoryPlan;
 import com.worthwise.runtime.rpc.Transport;
 import com.worthwise.runtime.settings.Settings;
@@ -21,6 +22,11 @@ public interface NodeEnvironment {
     /** Returns the division of the node's memory. The default is that of a machine with 32 GiB. */
     default MemoryPlan getMemoryPlan() {
         return MemoryPlan.forTotalBytes(getSettings(), 32L << 30);
+    }
+
+    /** The default never withholds memory. */
+    default MemoryGovernor getMemoryGovernor() {
+        return new MemoryGovernor(getMemoryPlan());
     }
 
     Clock getClock();

@@ -4,6 +4,7 @@ import com.worthwise.runtime.disk.Disk;
 import com.worthwise.runtime.http.HttpClient;
 import com.worthwise.runtime.http.HttpHandler;
 import com.worthwise.runtime.http.NettyHttpClient;
+import com.worthwise.runtime.memory.MemoryGovernor;
 import com.worthwise.runtime.memory.MemoryPlan;
 import com.worthwise.runtime.network.HttpProxy;
 import com.worthwise.runtime.network.NetworkThreads;
@@ -12,6 +13,7 @@ import com.worthwise.runtime.rpc.NettyTransport;
 import com.worthwise.runtime.rpc.Transport;
 import com.worthwise.runtime.server.NodeServer;
 import com.worthwise.runtime.settings.Settings;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.channel.EventLoopGroup;
@@ -39,6 +41,7 @@ public final class ProcessEnvironment implements NodeEnvironment {
 
     private final String address;
     private final MemoryPlan memoryPlan;
+    private final MemoryGovernor memoryGovernor;
     private final Settings settings;
     private final Clock clock = new SystemClock();
     private final SecureRandom seedSource = new SecureRandom();
@@ -59,6 +62,9 @@ public final class ProcessEnvironment implements NodeEnvironment {
     public ProcessEnvironment(String address, MemoryPlan memoryPlan, Disk disk, ClusterSecret nodeSecret) {
         this.address = address;
         this.memoryPlan = memoryPlan;
+        memoryGovernor = new MemoryGovernor(memoryPlan);
+        Gauge.builder("worthwise.memory.withheld.bytes", memoryGovernor::getWithheldBytes)
+                .register(meterRegistry);
         settings = memoryPlan.resolveSettings();
         networkThreads = createNetworkThreads(settings);
         serverTls = TlsContexts.createNodeServerContext(settings);
@@ -93,6 +99,11 @@ public final class ProcessEnvironment implements NodeEnvironment {
     @Override
     public MemoryPlan getMemoryPlan() {
         return memoryPlan;
+    }
+
+    @Override
+    public MemoryGovernor getMemoryGovernor() {
+        return memoryGovernor;
     }
 
     @Override

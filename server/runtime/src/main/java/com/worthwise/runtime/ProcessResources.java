@@ -32,9 +32,18 @@ public final class ProcessResources {
 
     /** The result is empty on a system without {@code /proc}, or while no file descriptor is free. */
     public static OptionalLong readResidentBytes() {
+        return readStatusBytes(RESIDENT_PREFIX);
+    }
+
+    /** Like {@link #readResidentBytes}, but without the mapped files, which the kernel can evict. */
+    public static OptionalLong readAnonymousBytes() {
+        return readStatusBytes("RssAnon:");
+    }
+
+    private static OptionalLong readStatusBytes(String linePrefix) {
         try {
             return Files.readAllLines(Path.of("/proc/self/status")).stream()
-                    .filter(line -> line.startsWith(RESIDENT_PREFIX))
+                    .filter(line -> line.startsWith(linePrefix))
                     .mapToLong(line -> 1024 * Long.parseLong(line.replaceAll("\\D", "")))
                     .findFirst();
         } catch (IOException _) {

@@ -24,6 +24,7 @@ import com.worthwise.runtime.disk.Table;
 import com.worthwise.runtime.format.RowFormat;
 import com.worthwise.runtime.format.StoredFormat;
 import com.worthwise.runtime.memory.HeapBudget;
+import com.worthwise.runtime.memory.MemoryGovernor;
 import com.worthwise.runtime.memory.MemoryPlan;
 import com.worthwise.runtime.memory.OffHeapBudget;
 import com.worthwise.runtime.rpc.RpcException;
@@ -119,6 +120,7 @@ public final class VectorStoreFactory implements StoreFactory {
                 environment.getTransport(),
                 environment.getClock(),
                 metrics);
+        MemoryGovernor governor = environment.getMemoryGovernor();
         extents = new ExtentContext(
                 environment.getDisk(),
                 environment.getBackgroundExecutor(),
@@ -126,9 +128,10 @@ public final class VectorStoreFactory implements StoreFactory {
                 codec,
                 () -> Math.max(
                         (long) (MIN_CODE_CACHE_SHARE * (double) codeCacheBytes),
-                        codeCacheBytes - cache.getUsedNativeBytes()),
+                        codeCacheBytes - cache.getUsedNativeBytes() - governor.getWithheldBytes()),
                 environment.getMemoryPlan().getBytes(HeapBudget.VECTOR_BUFFERS),
                 metrics);
+        governor.addListener(extents::evictExcessSections);
         openStores = new OpenStores(settings.get(VectorSettings.MAX_RESIDENT_CHUNKS));
     }
 

@@ -6,6 +6,7 @@ import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Returns the free memory of malloc to the system once the process has grown by a third of the memory that was unused
@@ -16,6 +17,8 @@ public final class NativeHeapTrimmer {
     private static final long CHECK_INTERVAL_NANOS = 500_000_000;
     private static final int UNUSED_MEMORY_DIVISOR = 3;
     private static final long MIN_GROWTH_BYTES = 24 << 20;
+    private static final @Nullable MethodHandle MALLOC_TRIM =
+            NativeFunctions.linkFunction("malloc_trim", ValueLayout.JAVA_LONG);
 
     private final long limitBytes;
     private final LongSupplier readResidentBytes;
@@ -30,12 +33,11 @@ public final class NativeHeapTrimmer {
 
     /** Starts a daemon thread if the node is small and its C library is glibc. */
     public static void startTrimming(MemoryPlan plan) {
-        MethodHandle mallocTrim = NativeFunctions.linkFunction("malloc_trim", ValueLayout.JAVA_LONG);
-        if (mallocTrim != null && MemoryPlan.isSmallNode(plan.totalBytes())) {
+        if (MALLOC_TRIM != null && MemoryPlan.isSmallNode(plan.totalBytes())) {
             NativeHeapTrimmer trimmer = new NativeHeapTrimmer(
                     plan.totalBytes(),
-                    () -> ProcessResources.readResidentBytes().orElse(0),
-                    () -> callTrim(mallocTrim));
+                    () -> ProcessResources.readAnonymousBytes().orElse(0),
+                    NativeHeapTrimmer::trimProcessHeap);
             Thread.ofPlatform().name("malloc-trimmer").daemon().start(() -> {
                 while (true) {
                     LockSupport.parkNanos(CHECK_INTERVAL_NANOS);
@@ -55,9 +57,11 @@ public final class NativeHeapTrimmer {
         }
     }
 
-    private static void callTrim(MethodHandle mallocTrim) {
+    static void trimProcessHeap() {
         try {
-            mallocTrim.invokeExact(0L);
+            if (MALLOC_TRIM != null) {
+                MALLOC_TRIM.invokeExact(0L);
+            }
         } catch (Throwable e) {
             throw new IllegalStateException("cannot call malloc_trim with pad=0", e);
         }

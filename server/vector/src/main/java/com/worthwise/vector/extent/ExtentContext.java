@@ -72,6 +72,11 @@ public final class ExtentContext {
                 .sum());
     }
 
+    /** Call it after {@code cacheBytes} has decreased. */
+    public void evictExcessSections() {
+        cache.evictExcess();
+    }
+
     Semaphore getMergePermits(long inputBytes) {
         return inputBytes < MIN_LONG_MERGE_BYTES ? shortMergePermits : longMergePermits;
     }

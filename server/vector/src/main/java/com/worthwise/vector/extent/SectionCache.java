@@ -208,7 +208,7 @@ final class SectionCache {
         }
     }
 
-    private synchronized void evictExcess() {
+    synchronized void evictExcess() {
         while (usedBytes > capacityBytes.getAsLong() && !evictionOrder.isEmpty()) {
             minPriority = Math.max(minPriority, evictionOrder.getFirst().priority);
             removeEntry(evictionOrder.getFirst());

@@ -1,0 +1,60 @@
+package com.worthwise.runtime.memory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.worthwise.runtime.settings.Settings;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class MemoryGovernorTest {
+    private static final long MIB = 1 << 20;
+
+    private final MemoryPlan plan = MemoryPlan.forTotalBytes(new Settings(Map.of()), 1700 * MIB);
+    private final long plannedCacheBytes = plan.getBytes(OffHeapBudget.VECTOR_CODES);
+    private final MemoryGovernor governor = new MemoryGovernor(plan);
+    private long cacheBytes = plannedCacheBytes;
+    private long otherBytes = 1450 * MIB - plannedCacheBytes;
+    private long freeResidentBytes;
+    private int trimCount;
+
+    @Test
+    void shrinksCacheWhileUnplannedMemoryGrowsAndRestoresItAfterwards() {
+        governor.addListener(() -> {
+            long capacityBytes = plannedCacheBytes - governor.getWithheldBytes();
+            freeResidentBytes += cacheBytes - capacityBytes;
+            cacheBytes = capacityBytes;
+        });
+        for (int step = 0; step < 30; step++) {
+            otherBytes += 10 * MIB;
+            runChecks(1);
+            assertThat(getResidentBytes()).isBetween(1450 * MIB, 1600 * MIB);
+        }
+        int previousTrimCount = trimCount;
+        runChecks(1000);
+        assertThat(trimCount).isEqualTo(previousTrimCount);
+        otherBytes -= 300 * MIB;
+        runChecks(1000);
+        assertThat(governor.getWithheldBytes()).isZero();
+    }
+
+    @Test
+    void withholdsNothingIfTrimSuffices() {
+        freeResidentBytes = 200 * MIB;
+        runChecks(1);
+        assertThat(getResidentBytes()).isEqualTo(1450 * MIB);
+        assertThat(governor.getWithheldBytes()).isZero();
+    }
+
+    private long getResidentBytes() {
+        return cacheBytes + otherBytes + freeResidentBytes;
+    }
+
+    private void runChecks(int checkCount) {
+        for (int index = 0; index < checkCount; index++) {
+            governor.checkMemory(this::getResidentBytes, () -> {
+                freeResidentBytes = 0;
+                trimCount++;
+            });
+        }
+    }
+}
