@@ -32,6 +32,7 @@ final class ForwardedSearchHandler implements RpcHandler<RunSearchRequest, RunSe
                 .handle((response, failure) -> {
                     memory.close();
                     RunSearchResponse.Builder result = RunSearchResponse.newBuilder()
+                            .setCatchingUp(search.isCatchingUp(message.getWorkspaceId()))
                             .setPartitionEpoch(search.getPartitionEpoch(message.getWorkspaceId()));
                     if (failure != null) {
                         ApiException error = ApiException.fromFailure(failure);

@@ -48,6 +48,11 @@ final class ReadLatencies {
         return getLatencyMillis(address, clock.getMonotonicMillis()) > (double) getHedgeDelayMillis();
     }
 
+    /** Returns true if {@code first} has lost three quarters of its reads to {@code second}. */
+    boolean isMuchSlower(Replica first, Replica second) {
+        return computeDivertedShare(first, second) >= 0.75;
+    }
+
     /** A response that a hedge has {@code overtaken} does not lengthen the hedge delay. */
     void recordResponse(String address, long sentMillis, boolean overtaken) {
         long nowMillis = clock.getMonotonicMillis();
@@ -64,12 +69,16 @@ final class ReadLatencies {
 
     /** Returns true if the reads of the workspace should go to {@code alternative} instead of {@code preferred}. */
     boolean isDiverted(ByteString workspaceKey, Replica preferred, Replica alternative) {
+        // Neither shard ranges nor the preferred replica depend on this byte of the workspace's hash.
+        return (workspaceKey.byteAt(5) & 0xFF) / 256.0 < computeDivertedShare(preferred, alternative);
+    }
+
+    private double computeDivertedShare(Replica preferred, Replica alternative) {
         long nowMillis = clock.getMonotonicMillis();
         double toleratedMillis = Math.max(
                 (double) minDelayMillis, TOLERATED_RATIO * getLatencyMillis(alternative.getAddress(), nowMillis));
         double ratio = toleratedMillis / getLatencyMillis(preferred.getAddress(), nowMillis);
-        // Neither shard ranges nor the preferred replica depend on this byte of the workspace's hash.
-        return (workspaceKey.byteAt(5) & 0xFF) / 256.0 < Math.min(MAX_DIVERTED_SHARE, 1 - ratio * ratio);
+        return Math.min(MAX_DIVERTED_SHARE, 1 - ratio * ratio);
     }
 
     private double getLatencyMillis(String address, long nowMillis) {

@@ -5,6 +5,7 @@ import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.StoreTrait;
 import com.worthwise.protocol.message.Freshness;
+import com.worthwise.protocol.message.PartitionDescriptor;
 import com.worthwise.protocol.message.Replica;
 import com.worthwise.protocol.message.ShardDescriptor;
 import com.worthwise.runtime.Clock;
@@ -26,15 +27,19 @@ import org.jspecify.annotations.Nullable;
  * search waits for its slowest shard. So does a {@link HotWorkspace}.
  *
  * <p>A replica that refused or lagged is avoided until a probe finds it current, and a silent node until it answers
- * again. Once per {@link #PROBE_INTERVAL_MILLIS}, one read tries a silent node, and hedging protects that read.
+ * again. Once per {@link #PROBE_INTERVAL_MILLIS}, one read tries a silent node.
  *
  * <p>A node that returns from an outage is behind the log, and after a restart its caches are empty and its code is not
- * compiled. So it gets a slow start: its share of the reads grows quadratically during {@link #SLOW_START_MILLIS}.
+ * compiled. So it gets a {@link SlowStart}, as does a replica that is new or has caught up. The reads of a slow start,
+ * like those that try a silent or slow node, are also sent to the next replica at once.
  */
 final class ReplicaSelector {
     private static final long PROBE_INTERVAL_MILLIS = 500;
     private static final long AVOIDANCE_MILLIS = 60_000;
-    private static final long SLOW_START_MILLIS = 20_000;
+
+    /** These reads compile the code of a restarted node while its replica catches up, and show when it has. */
+    private static final double MIN_REPLICA_READ_SHARE = 1.0 / 32;
+
     private static final long MIN_SLOW_START_OUTAGE_MILLIS = 1000;
 
     /** A shorter silence can be a garbage collection. */
@@ -49,7 +54,7 @@ final class ReplicaSelector {
 
     private final Clock clock;
     private final Map<String, NodeState> nodesByAddress = new ConcurrentHashMap<>();
-    private final Map<Long, Long> avoidanceEndMillisByReplicaId = new ConcurrentHashMap<>();
+    private final Map<Long, ReplicaState> replicasById = new ConcurrentHashMap<>();
     private final Map<Long, ShardState> shardsById = new ConcurrentHashMap<>();
     private final AtomicInteger scanCount = new AtomicInteger();
     private final AtomicInteger hedgeCredit = new AtomicInteger(MAX_HEDGE_CREDIT);
@@ -57,25 +62,21 @@ final class ReplicaSelector {
     private static final class NodeState {
         final AtomicInteger inFlightReadCount = new AtomicInteger();
         volatile long lastResponseMillis = Long.MIN_VALUE;
+        volatile long lastRefusalMillis = Long.MIN_VALUE;
         volatile boolean silent;
         volatile long nextProbeMillis;
         volatile long silenceStartMillis;
-        volatile long slowStartEndMillis = Long.MIN_VALUE;
-        private double readCredit;
+        final SlowStart slowStart = new SlowStart(0);
 
         boolean isSilentFor(long durationMillis, long nowMillis) {
             return silent && nowMillis - silenceStartMillis >= durationMillis;
         }
+    }
 
-        /** Returns true for {@code share} of the calls. */
-        synchronized boolean tryAcquireRead(double share) {
-            readCredit += share;
-            if (readCredit < 1) {
-                return false;
-            }
-            readCredit--;
-            return true;
-        }
+    private static final class ReplicaState {
+        final SlowStart slowStart = new SlowStart(MIN_REPLICA_READ_SHARE);
+        volatile long avoidanceEndMillis = Long.MIN_VALUE;
+        volatile boolean refusing;
     }
 
     private static final class ShardState {
@@ -106,6 +107,7 @@ final class ReplicaSelector {
         int replicaCount = shard.getReplicasCount();
         long nowMillis = clock.getMonotonicMillis();
         List<Replica> ordered = new ArrayList<>(replicaCount);
+        registerReplicas(shard);
         int healthyCount = 0;
         int availableCount = 0;
         for (int offset = 0; offset < replicaCount; offset++) {
@@ -160,7 +162,7 @@ final class ReplicaSelector {
         NodeState node = getNode(replica.getAddress());
         long nowMillis = clock.getMonotonicMillis();
         if (node.isSilentFor(MIN_SLOW_START_OUTAGE_MILLIS, nowMillis)) {
-            node.slowStartEndMillis = nowMillis + SLOW_START_MILLIS;
+            node.slowStart.restart(nowMillis);
         }
         node.lastResponseMillis = nowMillis;
         node.silent = false;
@@ -170,8 +172,12 @@ final class ReplicaSelector {
         return getNode(replica.getAddress()).isSilentFor(MIN_OUTAGE_MILLIS, clock.getMonotonicMillis());
     }
 
-    boolean isInSlowStart(Replica replica) {
-        return clock.getMonotonicMillis() < getNode(replica.getAddress()).slowStartEndMillis;
+    /** Returns true if a read of {@code first} must not be waited for, and goes to {@code second} at the same time. */
+    boolean needsDuplicateRead(Replica first, Replica second, ReadLatencies latencies) {
+        long nowMillis = clock.getMonotonicMillis();
+        return (!isEstablished(first, nowMillis) || latencies.isMuchSlower(first, second))
+                && isEstablished(second, nowMillis)
+                && !isReplicaAvoided(second, nowMillis);
     }
 
     boolean hasRespondedSince(Replica replica, long sinceMillis) {
@@ -189,12 +195,36 @@ final class ReplicaSelector {
     }
 
     void avoidReplica(Replica replica) {
-        clearIfFull(avoidanceEndMillisByReplicaId);
-        avoidanceEndMillisByReplicaId.put(replica.getReplicaId(), clock.getMonotonicMillis() + AVOIDANCE_MILLIS);
+        getState(replica).avoidanceEndMillis = clock.getMonotonicMillis() + AVOIDANCE_MILLIS;
+    }
+
+    /** Avoids a replica that does not serve, and gives it a slow start once it does. */
+    void recordRefusal(Replica replica) {
+        avoidReplica(replica);
+        getState(replica).refusing = true;
+        getNode(replica.getAddress()).lastRefusalMillis = clock.getMonotonicMillis();
+    }
+
+    /** Counts recent refusals only, because no probe restores a replica whose shard gets no reads. */
+    boolean hasRefusingReplica(PartitionDescriptor partition, String address) {
+        long sinceMillis = clock.getMonotonicMillis() - 4 * PROBE_INTERVAL_MILLIS;
+        return getNode(address).lastRefusalMillis > sinceMillis
+                && partition.getShardsList().stream()
+                        .flatMap(shard -> shard.getReplicasList().stream())
+                        .anyMatch(replica -> replica.getAddress().equals(address) && getState(replica).refusing);
+    }
+
+    void restartSlowStart(Replica replica) {
+        getState(replica).slowStart.restart(clock.getMonotonicMillis());
     }
 
     void restoreReplica(Replica replica) {
-        avoidanceEndMillisByReplicaId.remove(replica.getReplicaId());
+        ReplicaState state = getState(replica);
+        if (state.refusing) {
+            restartSlowStart(replica);
+        }
+        state.refusing = false;
+        state.avoidanceEndMillis = Long.MIN_VALUE;
     }
 
     boolean hasAvoidedReplica(ShardDescriptor shard) {
@@ -267,8 +297,27 @@ final class ReplicaSelector {
     }
 
     private boolean isReplicaAvoided(Replica replica, long nowMillis) {
-        Long avoidanceEndMillis = avoidanceEndMillisByReplicaId.get(replica.getReplicaId());
-        return avoidanceEndMillis != null && nowMillis < avoidanceEndMillis;
+        return nowMillis < getState(replica).avoidanceEndMillis;
+    }
+
+    /** A replica that appears beside a known one was created by a repair or a move. */
+    private void registerReplicas(ShardDescriptor shard) {
+        int knownCount = 0;
+        for (Replica replica : shard.getReplicasList()) {
+            knownCount += replicasById.containsKey(replica.getReplicaId()) ? 1 : 0;
+        }
+        if (knownCount > 0 && knownCount < shard.getReplicasCount()) {
+            shard.getReplicasList().stream()
+                    .filter(replica -> !replicasById.containsKey(replica.getReplicaId()))
+                    .forEach(this::restartSlowStart);
+        }
+    }
+
+    private boolean isEstablished(Replica replica, long nowMillis) {
+        NodeState node = getNode(replica.getAddress());
+        return !node.silent
+                && !node.slowStart.isActive(nowMillis)
+                && !getState(replica).slowStart.isActive(nowMillis);
     }
 
     private boolean isNodeAvoided(Replica replica, long nowMillis, boolean isFirstChoice) {
@@ -277,11 +326,14 @@ final class ReplicaSelector {
             node.nextProbeMillis = nowMillis + PROBE_INTERVAL_MILLIS;
             return false;
         }
-        if (node.silent || nowMillis >= node.slowStartEndMillis) {
-            return node.silent;
-        }
-        double progress = 1 - (double) (node.slowStartEndMillis - nowMillis) / SLOW_START_MILLIS;
-        return !isFirstChoice || !node.tryAcquireRead(progress * progress);
+        SlowStart slowStart = getState(replica).slowStart;
+        slowStart = slowStart.isActive(nowMillis) ? slowStart : node.slowStart;
+        return node.silent
+                || (slowStart.isActive(nowMillis) && !(isFirstChoice && slowStart.tryAcquireRead(nowMillis)));
+    }
+
+    private ReplicaState getState(Replica replica) {
+        return getOrCreateEntry(replicasById, replica.getReplicaId(), ReplicaState::new);
     }
 
     private NodeState getNode(String address) {

@@ -12,6 +12,7 @@ import com.worthwise.gateway.partition.PartitionReader;
 import com.worthwise.keyword.QueryTerms;
 import com.worthwise.protocol.HeapSizes;
 import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.message.PartitionDescriptor;
 import com.worthwise.protocol.message.ReadConfirmation;
 import com.worthwise.protocol.message.SearchKeywordsRequest;
 import com.worthwise.protocol.message.SearchVectorsRequest;
@@ -87,6 +88,15 @@ public final class SearchApi {
     public long getPartitionEpoch(String workspaceId) {
         PartitionRoute route = context.router().findRoute(Keys.createWorkspaceKey(workspaceId));
         return route == null ? 0 : route.getDescriptorEpoch();
+    }
+
+    /** Returns true if a store replica on this node, in the workspace's partition, refuses reads. */
+    public boolean isCatchingUp(String workspaceId) {
+        PartitionRoute route = context.router().findRoute(Keys.createWorkspaceKey(workspaceId));
+        PartitionDescriptor partition = route == null ? null : route.getDescriptor();
+        return partition != null
+                && context.selector()
+                        .hasRefusingReplica(partition, context.environment().getAddress());
     }
 
     /** Runs a search for which another gateway has chosen this node. */

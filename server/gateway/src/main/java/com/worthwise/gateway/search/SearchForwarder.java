@@ -164,6 +164,11 @@ final class SearchForwarder {
 
         CompletableFuture<HttpResponse> start() {
             startAttempt();
+            if (hosts.size() > 1
+                    && !result.isDone()
+                    && selector.needsDuplicateRead(hosts.getFirst(), hosts.get(1), latencies)) {
+                startAttempt();
+            }
             context.checkTimer().scheduleCheck(result, deadlineMillis, this::checkProgress);
             return result;
         }
@@ -208,13 +213,16 @@ final class SearchForwarder {
                                     .setTimeoutMillis((int) remainingMillis)
                                     .build(),
                             Duration.ofMillis(remainingMillis + TIMEOUT_MARGIN_MILLIS))
-                    .whenComplete((_, failure) -> recordOutcome(address, failure))
+                    .whenComplete((response, failure) -> recordOutcome(address, response, failure))
                     .thenApply(this::decodeResponse);
         }
 
-        private void recordOutcome(String address, @Nullable Throwable failure) {
+        private void recordOutcome(String address, RunSearchResponse response, @Nullable Throwable failure) {
             if (failure == null) {
                 findHost(address).ifPresent(selector::recordResponse);
+                if (response.getCatchingUp()) {
+                    findHost(address).ifPresent(selector::restartSlowStart);
+                }
                 return;
             }
             switch (RpcException.fromFailure(failure).getStatus()) {

@@ -27,7 +27,7 @@ final class ShardRead<Q extends MessageLite, R extends MessageLite> {
     /** A read may wait for a thread for half of its time, which leaves time for another replica, or for this long. */
     private static final int MIN_QUEUE_MILLIS = 100;
 
-    /** A responsive node gets this many hedge delays before a budgeted hedge, or one during its slow start. */
+    /** A responsive node gets this many hedge delays before a budgeted hedge. */
     private static final int SLOW_READ_DELAY_COUNT = 4;
 
     private static final long DESCRIPTOR_REFRESH_MILLIS = 250;
@@ -90,6 +90,12 @@ final class ShardRead<Q extends MessageLite, R extends MessageLite> {
     CompletableFuture<ShardAnswer<R>> start() {
         scheduleCheck();
         sendAttempt(claimReplica(false));
+        if (replicas.size() > 1
+                && !request.longRunning()
+                && !isHedgedByForwarder(replicas.getFirst().replica)
+                && selector.needsDuplicateRead(replicas.getFirst().replica, replicas.get(1).replica, latencies)) {
+            sendAttempt(claimReplica(false));
+        }
         return result;
     }
 
@@ -195,7 +201,8 @@ final class ShardRead<Q extends MessageLite, R extends MessageLite> {
                 return;
             }
             case UNREACHABLE, CONNECTION_LOST -> selector.recordSilence(attempts.replica.getAddress());
-            case UNAVAILABLE, INTERNAL -> selector.avoidReplica(attempts.replica);
+            case UNAVAILABLE -> selector.recordRefusal(attempts.replica);
+            case INTERNAL -> selector.avoidReplica(attempts.replica);
             default -> {}
         }
         boolean allOverloaded;
@@ -242,7 +249,6 @@ final class ShardRead<Q extends MessageLite, R extends MessageLite> {
         long delayMillis = latencies.getHedgeDelayMillis();
         int runningCount = 0;
         boolean responsive = false;
-        int delayCount = SLOW_READ_DELAY_COUNT;
         for (Attempts attempts : replicas) {
             if (!attempts.running) {
                 continue;
@@ -251,9 +257,6 @@ final class ShardRead<Q extends MessageLite, R extends MessageLite> {
                 return false;
             }
             runningCount++;
-            if (selector.isInSlowStart(attempts.replica)) {
-                delayCount = 1;
-            }
             long allowedMillis = minVersion == 0 ? delayMillis : delayMillis + MAX_WAIT_MILLIS;
             if (nowMillis - attempts.sentMillis < allowedMillis
                     || isHedgedByForwarder(attempts.replica)
@@ -270,7 +273,8 @@ final class ShardRead<Q extends MessageLite, R extends MessageLite> {
             // A read that waits for a version asks every replica, because any of them can get there first.
             return true;
         }
-        boolean due = !responsive || (!request.longRunning() && nowMillis - startMillis >= delayCount * delayMillis);
+        boolean due = !responsive
+                || (!request.longRunning() && nowMillis - startMillis >= SLOW_READ_DELAY_COUNT * delayMillis);
         boolean hedged = due && (selector.tryAcquireHedge(!responsive) || (!responsive && isWaitingForOutage()));
         if (hedged) {
             context.metrics().countEvent(GatewayMetrics.Event.HEDGED_READ);
