@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -72,6 +73,39 @@ final class LogServiceTest {
         assertThat(limited.isServing(follower, PARTITION_ID)).isTrue();
         assertThat(limited.findStatus(follower, PARTITION_ID).orElseThrow().getAppliedVersion())
                 .isGreaterThan(versions.get(180));
+    }
+
+    @Test
+    void stateCopyUnderWritesReadsEachRangeOnce() {
+        LogCluster limited = new LogCluster(
+                1, new Settings(Map.of("copy.max_bytes_per_second", "2MiB", "raft.max_retained_bytes", "1MiB")));
+        String follower = limited.listFollowers(PARTITION_ID).getFirst();
+        limited.write(PARTITION_ID, createPut(KEY, "text"));
+        limited.crashNode(follower);
+        Random random = new Random(1);
+        byte[] content = new byte[50_000];
+        for (int index = 0; index < 200; index++) {
+            random.nextBytes(content);
+            limited.write(
+                    PARTITION_ID,
+                    createPut(createKey(0, "page-" + index), Base64.getEncoder().encodeToString(content)));
+        }
+        AtomicLong sentBytes = new AtomicLong();
+        limited.simulation.getNetwork().setInterceptor((message, deliver) -> {
+            if (message.response() && message.method().name().equals("raft_fetch_state")) {
+                sentBytes.addAndGet(message.payload().getSerializedSize());
+            }
+            deliver.accept(message.payload());
+        });
+
+        limited.startNode(follower);
+        for (int index = 0; index < 300; index++) {
+            limited.write(PARTITION_ID, createPut(KEY, "text " + index));
+            limited.simulation.runFor(Duration.ofMillis(30));
+        }
+
+        assertThat(limited.isServing(follower, PARTITION_ID)).isTrue();
+        assertThat(sentBytes.get()).isBetween(9_000_000L, 13_000_000L);
     }
 
     @Test

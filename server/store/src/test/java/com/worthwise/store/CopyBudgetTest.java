@@ -3,7 +3,6 @@ package com.worthwise.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import com.worthwise.protocol.copy.CopyBudget;
 import com.worthwise.protocol.message.CopyRowsResponse;
 import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.Throttle;

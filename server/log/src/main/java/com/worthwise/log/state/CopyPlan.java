@@ -13,6 +13,7 @@ import java.util.List;
 public final class CopyPlan {
     private final List<Long> rangeEnds = new ArrayList<>();
     private long sourceIndex;
+    private long sourceVersion;
 
     /** Call it with each response, in the order in which they are written. */
     public void recordResponse(ByteString response) {
@@ -20,6 +21,7 @@ public final class CopyPlan {
             CopyBatch parsed = LogTables.parseMessage(CopyBatch.parser(), response);
             rangeEnds.addAll(parsed.getNextRangeEndsList());
             sourceIndex = parsed.getSourcePosition().getAppliedIndex();
+            sourceVersion = parsed.getSourcePosition().getAppliedVersion();
         }
     }
 
@@ -29,8 +31,10 @@ public final class CopyPlan {
         rangeEnds.removeIf(end -> end <= cursor.getAfterVersion());
         List<ByteString> requests = new ArrayList<>();
         for (long end : rangeEnds) {
+            // The position of the stored cursor rises with each batch, and a changed request loses its prefetch.
             requests.add(cursor.setThroughVersion(end)
                     .setMinSourceIndex(sourceIndex)
+                    .setMinSourceVersion(sourceVersion)
                     .build()
                     .toByteString());
             cursor.setAfterVersion(end);

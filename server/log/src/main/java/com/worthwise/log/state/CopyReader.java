@@ -31,8 +31,8 @@ import org.jspecify.annotations.Nullable;
  * {@link CopyRepair} then takes those from other members.
  */
 public final class CopyReader {
-    /** A larger batch is a humongous object for G1, and causes marking pauses at the source, which leads partitions. */
-    private static final int BATCH_BYTES = 448 << 10;
+    /** With its last row, a larger batch can be a humongous object for G1, and causes marking pauses at the source, which leads partitions. */
+    private static final int BATCH_BYTES = 256 << 10;
 
     private static final int MAX_ENTRY_COUNT = 2048;
     private static final int MAX_INCOMPLETE_COUNT = 64;

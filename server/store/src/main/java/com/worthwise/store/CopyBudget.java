@@ -1,4 +1,4 @@
-package com.worthwise.protocol.copy;
+package com.worthwise.store;
 
 import com.worthwise.protocol.message.CopyRowsResponse;
 import com.worthwise.runtime.Clock;
@@ -11,7 +11,7 @@ import java.util.concurrent.atomic.LongAdder;
  * Shares a node's memory and bandwidth among its copies. Thread-safe. Unless a rate is configured, the rate grows by a
  * quarter in each window, and halves after a window in which reads were slow here or at a source.
  */
-public final class CopyBudget {
+final class CopyBudget {
     private static final long WINDOW_MILLIS = 250;
     /** A tenth of the 200 ms that a search may take. */
     private static final long MAX_READ_DELAY_MILLIS = 20;
@@ -35,61 +35,49 @@ public final class CopyBudget {
     private boolean throttled;
     private double speedup = 1;
 
-    public CopyBudget(Clock clock, boolean automatic) {
+    CopyBudget(Clock clock, boolean automatic) {
         this.clock = clock;
         this.automatic = automatic;
         windowStartMillis = clock.getMonotonicMillis();
     }
 
     /** {@code delayMillis} is the part of a read's latency that is near zero on an idle node. */
-    public void recordRead(long delayMillis) {
+    void recordRead(long delayMillis) {
         readCount.increment();
         if (delayMillis > MAX_READ_DELAY_MILLIS) {
             slowReadCount.increment();
         }
     }
 
-    public void addCopy() {
+    void addCopy() {
         copyCount.incrementAndGet();
     }
 
-    public void removeCopy() {
+    void removeCopy() {
         copyCount.decrementAndGet();
     }
 
     /** Returns how many responses one copy may await or hold. */
-    public int getRequestCount() {
+    int getRequestCount() {
         return Math.clamp(MAX_REQUEST_COUNT / Math.max(1, copyCount.get()), 1, MAX_REQUESTS_PER_COPY);
     }
 
-    public int getResponseBytes() {
+    int getResponseBytes() {
         return MAX_RESPONSE_BYTES * MAX_REQUEST_COUNT / Math.max(MAX_REQUEST_COUNT, copyCount.get());
     }
 
-    public synchronized boolean isCongested() {
+    synchronized boolean isCongested() {
         advanceWindow();
         return congested;
     }
 
     /** Charges {@code response} to {@code throttle}, which has the base rate, and returns the delay of the next request. */
-    public synchronized Duration chargeResponse(Throttle throttle, CopyRowsResponse response, long requestNanos) {
+    synchronized Duration chargeResponse(Throttle throttle, CopyRowsResponse response, long requestNanos) {
         advanceWindow();
         sourceCongested |= response.getSourceCongested();
         Duration delay = throttle.chargeUnits((long) (response.getSerializedSize() / speedup), requestNanos);
         throttled |= delay.isPositive();
         return delay;
-    }
-
-    /** Charges {@code byteCount} to {@code throttle} before they are transferred, and returns the delay of that transfer. */
-    synchronized Duration reserveBytes(Throttle throttle, long byteCount) {
-        advanceWindow();
-        Duration delay = throttle.reserveUnits((long) (byteCount / speedup));
-        throttled |= delay.isPositive();
-        return delay;
-    }
-
-    synchronized void recordSourceCongestion() {
-        sourceCongested = true;
     }
 
     private void advanceWindow() {
