@@ -107,6 +107,10 @@ public final class RaftHost {
         return openReplicas(groupId -> groupId != CONTROLLER_GROUP_ID, factory);
     }
 
+    public Duration getWalSyncDuration() {
+        return host.wal.getSyncDuration();
+    }
+
     /** Takes the controller's recent epochs of this node and of the log nodes that are silent, which leaders fence. */
     public void observeNodeEpochs(long ownEpoch, Map<String, Long> silentEpochsByAddress) {
         host.epochs.observeEpochs(ownEpoch, silentEpochsByAddress);

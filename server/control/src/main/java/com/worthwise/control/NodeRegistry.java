@@ -13,7 +13,6 @@ import com.worthwise.routing.ControllerLink;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -39,11 +38,6 @@ final class NodeRegistry {
     /** Below the failure timeout, because a restart before the silent node is fenced needs an operator. */
     private static final long SILENCE_MILLIS = 4 * ControllerLink.HEARTBEAT_INTERVAL.toMillis();
 
-    /** With these three, a single pause does not make a node slow. */
-    private static final long MIN_SLOW_DELAY_MILLIS = 50;
-
-    private static final long MAX_DELAY_SAMPLE_MILLIS = 200;
-    private static final double DELAY_SAMPLE_WEIGHT = 1.0 / 8;
     private static final int SLOW_WINDOW_COUNT = 6;
 
     private static final int MAX_DRAINED_RECORDS = 1000;
@@ -52,6 +46,7 @@ final class NodeRegistry {
     private final long repairDelayMillis;
     private final long balanceDelayMillis;
     private final long loadWindowMillis;
+    private final SlowNodeDetector slowNodeDetector;
     private final NavigableMap<String, TrackedNode> nodesByAddress = new TreeMap<>();
     private final Map<String, TrackedNode> nodesByName = new HashMap<>();
     private final Set<String> downAddresses = new HashSet<>();
@@ -62,6 +57,7 @@ final class NodeRegistry {
         repairDelayMillis = context.settings.get(ControlSettings.REPAIR_DELAY).toMillis();
         balanceDelayMillis = context.settings.get(ControlSettings.BALANCE_DELAY).toMillis();
         loadWindowMillis = context.settings.get(ControlSettings.LOAD_WINDOW).toMillis();
+        slowNodeDetector = new SlowNodeDetector(SLOW_WINDOW_COUNT * loadWindowMillis);
         for (NodeRecord record : context.state.getNodes()) {
             if (!record.getDrained()) {
                 addNode(new TrackedNode(record.getNode()));
@@ -100,11 +96,10 @@ final class NodeRegistry {
             node.stableAtMillis = nowMillis + (isNewProcess ? RESTART_DELAY_FACTOR : 1) * balanceDelayMillis;
         }
         if (!isNewProcess && node.reported) {
-            long delayMillis = Math.clamp(
-                    nowMillis - node.heartbeatMillis - ControllerLink.HEARTBEAT_INTERVAL.toMillis(),
-                    0,
-                    MAX_DELAY_SAMPLE_MILLIS);
-            node.heartbeatDelayMillis += DELAY_SAMPLE_WEIGHT * ((double) delayMillis - node.heartbeatDelayMillis);
+            node.delays.addSample(nowMillis
+                    - node.heartbeatMillis
+                    - ControllerLink.HEARTBEAT_INTERVAL.toMillis()
+                    + heartbeat.getWalSyncMillis());
         }
         replaceDescriptor(node, descriptor);
         node.reported = true;
@@ -217,25 +212,12 @@ final class NodeRegistry {
         return downAddresses.stream().sorted().toList();
     }
 
-    /** A node stays slow for a while, because it can seem fast as long as it leads nothing. */
     void detectSlowNodes() {
-        List<TrackedNode> nodes = nodesByAddress.values().stream()
-                .filter(node -> getHealth(node).isUp())
-                .sorted(Comparator.comparingDouble(node -> node.heartbeatDelayMillis))
-                .toList();
-        long nowMillis = context.getNowMillis();
-        for (TrackedNode node : nodes) {
-            if (node.heartbeatDelayMillis
-                    > MIN_SLOW_DELAY_MILLIS + 2 * nodes.get(nodes.size() / 2).heartbeatDelayMillis) {
-                if (nowMillis >= node.slowUntilMillis) {
-                    LOGGER.warn(
-                            "node {} is slow: heartbeatDelayMillis={}",
-                            node.descriptor.getName(),
-                            Math.round(node.heartbeatDelayMillis));
-                }
-                node.slowUntilMillis = nowMillis + SLOW_WINDOW_COUNT * loadWindowMillis;
-            }
-        }
+        slowNodeDetector.markSlowNodes(
+                nodesByAddress.values().stream()
+                        .filter(node -> getHealth(node) == Health.STABLE || getHealth(node) == Health.SLOW)
+                        .toList(),
+                context.getNowMillis());
     }
 
     /** Logs the nodes that went down or came back since the last call, and updates the gauges. */

@@ -23,8 +23,8 @@ final class TrackedNode {
     long stableAtMillis;
     long slowUntilMillis;
 
-    /** A moving average of the time between heartbeats beyond their interval: the queueing in timers and network threads. */
-    double heartbeatDelayMillis;
+    /** The time between heartbeats beyond their interval, plus the duration of an fsync. */
+    final SlowNodeDetector.Delays delays = new SlowNodeDetector.Delays();
 
     long freeDiskBytes;
     long totalDiskBytes;
@@ -119,6 +119,7 @@ final class TrackedNode {
         return previous.getAppliedVersion() != current.getAppliedVersion()
                 || previous.getChunkCount() != current.getChunkCount()
                 || previous.getPendingCount() != current.getPendingCount()
+                || current.getCopyingFiles()
                 || previous.getCopyProgress() != current.getCopyProgress();
     }
 }

@@ -57,6 +57,11 @@ public final class WriteAheadLog {
     private long queuedBytes;
     private boolean syncScheduled;
 
+    /** {@code Long.MAX_VALUE} between two fsyncs. */
+    private volatile long syncStartNanos = Long.MAX_VALUE;
+
+    private volatile long lastSyncNanos;
+
     private volatile long durableSequence;
     private volatile long segmentBytes;
     private volatile long firstSegment;
@@ -124,6 +129,12 @@ public final class WriteAheadLog {
             loop.execute(this::syncAndNotify);
         }
         return sequence;
+    }
+
+    /** Returns the duration of the latest fsync, or of the running one if that is longer. */
+    public Duration getSyncDuration() {
+        long nowNanos = environment.getClock().getMonotonicNanos();
+        return Duration.ofNanos(Math.max(lastSyncNanos, nowNanos - Math.min(nowNanos, syncStartNanos)));
     }
 
     public long getDurableSequence() {
@@ -274,6 +285,7 @@ public final class WriteAheadLog {
 
     private void writeRecords(List<WalRecord> records) {
         long startNanos = environment.getClock().getMonotonicNanos();
+        syncStartNanos = startNanos;
         try {
             if (segment.getSizeBytes() >= segmentBytes) {
                 startSegment();
@@ -287,7 +299,9 @@ public final class WriteAheadLog {
             environment.halt("cannot write the WAL: segment=" + currentSegment, e);
             throw e;
         }
-        syncTimer.record(environment.getClock().getMonotonicNanos() - startNanos, TimeUnit.NANOSECONDS);
+        lastSyncNanos = environment.getClock().getMonotonicNanos() - startNanos;
+        syncStartNanos = Long.MAX_VALUE;
+        syncTimer.record(lastSyncNanos, TimeUnit.NANOSECONDS);
     }
 
     private void runMaintenance() {
