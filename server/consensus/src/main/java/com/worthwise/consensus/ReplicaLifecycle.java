@@ -61,6 +61,9 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
     /** How long a new learner is kept although the leader does not know it. */
     private static final long LEARNER_GRACE_MILLIS = 30_000;
 
+    /** A learner that copies was known to the leader, so its repair has been cancelled. */
+    private static final long COPYING_LEARNER_GRACE_MILLIS = 3000;
+
     private final ReplicaContext context;
     private final LogContent content;
     private final ReplicaRecord record;
@@ -441,7 +444,8 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
 
     private boolean deleteIfNotMember(MemberReports reports) {
         MemberReports.Standing standing = reports.getStanding();
-        boolean newLearner = trusted && context.getNowMillis() - startMillis < LEARNER_GRACE_MILLIS;
+        long graceMillis = stateImport.isRunning() ? COPYING_LEARNER_GRACE_MILLIS : LEARNER_GRACE_MILLIS;
+        boolean newLearner = trusted && context.getNowMillis() - startMillis < graceMillis;
         if (standing == MemberReports.Standing.REMOVED
                 || (standing == MemberReports.Standing.NEVER_ADDED && !newLearner)) {
             observer.handleNotMember(

@@ -82,7 +82,8 @@ final class TrackedGroup {
                     member.getReplica(),
                     member.getLearner(),
                     member.getCaughtUp(),
-                    member.getCaughtUp() ? 0 : context.getNowMillis() - progressMillis));
+                    member.getCaughtUp() ? 0 : context.getNowMillis() - progressMillis,
+                    member.getCaughtUp() || (report != null && report.status().getAppliedVersion() > 0)));
         }
         return new GroupView(
                 groupId, membership.getMembershipIndex(), getLeaderAddress(), members, membership.getSizeBytes());

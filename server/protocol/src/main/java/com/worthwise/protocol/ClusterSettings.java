@@ -11,7 +11,7 @@ public final class ClusterSettings {
     public static final Setting<Long> COPY_BYTES_PER_SECOND = Setting.ofSize(
             "copy.max_bytes_per_second",
             "0",
-            "Rate at which a node sends files, receives files, or copies the rows of one role, for splits, moves and repairs. 0: 40MiB for files and 64MiB for rows, and up to 32 times that while it does not slow reads.");
+            "Rate at which a node sends files, receives files, or copies the rows of one role, for splits, moves and repairs. 0: 16MiB for files and 64MiB for rows, and up to 2GiB while it does not slow reads.");
 
     public static final Setting<Long> MIN_FILE_COPY_BYTES = Setting.ofSize(
             "copy.min_file_copy_size",
@@ -35,23 +35,13 @@ public final class ClusterSettings {
 
     private static final long MIN_AUTOMATIC_COPY_BYTES_PER_SECOND = 64 << 20;
 
-    /** Eight peers then restore 570 GB in 30 minutes, with a third of a gigabit link each. */
-    private static final long MIN_AUTOMATIC_FILE_BYTES_PER_SECOND = 40 << 20;
-
     private ClusterSettings() {}
 
     /** Returns a throttle whose unit is a byte. */
     public static Throttle createCopyThrottle(NodeEnvironment environment) {
-        return createByteThrottle(environment, MIN_AUTOMATIC_COPY_BYTES_PER_SECOND);
-    }
-
-    public static Throttle createFileCopyThrottle(NodeEnvironment environment) {
-        return createByteThrottle(environment, MIN_AUTOMATIC_FILE_BYTES_PER_SECOND);
-    }
-
-    private static Throttle createByteThrottle(NodeEnvironment environment, long defaultBytesPerSecond) {
         long bytesPerSecond = environment.getSettings().get(COPY_BYTES_PER_SECOND);
-        return new Throttle(environment.getClock(), bytesPerSecond == 0 ? defaultBytesPerSecond : bytesPerSecond);
+        return new Throttle(
+                environment.getClock(), bytesPerSecond == 0 ? MIN_AUTOMATIC_COPY_BYTES_PER_SECOND : bytesPerSecond);
     }
 
     /** Returns a throttle whose unit is a nanosecond of wall time, so a recovery slows down on a busy machine. */

@@ -3,7 +3,6 @@ package com.worthwise.store;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.LogMethods;
 import com.worthwise.protocol.StoreMethods;
-import com.worthwise.protocol.copy.CopyBudget;
 import com.worthwise.protocol.copy.FileTransfers;
 import com.worthwise.protocol.message.CopyRowsRequest;
 import com.worthwise.protocol.message.CopyRowsResponse;

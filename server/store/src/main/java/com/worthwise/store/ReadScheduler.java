@@ -289,9 +289,9 @@ final class ReadScheduler implements ReadAdmission {
             context.metrics().reads.record(endNanos - startNanos, TimeUnit.NANOSECONDS);
             replica.recordReadTime(operation.getFirstKey(), endNanos - startNanos);
             // A scan takes long by itself, so only its wait for a thread is a delay.
-            context.resources()
-                    .copyBudget()
-                    .recordRead(((cost == ReadCost.LOOKUP ? endNanos : startNanos) - queuedNanos) / 1_000_000);
+            long delayMillis = ((cost == ReadCost.LOOKUP ? endNanos : startNanos) - queuedNanos) / 1_000_000;
+            context.resources().copyBudget().recordRead(delayMillis);
+            context.resources().fileTransfers().getRate().recordRead(delayMillis);
             return response;
         }
 

@@ -56,6 +56,10 @@ final class ReplicaCopy {
                 }));
     }
 
+    boolean isCopyingFiles() {
+        return fileImport != null;
+    }
+
     float getProgress() {
         return fileImport != null ? fileImport.getProgress() : rowCopier == null ? 0 : rowCopier.getProgress();
     }

@@ -2,7 +2,6 @@ package com.worthwise.store;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.protocol.StoreMethods;
-import com.worthwise.protocol.copy.CopyBudget;
 import com.worthwise.protocol.message.CopyRowsRequest;
 import com.worthwise.protocol.message.CopyRowsResponse;
 import com.worthwise.protocol.message.Freshness;

@@ -1,7 +1,6 @@
 package com.worthwise.store;
 
 import com.worthwise.protocol.ClusterSettings;
-import com.worthwise.protocol.copy.CopyBudget;
 import com.worthwise.protocol.copy.FileTransfers;
 import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.Throttle;
@@ -16,6 +15,7 @@ record SharedResources(
         HedgePolicy feedHedging,
         ReportSender reportSender,
         Throttle recoveryThrottle,
+        CopyBudget copyBudget,
         FileTransfers fileTransfers) {
     /** The heap that a batch takes as a response, as parsed changes and as mutations, for each of its bytes. */
     private static final int BATCH_HEAP_FACTOR = 3;
@@ -32,10 +32,9 @@ record SharedResources(
                 feedHedging,
                 new ReportSender(environment, feedHedging::recordLatency),
                 ClusterSettings.createRecoveryThrottle(environment),
+                new CopyBudget(
+                        environment.getClock(),
+                        environment.getSettings().get(ClusterSettings.COPY_BYTES_PER_SECOND) == 0),
                 fileTransfers);
-    }
-
-    CopyBudget copyBudget() {
-        return fileTransfers.getBudget();
     }
 }

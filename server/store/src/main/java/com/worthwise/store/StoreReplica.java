@@ -208,6 +208,7 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
                 .setState(state)
                 .setAppliedVersion(checkpoint.getAppliedVersion())
                 .setChunkCount(Math.max(0, checkpoint.getChunkCount()))
+                .setCopyingFiles(copier != null && copier.isCopyingFiles())
                 .setCopyProgress(checkpoint.getCopyFinished() ? 1 : copier == null ? 0 : copier.getProgress());
         Store openStore = store;
         FeedFollower follower = feed;

@@ -71,7 +71,11 @@ public record ClusterView(
     }
 
     /** {@code stalledMillis} is the time since the member last was caught up or made progress. */
-    public record MemberView(Replica replica, boolean learner, boolean caughtUp, long stalledMillis) {
+    public record MemberView(Replica replica, boolean learner, boolean caughtUp, long stalledMillis, boolean hasData) {
+        public MemberView(Replica replica, boolean learner, boolean caughtUp, long stalledMillis) {
+            this(replica, learner, caughtUp, stalledMillis, caughtUp);
+        }
+
         public String getAddress() {
             return replica.getAddress();
         }

@@ -136,7 +136,7 @@ final class GroupRules {
                 : round.limits.stallTimeoutMillis();
         boolean repairObsolete = voters.size() >= pool.replicationFactor
                 && voters.stream().anyMatch(voter -> pool.hasReturned(voter.getAddress()))
-                && voters.stream().allMatch(voter -> voter.caughtUp() && pool.isRetained(voter.getAddress()));
+                && voters.stream().allMatch(voter -> voter.hasData() && pool.isRetained(voter.getAddress()));
         if (repairObsolete || !pool.isRetained(learner.getAddress()) || learner.stalledMillis() > stallTimeoutMillis) {
             changeMembership(round, group, Action.REMOVE_MEMBER, learner);
         } else if (learner.caughtUp() && pool.getHealth(learner.getAddress()).isUp()) {

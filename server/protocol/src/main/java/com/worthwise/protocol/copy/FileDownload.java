@@ -54,6 +54,7 @@ final class FileDownload {
     private long nextOffset;
     private @Nullable DiskFile openFile;
     private long unsyncedBytes;
+    private final AtomicLong minRoundTripMillis = new AtomicLong(Long.MAX_VALUE);
     private final AtomicLong writtenBytes = new AtomicLong();
 
     private record PendingRead(ReadExportRequest request, CompletableFuture<ReadExportResponse> response) {}
@@ -102,9 +103,6 @@ final class FileDownload {
         while (!pendingReads.isEmpty() && pendingReads.getFirst().response().isDone()) {
             PendingRead read = pendingReads.removeFirst();
             ReadExportResponse response = read.response().join();
-            if (response.getSourceCongested()) {
-                transfers.getBudget().recordSourceCongestion();
-            }
             requestReads();
             writeContent(read.request(), response.getContent());
         }
@@ -127,7 +125,7 @@ final class FileDownload {
                     .setOffset(nextOffset)
                     .setLength((int) Math.min(readBytes, remainingBytes))
                     .build();
-            Duration delay = transfers.getBudget().reserveBytes(transfers.receiveThrottle, request.getLength());
+            Duration delay = transfers.getRate().reserveReceiving(request.getLength());
             pendingReads.addLast(new PendingRead(request, sendRequest(request, delay, 1)));
             nextOffset += request.getLength();
             if (request.getLength() == remainingBytes) {
@@ -143,9 +141,21 @@ final class FileDownload {
             return Futures.createDelay(environment.getTimer(), delay)
                     .thenCompose(_ -> sendRequest(request, Duration.ZERO, attemptNumber));
         }
+        long sentMillis = environment.getClock().getMonotonicMillis();
         return environment
                 .getTransport()
                 .call(sourceAddress, FileTransfers.READ_EXPORT, request, READ_TIMEOUT)
+                .thenApply(response -> {
+                    if (request.getLength() == readBytes) {
+                        long roundTripMillis =
+                                environment.getClock().getMonotonicMillis() - sentMillis - response.getSourceMillis();
+                        transfers
+                                .getRate()
+                                .recordQueueing(roundTripMillis
+                                        - minRoundTripMillis.accumulateAndGet(roundTripMillis, Math::min));
+                    }
+                    return response;
+                })
                 .exceptionallyCompose(failure -> attemptNumber == MAX_ATTEMPT_COUNT
                                 || cancelled.getAsBoolean()
                                 || RpcException.fromFailure(failure).getStatus() == RpcStatus.REJECTED

@@ -2,7 +2,6 @@ package com.worthwise.protocol.copy;
 
 import com.google.protobuf.Empty;
 import com.google.protobuf.UnsafeByteOperations;
-import com.worthwise.protocol.ClusterSettings;
 import com.worthwise.protocol.message.DatabaseDescription;
 import com.worthwise.protocol.message.DatabaseSelector;
 import com.worthwise.protocol.message.FileExport;
@@ -11,7 +10,6 @@ import com.worthwise.protocol.message.ReadExportResponse;
 import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.NodeEnvironment;
-import com.worthwise.runtime.Throttle;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.Disk;
 import com.worthwise.runtime.disk.DiskException;
@@ -27,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -35,18 +34,17 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The source's side of file copies. Thread-safe. An export is the open files of a checkpoint whose directory is already
- * deleted, so it outlives its replica, and nothing remains of it after a crash.
+ * deleted, so it outlives its replica, and nothing remains of it after a crash. A node has one export at a time.
  */
 final class FileExporter {
     private static final Logger LOGGER = LoggerFactory.getLogger(FileExporter.class);
     private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(20);
-    private static final int MAX_EXPORT_COUNT = 32;
 
     private final FileTransfers transfers;
     private final NodeEnvironment environment;
-    private final Throttle sendThrottle;
     private final Map<DatabaseSelector.OwnerCase, Function<DatabaseSelector, CompletableFuture<Database>>> sources =
             new ConcurrentHashMap<>();
+    private final AtomicBoolean exporting = new AtomicBoolean();
     private final Map<Long, Export> exportsById = new ConcurrentHashMap<>();
 
     private record Export(List<DiskFile> files, AtomicLong lastReadMillis, CompletableFuture<Boolean> released) {
@@ -59,7 +57,6 @@ final class FileExporter {
     FileExporter(FileTransfers transfers) {
         this.transfers = transfers;
         environment = transfers.environment;
-        sendThrottle = ClusterSettings.createFileCopyThrottle(environment);
         Transport transport = environment.getTransport();
         transport.registerHandler(
                 FileTransfers.DESCRIBE_DATABASE, selector -> callWithDatabase(selector, this::describeDatabase));
@@ -79,24 +76,25 @@ final class FileExporter {
             throw new RpcException(
                     RpcStatus.UNAVAILABLE, "the node has no database of owner=" + selector.getOwnerCase());
         }
-        if (exportsById.size() >= MAX_EXPORT_COUNT) {
-            throw new RpcException(RpcStatus.OVERLOADED, MAX_EXPORT_COUNT + " exports are open");
-        }
         return findDatabase.apply(selector).thenCompose(database -> callInBackground(() -> task.apply(database)));
     }
 
     private DatabaseDescription describeDatabase(Database database) {
         return DatabaseDescription.newBuilder()
                 .setSizeBytes(database.getSizeBytes())
-                .setExportCount(exportsById.size())
+                .setExporting(exporting.get())
                 .build();
     }
 
     private FileExport openExport(Database database) {
+        if (exporting.getAndSet(true)) {
+            throw new RpcException(RpcStatus.OVERLOADED, "the node is sending another database");
+        }
         Disk disk = environment.getDisk();
         String directory = transfers.createTemporaryPath();
         long exportId = environment.createRandom().nextLong();
         Export export = new Export(new ArrayList<>(), new AtomicLong(), transfers.registerTransfer());
+        export.released().thenRun(() -> exporting.set(false));
         FileExport.Builder description = FileExport.newBuilder().setExportId(exportId);
         try {
             try {
@@ -130,15 +128,15 @@ final class FileExporter {
         DiskFile file = export.files().get(request.getFileIndex());
         int length = Math.clamp(request.getLength(), 0, FileTransfers.MAX_READ_BYTES);
         Clock clock = environment.getClock();
-        CopyBudget budget = transfers.getBudget();
-        Duration delay = budget.reserveBytes(sendThrottle, length);
-        export.lastReadMillis().set(clock.getMonotonicMillis() + delay.toMillis());
+        long startMillis = clock.getMonotonicMillis();
+        Duration delay = transfers.getRate().reserveSending(length);
+        export.lastReadMillis().set(startMillis + delay.toMillis());
         Supplier<ReadExportResponse> read = () -> {
             ByteBuffer content = ByteBuffer.allocate(length);
             environment.getDisk().readBatch(List.of(new FileRead(file, request.getOffset(), content)));
             return ReadExportResponse.newBuilder()
                     .setContent(UnsafeByteOperations.unsafeWrap(content.flip()))
-                    .setSourceCongested(budget.isCongested())
+                    .setSourceMillis(clock.getMonotonicMillis() - startMillis)
                     .build();
         };
         return delay.isZero()

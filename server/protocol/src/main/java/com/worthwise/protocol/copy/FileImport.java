@@ -10,10 +10,11 @@ import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
+import com.worthwise.runtime.timing.RetryPolicy;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,7 +28,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The target's side of one file copy: it asks the sources for their size, then downloads and verifies the database of
- * one after the other until that succeeds. Thread-safe. The owner must close it.
+ * one after the other until that succeeds. It waits while this node or all sources are busy with other copies. Thread-safe. The owner must close it.
  */
 public final class FileImport implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(FileImport.class);
@@ -40,9 +41,11 @@ public final class FileImport implements AutoCloseable {
 
     private final FileTransfers transfers;
     private final NodeEnvironment environment;
+
+    /** The sources that have not failed. One step at a time uses it. */
     private final SequencedMap<String, DatabaseSelector> selectorsByAddress;
+
     private final Consumer<String> verifyDatabase;
-    private final Map<String, DatabaseDescription> descriptionsByAddress = new ConcurrentHashMap<>();
     private final CompletableFuture<Boolean> result = new CompletableFuture<>();
     private final CompletableFuture<Boolean> released;
     private volatile @Nullable FileDownload download;
@@ -53,7 +56,7 @@ public final class FileImport implements AutoCloseable {
             SequencedMap<String, DatabaseSelector> selectorsByAddress,
             Consumer<String> verifyDatabase) {
         this.transfers = transfers;
-        this.selectorsByAddress = selectorsByAddress;
+        this.selectorsByAddress = new LinkedHashMap<>(selectorsByAddress);
         this.verifyDatabase = verifyDatabase;
         environment = transfers.environment;
         released = transfers.registerTransfer();
@@ -92,40 +95,53 @@ public final class FileImport implements AutoCloseable {
     }
 
     void start() {
+        if (closed) {
+            result.complete(false);
+            return;
+        }
+        describeSources().thenAccept(descriptions -> {
+            String address = selectorsByAddress.keySet().stream()
+                    .filter(source -> descriptions.get(source) != null
+                            && !descriptions.get(source).getExporting())
+                    .findFirst()
+                    .orElse(null);
+            if (descriptions.isEmpty()) {
+                result.complete(false);
+            } else if (address == null || transfers.downloading.getAndSet(true)) {
+                environment.getTimer().schedule(RetryPolicy.BACKGROUND.maxDelay(), this::start);
+            } else {
+                copyDatabase(address)
+                        .whenComplete((_, failure) ->
+                                environment.getBackgroundExecutor().execute(() -> handleOutcome(address, failure)));
+            }
+        });
+    }
+
+    /** Returns the descriptions, by address, of the sources that answer and are large enough. */
+    private CompletableFuture<Map<String, DatabaseDescription>> describeSources() {
+        long minSizeBytes = environment.getSettings().get(ClusterSettings.MIN_FILE_COPY_BYTES);
+        Map<String, DatabaseDescription> descriptions = new ConcurrentHashMap<>();
         CompletableFuture<Boolean> described = new CompletableFuture<>();
         List<CompletableFuture<?>> calls = new ArrayList<>();
         selectorsByAddress.forEach((address, selector) -> calls.add(environment
                 .getTransport()
                 .call(address, FileTransfers.DESCRIBE_DATABASE, selector, DESCRIBE_TIMEOUT)
                 .thenAccept(description -> {
-                    if (description.getSizeBytes()
-                            < environment.getSettings().get(ClusterSettings.MIN_FILE_COPY_BYTES)) {
+                    if (description.getSizeBytes() < minSizeBytes) {
                         described.complete(true);
                     } else {
-                        descriptionsByAddress.put(address, description);
+                        descriptions.put(address, description);
                         environment.getTimer().schedule(LATER_ANSWER_TIMEOUT, () -> described.complete(true));
                     }
                 })));
         CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
                 .whenComplete((_, _) -> described.complete(true));
-        Futures.forwardOutcome(
-                described.thenCompose(_ -> copyFromNextSource(rankSources().iterator())), result);
+        return described.thenApply(_ -> Map.copyOf(descriptions));
     }
 
-    private List<String> rankSources() {
-        Map<String, DatabaseDescription> descriptions = Map.copyOf(descriptionsByAddress);
-        return selectorsByAddress.keySet().stream()
-                .filter(descriptions::containsKey)
-                .sorted(Comparator.comparingInt(address ->
-                        Objects.requireNonNull(descriptions.get(address)).getExportCount()))
-                .toList();
-    }
-
-    private CompletableFuture<Boolean> copyFromNextSource(Iterator<String> addresses) {
-        if (closed || !addresses.hasNext()) {
-            return CompletableFuture.completedFuture(false);
-        }
-        String address = addresses.next();
+    private CompletableFuture<?> copyDatabase(String address) {
+        Clock clock = environment.getClock();
+        long startMillis = clock.getMonotonicMillis();
         return environment
                 .getTransport()
                 .call(
@@ -133,48 +149,50 @@ public final class FileImport implements AutoCloseable {
                         FileTransfers.OPEN_EXPORT,
                         Objects.requireNonNull(selectorsByAddress.get(address)),
                         OPEN_TIMEOUT)
-                .thenCompose(export -> copyExport(address, export))
-                .exceptionallyComposeAsync(
-                        wrapped -> {
-                            Throwable failure = Futures.unwrapFailure(wrapped);
-                            if (!(failure instanceof RpcException || failure instanceof DiskException)) {
-                                environment.halt("a file copy from " + address + " failed", failure);
-                            }
-                            LOGGER.warn("a file copy was abandoned: source={} {}", address, failure.getMessage());
-                            deleteFiles();
-                            return copyFromNextSource(addresses);
-                        },
-                        environment.getBackgroundExecutor());
-    }
-
-    private CompletableFuture<Boolean> copyExport(String address, FileExport export) {
-        Clock clock = environment.getClock();
-        long startMillis = clock.getMonotonicMillis();
-        FileDownload current = new FileDownload(transfers, address, export, () -> closed);
-        download = current;
-        return current.downloadFiles()
-                .whenComplete((_, _) -> environment
-                        .getTransport()
-                        .send(
-                                address,
-                                FileTransfers.CLOSE_EXPORT,
-                                CloseExportRequest.newBuilder()
-                                        .setExportId(export.getExportId())
-                                        .build()))
-                .thenApplyAsync(
-                        _ -> {
+                .thenCompose(export -> downloadExport(address, export))
+                .whenComplete((_, _) -> transfers.downloading.set(false))
+                .thenAcceptAsync(
+                        finished -> {
                             long receivedMillis = clock.getMonotonicMillis();
-                            verifyDatabase.accept(current.directory);
+                            verifyDatabase.accept(finished.directory);
                             transfers.finishedImports.increment();
                             LOGGER.info(
                                     "file copy finished: source={} copiedBytes={} receiveMillis={} verifyMillis={}",
                                     address,
-                                    current.totalBytes,
+                                    finished.totalBytes,
                                     receivedMillis - startMillis,
                                     clock.getMonotonicMillis() - receivedMillis);
-                            return true;
                         },
                         environment.getBackgroundExecutor());
+    }
+
+    private CompletableFuture<FileDownload> downloadExport(String address, FileExport export) {
+        FileDownload current = new FileDownload(transfers, address, export, () -> closed);
+        download = current;
+        CloseExportRequest closeRequest = CloseExportRequest.newBuilder()
+                .setExportId(export.getExportId())
+                .build();
+        return current.downloadFiles()
+                .whenComplete(
+                        (_, _) -> environment.getTransport().send(address, FileTransfers.CLOSE_EXPORT, closeRequest))
+                .thenApply(_ -> current);
+    }
+
+    private void handleOutcome(String address, @Nullable Throwable wrappedFailure) {
+        if (wrappedFailure == null) {
+            result.complete(true);
+            return;
+        }
+        Throwable failure = Futures.unwrapFailure(wrappedFailure);
+        if (!(failure instanceof RpcException || failure instanceof DiskException)) {
+            throw new IllegalStateException("a file copy from " + address + " failed", failure);
+        }
+        if (RpcException.fromFailure(failure).getStatus() != RpcStatus.OVERLOADED) {
+            LOGGER.warn("a file copy was abandoned: source={} {}", address, failure.getMessage());
+            selectorsByAddress.remove(address);
+            deleteFiles();
+        }
+        start();
     }
 
     private synchronized void deleteFiles() {

@@ -10,7 +10,6 @@ import com.worthwise.protocol.message.ReadExportRequest;
 import com.worthwise.protocol.message.ReadExportResponse;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.NodeEnvironment;
-import com.worthwise.runtime.Throttle;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcMethod;
@@ -21,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -47,18 +47,20 @@ public final class FileTransfers {
     private static final Duration ERASURE_WAIT_TIMEOUT = Duration.ofSeconds(30);
 
     final NodeEnvironment environment;
-    final Throttle receiveThrottle;
+
+    /** A copy must replay the writes that it missed, so a node receives one database at a time, at the full rate. */
+    final AtomicBoolean downloading = new AtomicBoolean();
+
     final Counter receivedBytes;
     final Counter finishedImports;
-    private final CopyBudget budget;
+    private final FileCopyRate rate;
     private final FileExporter exporter;
     private final List<CompletableFuture<?>> runningTransfers = new ArrayList<>();
 
     public FileTransfers(NodeEnvironment environment) {
         this.environment = environment;
-        budget = new CopyBudget(
-                environment.getClock(), environment.getSettings().get(ClusterSettings.COPY_BYTES_PER_SECOND) == 0);
-        receiveThrottle = ClusterSettings.createFileCopyThrottle(environment);
+        rate = new FileCopyRate(
+                environment.getClock(), environment.getSettings().get(ClusterSettings.COPY_BYTES_PER_SECOND));
         receivedBytes = Counter.builder("worthwise.file.copy.received.bytes")
                 .description("Bytes of database files copied from other nodes")
                 .register(environment.getMeterRegistry());
@@ -68,9 +70,8 @@ public final class FileTransfers {
         exporter = new FileExporter(this);
     }
 
-    /** Returns the budget of all copies of the node, by files or by rows. */
-    public CopyBudget getBudget() {
-        return budget;
+    public FileCopyRate getRate() {
+        return rate;
     }
 
     /** Offers the databases of {@code owner}. {@code findDatabase} fails with an {@code RpcException} to refuse. */

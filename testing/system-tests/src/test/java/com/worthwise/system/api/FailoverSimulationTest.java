@@ -7,6 +7,7 @@ import com.worthwise.protocol.GatewayMethods;
 import com.worthwise.protocol.LogMethods;
 import com.worthwise.protocol.StoreMethods;
 import com.worthwise.protocol.message.CheckVersionsResponse;
+import com.worthwise.protocol.message.GetPartitionRequest;
 import com.worthwise.simulator.SimulatedNetwork.Message;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -119,6 +120,34 @@ class FailoverSimulationTest {
         assertThat(measureLatencies(1)).allMatch(millis -> millis <= 200);
         api.simulation.runFor(Duration.ofSeconds(30));
         assertThat(measureLatencies(3)).allMatch(millis -> millis <= 200);
+    }
+
+    /** The delay stands for the empty caches of the node, whose stores serve long after its first answer. */
+    @Test
+    void noSearchWaitsForANodeThatHasJustCaughtUp() {
+        startGroupedCluster();
+        long usualMillis = Collections.max(measureLatencies(1));
+        api.cluster.killNode("node-3");
+        measureLatencies(2);
+        api.simulation.getNetwork().setInterceptor((message, deliver) -> {
+            if (!message.sender().startsWith("node-3")
+                    || message.response()
+                    || !(message.payload() instanceof GetPartitionRequest request && request.getLinearizable())) {
+                deliver.accept(message.payload());
+            }
+        });
+        api.cluster.startNode("node-3");
+        measureLatencies(23);
+
+        delayResponses(
+                300,
+                message -> message.sender().startsWith("node-3")
+                        && message.method().equals(StoreMethods.GET_CHUNK_TEXTS));
+
+        assertThat(measureLatencies(8))
+                .filteredOn(millis -> millis > usualMillis + 10)
+                .hasSizeLessThan(5);
+        assertThat(delayedResponseCount).isPositive();
     }
 
     @Test

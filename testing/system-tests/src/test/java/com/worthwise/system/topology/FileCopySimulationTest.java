@@ -70,6 +70,27 @@ class FileCopySimulationTest {
         assertThat(newCount).isPositive();
     }
 
+    @Test
+    void cancelsTheRepairsOfANodeThatReturnsAndIsStillCatchingUp() {
+        startTraffic("1KiB");
+        cluster.pauseNode(LOST_NODE);
+        cluster.waitFor(Duration.ofSeconds(10));
+        assertThat(cluster.sumCounter("worthwise.file.copy.received.bytes")).isPositive();
+        cluster.getSimulation().getNetwork().setInterceptor((message, deliver) -> {
+            if (!message.receiver().startsWith(LOST_NODE)
+                    || !message.method().name().matches("raft_(message|batch)")) {
+                deliver.accept(message.payload());
+            }
+        });
+
+        cluster.resumeNode(LOST_NODE);
+        cluster.waitFor(Duration.ofSeconds(6));
+        long receivedBytes = cluster.sumCounter("worthwise.file.copy.received.bytes");
+        cluster.waitFor(Duration.ofSeconds(4));
+
+        assertThat(cluster.sumCounter("worthwise.file.copy.received.bytes")).isEqualTo(receivedBytes);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"node-1", "node-2", "node-3", "node-4"})
     void finishesAfterACrashOfASourceOrTarget(String crashedNode) {
