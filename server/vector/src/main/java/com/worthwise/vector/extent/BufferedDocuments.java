@@ -11,6 +11,7 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,27 +25,19 @@ final class BufferedDocuments implements DocumentList {
     private final IntArrayList vectorAddresses;
     private @Nullable MemorySegment signPlane;
 
-    /** The keys of {@code selection} must be equal in their first {@code hashOffset} bytes. */
-    BufferedDocuments(EntryBuffer.Selection selection, int hashOffset) {
+    BufferedDocuments(EntryBuffer.Selection selection) {
         this.selection = selection;
         log = selection.log();
         int count = selection.getSlotCount();
         slotIndexes = new int[count];
-        long[] hashesBySlotIndex = new long[count];
-        for (int index = 0; index < count; index++) {
-            slotIndexes[index] = index;
-            hashesBySlotIndex[index] = log.readKeyHash(getKeyAddress(index), hashOffset);
-        }
-        IntArrays.quickSort(slotIndexes, (left, right) -> {
-            int order = Long.compareUnsigned(hashesBySlotIndex[left], hashesBySlotIndex[right]);
-            return order != 0 ? order : log.compareKeys(getKeyAddress(left), getKeyAddress(right));
-        });
+        Arrays.setAll(slotIndexes, index -> index);
+        IntArrays.quickSort(slotIndexes, selection::compareSlots);
         documentHashes = ByteBuffer.allocate(count * Long.BYTES);
         firstVectorIndexes = new int[count + 1];
         vectorAddresses = new IntArrayList(2 * count);
         int[] nodes = selection.nodes();
         for (int index = 0; index < count; index++) {
-            documentHashes.putLong(hashesBySlotIndex[slotIndexes[index]]);
+            documentHashes.putLong(selection.getHash(slotIndexes[index], EntryBuffer.DOCUMENT_HASH));
             int node = selection.getField(slotIndexes[index], EntryBuffer.FIRST_NODE);
             for (; node != EntryBuffer.NONE; node = nodes[node + EntryBuffer.NEXT_NODE]) {
                 vectorAddresses.add(nodes[node + EntryBuffer.VECTOR_ADDRESS]);

@@ -30,16 +30,19 @@ final class EntryBuffer {
     static final int KEY_ADDRESS = 0;
     static final int HEADER_ADDRESS = 1;
     static final int FIRST_NODE = 2;
-    private static final int SELECTED_FIELD_COUNT = 3;
-    private static final int NEXT_IN_WORKSPACE = 3;
-    private static final int NEXT_WITH_EQUAL_HASHES = 4;
-    private static final int SLOT_FIELD_COUNT = 5;
+    // These two take two elements each.
+    private static final int WORKSPACE_HASH = 3;
+    static final int DOCUMENT_HASH = 5;
+    private static final int SELECTED_FIELD_COUNT = 7;
+    private static final int NEXT_IN_WORKSPACE = 7;
+    private static final int NEXT_WITH_EQUAL_HASHES = 8;
+    private static final int SLOT_FIELD_COUNT = 9;
 
     // The fields of a node.
     static final int VECTOR_ADDRESS = 0;
     static final int NEXT_NODE = 1;
 
-    private static final int HEAP_BYTES_PER_FIELD = 10;
+    private static final int HEAP_BYTES_PER_FIELD = 8;
 
     /** Summaries are charged in advance, so that a search does not change the size. */
     private static final int LOG_BYTES_PER_SUMMARY_BYTE = 12;
@@ -51,14 +54,36 @@ final class EntryBuffer {
     private final Long2IntOpenHashMap firstSlotsByWorkspace = new Long2IntOpenHashMap();
     private final Long2IntOpenHashMap firstSlotsByHashes = new Long2IntOpenHashMap();
     private final Map<ByteString, Summary> summariesByWorkspace = new HashMap<>();
+    private boolean hasWorkspaceCollision;
     private long logBytes;
     private long removedCount;
 
     /** Some slots at one instant, in any order. Immutable. */
     @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-    record Selection(EntryLog log, IntArrayList fields, int[] nodes) {
+    record Selection(EntryLog log, IntArrayList fields, int[] nodes, boolean hasWorkspaceCollision) {
         int getSlotCount() {
             return fields.size() / SELECTED_FIELD_COUNT;
+        }
+
+        Selection selectOneSlot(int slotIndex) {
+            return new Selection(
+                    log,
+                    new IntArrayList(fields.elements(), slotIndex * SELECTED_FIELD_COUNT, SELECTED_FIELD_COUNT),
+                    nodes,
+                    false);
+        }
+
+        int compareSlots(int left, int right) {
+            int order = Long.compareUnsigned(getHash(left, WORKSPACE_HASH), getHash(right, WORKSPACE_HASH));
+            if (order == 0 && !hasWorkspaceCollision) {
+                order = Long.compareUnsigned(getHash(left, DOCUMENT_HASH), getHash(right, DOCUMENT_HASH));
+            }
+            return order != 0 ? order : log.compareKeys(getField(left, KEY_ADDRESS), getField(right, KEY_ADDRESS));
+        }
+
+        long getHash(int slotIndex, int field) {
+            return ((long) getField(slotIndex, field) << Integer.SIZE)
+                    | Integer.toUnsignedLong(getField(slotIndex, field + 1));
         }
 
         int getField(int slotIndex, int field) {
@@ -67,7 +92,16 @@ final class EntryBuffer {
     }
 
     /** The documents that a workspace had when the slots ended at {@code endSlot}, prepared for searches. */
-    record Summary(BufferedDocuments documents, int endSlot) {}
+    static final class Summary {
+        private final BufferedDocuments documents;
+        private final int endSlot;
+        private long listedChangeCount;
+
+        Summary(BufferedDocuments documents, int endSlot) {
+            this.documents = documents;
+            this.endSlot = endSlot;
+        }
+    }
 
     /** The documents of a workspace: {@code selection}, which is newer than {@code summary}. */
     record Changes(
@@ -168,10 +202,12 @@ final class EntryBuffer {
                     summary.endSlot,
                     key,
                     slot -> selectSlot(slot, selection));
-            // This balances the cost of a new summary with that of listing the changes for each search.
-            if (selection.getSlotCount() < Math.sqrt(16.0 * summary.documents.getDocumentCount())) {
+            // One search builds a new summary, once listing the changes has cost as much as that will.
+            summary.listedChangeCount += selection.getSlotCount();
+            if (summary.listedChangeCount < summary.documents.getDocumentCount()) {
                 return new Changes(this, selection, summary.documents, slots.size());
             }
+            summary.listedChangeCount = 0;
         }
         return new Changes(this, selectWorkspace(key, false), null, slots.size());
     }
@@ -202,7 +238,7 @@ final class EntryBuffer {
     }
 
     private Selection createSelection() {
-        return new Selection(log, new IntArrayList(), nodes.elements());
+        return new Selection(log, new IntArrayList(), nodes.elements(), hasWorkspaceCollision);
     }
 
     private void selectSlot(int slot, Selection selection) {
@@ -217,13 +253,18 @@ final class EntryBuffer {
 
     /** Visits the workspace's slots of one list down to {@code minSlot}, and unlinks the unused ones. */
     private void visitSlots(int firstSlot, int linkField, int minSlot, byte[] workspaceKey, IntConsumer visitor) {
+        // Comparing a key costs a cache miss, so the first slot stands for a list that can have only one workspace.
+        boolean allMatch = linkField == NEXT_IN_WORKSPACE
+                && !hasWorkspaceCollision
+                && firstSlot != NONE
+                && log.hasKeyPrefix(slots.getInt(firstSlot + KEY_ADDRESS), workspaceKey);
         for (int slot = firstSlot, previous = firstSlot; slot >= minSlot; slot = slots.getInt(slot + linkField)) {
             if (!isUsed(slot)) {
                 slots.set(previous + linkField, slots.getInt(slot + linkField));
                 continue;
             }
             previous = slot;
-            if (log.hasKeyPrefix(slots.getInt(slot + KEY_ADDRESS), workspaceKey)) {
+            if (allMatch || log.hasKeyPrefix(slots.getInt(slot + KEY_ADDRESS), workspaceKey)) {
                 visitor.accept(slot);
             }
         }
@@ -271,9 +312,16 @@ final class EntryBuffer {
         int slot = slots.size();
         int nextInWorkspace = firstSlotsByWorkspace.put(readHash(key, 0), slot);
         int nextWithEqualHashes = firstSlotsByHashes.put(combineHashes(key), slot);
+        hasWorkspaceCollision |= nextInWorkspace != NONE
+                && !log.hasKeyPrefix(
+                        slots.getInt(nextInWorkspace + KEY_ADDRESS), Arrays.copyOf(key, getWorkspaceKeyBytes(key)));
         slots.add(keyAddress);
         slots.add(previous == NONE ? NONE : slots.set(previous + HEADER_ADDRESS, NONE));
         slots.add(previous == NONE ? NONE : slots.set(previous + FIRST_NODE, NONE));
+        for (long hash : new long[] {readHash(key, 0), combineHashes(key) - readHash(key, 0)}) {
+            slots.add((int) (hash >>> Integer.SIZE));
+            slots.add((int) hash);
+        }
         slots.add(nextInWorkspace);
         slots.add(nextWithEqualHashes);
         return slot;

@@ -145,7 +145,7 @@ public final class ExtentDatabase implements Database, ChunkReader {
 
     @Override
     public void write(WriteBatch batch) {
-        if (isBufferFull(1) || layers.getActiveBytes() > 4 * MAX_BUFFER_BYTES) {
+        if (isBufferFull(1) || layers.getActiveBytes() > 2 * MAX_BUFFER_BYTES) {
             scope.runTask(this::writeBuffer);
         }
         if (layers.getSegments().size() > MAX_SEGMENT_COUNT) {
@@ -328,8 +328,8 @@ public final class ExtentDatabase implements Database, ChunkReader {
     /** A copy arrives in key order, so it extends one segment and needs no merge. */
     private void writeSegment(EntryBuffer buffer, WriteBatch truncation) {
         BufferSnapshot entries = new BufferSnapshot(buffer.selectAllSlots());
-        BufferedDocuments documents = entries.getDocuments();
-        ByteString firstKey = UnsafeByteOperations.unsafeWrap(documents.copyKey(0));
+
+        ByteString firstKey = UnsafeByteOperations.unsafeWrap(entries.copyKey(0));
         Segment previous = lastWrittenSegment;
         if (previous != null
                 && Keys.compareKeys(firstKey, lastWrittenKey) > 0
@@ -343,6 +343,6 @@ public final class ExtentDatabase implements Database, ChunkReader {
         } else {
             lastWrittenSegment = store.writeBuffer(entries, buffer.getRemovedCount(), null, truncation);
         }
-        lastWrittenKey = UnsafeByteOperations.unsafeWrap(documents.copyKey(documents.getDocumentCount() - 1));
+        lastWrittenKey = UnsafeByteOperations.unsafeWrap(entries.copyKey(entries.getEntryCount() - 1));
     }
 }

@@ -52,7 +52,7 @@ public final class WorkspaceView implements AutoCloseable {
                                         buffer, buffer.selectDocuments(key, documentHashes), null, 0)));
         for (EntryBuffer.Changes buffered : changes) {
             if (buffered.selection().getSlotCount() > 0) {
-                bufferedDocuments.add(new BufferedDocuments(buffered.selection(), key.length));
+                bufferedDocuments.add(new BufferedDocuments(buffered.selection()));
             }
             if (buffered.summary() != null) {
                 bufferedDocuments.add(buffered.summary());

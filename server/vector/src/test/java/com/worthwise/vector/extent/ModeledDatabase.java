@@ -82,7 +82,7 @@ final class ModeledDatabase {
 
     /** The first 20 documents have equal hashes in pairs. */
     static ByteString createKey(String workspaceId, int documentIndex) {
-        ByteString workspaceKey = Keys.createWorkspaceKey(workspaceId);
+        ByteString workspaceKey = createWorkspaceKey(workspaceId);
         byte[] key = Keys.createDocumentKey(workspaceKey, "page" + documentIndex + ".")
                 .toByteArray();
         ByteBuffer.wrap(key)
@@ -90,6 +90,14 @@ final class ModeledDatabase {
                         workspaceKey.size(),
                         FakeEmbedding.mixBits(documentIndex < 20 ? documentIndex / 2 : documentIndex));
         return ByteString.copyFrom(key);
+    }
+
+    /** The workspaces {@code w4} and {@code w5} have the hash of {@code w0}. */
+    static ByteString createWorkspaceKey(String workspaceId) {
+        String hashedId = Set.of("w4", "w5").contains(workspaceId) ? "w0" : workspaceId;
+        return Keys.createWorkspaceKey(hashedId)
+                .substring(0, Long.BYTES)
+                .concat(Keys.createWorkspaceKey(workspaceId).substring(Long.BYTES));
     }
 
     static ChunkHash createHash(int seed) {
@@ -159,7 +167,7 @@ final class ModeledDatabase {
     }
 
     void deleteWorkspace(String workspaceId) {
-        ByteString workspaceKey = Keys.createWorkspaceKey(workspaceId);
+        ByteString workspaceKey = createWorkspaceKey(workspaceId);
         documents.keySet().removeIf(key -> key.startsWith(workspaceKey));
         writeBatch(batch -> List.of(VectorTables.DOCUMENTS, VectorTables.VECTORS)
                 .forEach(table ->
@@ -171,7 +179,7 @@ final class ModeledDatabase {
         ByteString access =
                 DocumentRow.encodeAccess(Change.newBuilder().addReaders(reader).build());
         HitCollector hits = new HitCollector(access, candidateCount);
-        try (WorkspaceView view = database.openWorkspace(Keys.createWorkspaceKey(workspaceId))) {
+        try (WorkspaceView view = database.openWorkspace(createWorkspaceKey(workspaceId))) {
             boolean exhausted = view.findCandidates(CODEC.prepareQuery(createVector(querySeed)), exact, hits);
             assertThat(exhausted).isEqualTo(hits.listHits().size() < candidateCount);
         }
@@ -180,7 +188,7 @@ final class ModeledDatabase {
 
     /** Compares searches, a cursor and reads by key with the model. A returned chunk may have its vector early. */
     void assertWorkspace(String workspaceId, String reader) {
-        ByteString workspaceKey = Keys.createWorkspaceKey(workspaceId);
+        ByteString workspaceKey = createWorkspaceKey(workspaceId);
         Set<Hit> required = new HashSet<>();
         Set<Hit> allowed = new HashSet<>();
         documents
