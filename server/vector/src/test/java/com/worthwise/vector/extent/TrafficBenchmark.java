@@ -76,6 +76,7 @@ public final class TrafficBenchmark {
         for (int round = Integer.parseInt(arguments[3]); round > 0; round--) {
             benchmark.runRound(chunkCount / 10, chunkCount);
         }
+        System.out.printf("recall=%.3f%n", benchmark.measureRecall());
         benchmark.databases.forEach(ExtentDatabase::close);
     }
 
@@ -107,7 +108,8 @@ public final class TrafficBenchmark {
             double kind = random.nextDouble();
             replaceChunks(pickPage(), kind < 0.07 ? CHUNKS_PER_PAGE : kind < 0.7 ? 1 : 0);
             if (random.nextDouble() < SEARCHES_PER_EDIT) {
-                searchWorkspace(pickPage());
+                Page page = pickPage();
+                searchWorkspace(page, createQuery(page), random.nextDouble() < 0.7 ? 15 : 60, false);
             }
         }
         System.out.printf(
@@ -159,17 +161,33 @@ public final class TrafficBenchmark {
         }
     }
 
-    private void searchWorkspace(Page page) {
-        String query = createText(page, page.hashes.getFirst()).substring(0, random.nextInt(25, 190));
-        float[] vector = FakeEmbedding.embedText(query, DIMENSIONS);
+    /** Returns the share of the best 10 hits of exact searches that approximate ones find. */
+    private double measureRecall() {
+        return IntStream.range(0, 200)
+                .mapToDouble(_ -> {
+                    Page page = pickPage();
+                    float[] query = createQuery(page);
+                    List<ModeledDatabase.Hit> hits = searchWorkspace(page, query, 15, false);
+                    List<ModeledDatabase.Hit> expected = searchWorkspace(page, query, 10, true);
+                    return (double) expected.stream().filter(hits::contains).count() / expected.size();
+                })
+                .average()
+                .orElseThrow();
+    }
+
+    private float[] createQuery(Page page) {
+        return FakeEmbedding.embedText(
+                createText(page, page.hashes.getFirst()).substring(0, random.nextInt(25, 190)), DIMENSIONS);
+    }
+
+    private List<ModeledDatabase.Hit> searchWorkspace(Page page, float[] query, int candidateCount, boolean exact) {
+        HitCollector hits = new HitCollector(ByteString.EMPTY, candidateCount);
         searchNanos -= ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
         try (WorkspaceView view = getDatabase(page).openWorkspace(Keys.getWorkspaceKey(page.key))) {
-            view.findCandidates(
-                    codec.prepareQuery(vector),
-                    false,
-                    new HitCollector(ByteString.EMPTY, random.nextDouble() < 0.7 ? 15 : 60));
+            view.findCandidates(codec.prepareQuery(query), exact, hits);
         }
         searchNanos += ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        return hits.listHits();
     }
 
     private ExtentDatabase getDatabase(Page page) {
