@@ -50,7 +50,7 @@ public record ChangeBatch(
             return previousRow != null || (previous != null && previous.getVersion() != 0);
         }
 
-        int getPreviousChunkCount() {
+        public int getPreviousChunkCount() {
             return previous != null
                     ? previous.getChunkCount()
                     : previousRow == null ? 0 : DocumentRows.getChunkCount(previousRow);

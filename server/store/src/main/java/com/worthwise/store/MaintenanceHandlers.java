@@ -18,7 +18,7 @@ import com.worthwise.protocol.message.VerifyReplicaResponse;
 import com.worthwise.routing.PartitionRoute;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.NodeEnvironment;
-import com.worthwise.runtime.disk.Database;
+import com.worthwise.runtime.disk.CheckpointSource;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import com.worthwise.runtime.rpc.Transport;
@@ -61,12 +61,12 @@ final class MaintenanceHandlers {
         return startOnLoop(request.getReplicaId(), (replica, result) -> result.complete(replica.refreshStatus()));
     }
 
-    private CompletableFuture<Database> getDatabase(DatabaseSelector.StoreReplica selector) {
+    private CompletableFuture<CheckpointSource> getDatabase(DatabaseSelector.StoreReplica selector) {
         return startOnLoop(selector.getReplicaId(), (replica, result) -> {
             requireCaughtUp(replica);
             requireRange(replica, selector.getRange());
             replica.getReplicaDatabase().writeCheckpoint();
-            result.complete(replica.getDatabase());
+            result.complete(replica.getFiles());
         });
     }
 

@@ -53,8 +53,8 @@ final class ReadScheduler implements ReadAdmission {
         peerReadExecutor = environment.createWorkerPool(0.375);
         maxReadCount = environment.getSettings().get(StoreSettings.MAX_QUEUED_READS);
         slots = new FairPool(maxReadCount);
-        // The vector store and the metadata store share the budget.
-        filterMemory = new FairPool(environment.getMemoryPlan().getBytes(HeapBudget.SEARCH_FILTERS) / 2);
+        // The three stores share the budget.
+        filterMemory = new FairPool(environment.getMemoryPlan().getBytes(HeapBudget.SEARCH_FILTERS) / 3);
         for (ReadCost cost : ReadCost.values()) {
             Executor executor = switch (cost) {
                 case LOOKUP -> environment.getWorkerExecutor();

@@ -26,6 +26,11 @@ public interface ReplicaHandle {
     /** Returns the database, which the runtime flushes periodically. Write to it on the loop only. */
     Database getDatabase();
 
+    /** Returns the directory of the database. A store's own files in it are deleted together with the rows. */
+    default String getDatabasePath() {
+        return ReplicaFiles.getDatabasePath(getReplicaId());
+    }
+
     /** Returns the route of the partition that holds the range now. It changes when the partition splits. */
     PartitionRoute getRoute();
 

@@ -2,6 +2,8 @@ package com.worthwise.store;
 
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.ReportBacklogRequest;
+import com.worthwise.runtime.disk.CheckpointSource;
+import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.runtime.disk.WriteBatch;
 import java.util.concurrent.CompletableFuture;
@@ -72,6 +74,11 @@ public interface Store {
      */
     default CompletableFuture<?> eraseRemovedContent() {
         return CompletableFuture.completedFuture(true);
+    }
+
+    /** Returns what a copy of the replica's files consists of. */
+    default CheckpointSource getFiles(Database database) {
+        return database;
     }
 
     /** Releases memory and stops background work. The runtime then closes the loop and the database. */

@@ -14,6 +14,7 @@ import com.worthwise.protocol.message.StoreReplicaStatus;
 import com.worthwise.protocol.message.StoreReplicaStatus.State;
 import com.worthwise.routing.PartitionRoute;
 import com.worthwise.runtime.EventLoop;
+import com.worthwise.runtime.disk.CheckpointSource;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.rpc.RpcException;
@@ -146,6 +147,11 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
         return store;
     }
 
+    CheckpointSource getFiles() {
+        Store openStore = store;
+        return openStore == null ? getDatabase() : openStore.getFiles(getDatabase());
+    }
+
     boolean isClosed() {
         return loop.isClosed();
     }
@@ -221,7 +227,7 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
             changeCount = follower.getAppliedChangeCount();
         }
         if (loadSampler.sampleRates(next, context.getNowMillis(), changeCount, loop.getBusyNanos())) {
-            next.setSizeBytes(getDatabase().getSizeBytes());
+            next.setSizeBytes(getFiles().getSizeBytes());
         }
         status = next.build();
         return status;

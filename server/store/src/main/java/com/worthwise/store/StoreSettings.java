@@ -39,8 +39,22 @@ public final class StoreSettings {
             1_000_000,
             "Reads that one store of a node holds, waiting or running, before it refuses more.");
 
-    public static final List<Setting<?>> ALL =
-            List.of(FEED_LINGER, BATCH_BYTES, FLUSH_INTERVAL, SCRUB_INTERVAL, RETIREMENT_GRACE, MAX_QUEUED_READS);
+    public static final Setting<Integer> KEYWORD_INDEX_THRESHOLD = Setting.ofInteger(
+            "keyword.index_threshold_chunks",
+            4096,
+            1,
+            16_384,
+            "Chunks plus documents of a workspace in one text shard from which it has a keyword index, and of its"
+                    + " changes from which they are indexed. Keyword searches lower both to a sixteenth or less.");
+
+    public static final List<Setting<?>> ALL = List.of(
+            FEED_LINGER,
+            BATCH_BYTES,
+            FLUSH_INTERVAL,
+            SCRUB_INTERVAL,
+            RETIREMENT_GRACE,
+            MAX_QUEUED_READS,
+            KEYWORD_INDEX_THRESHOLD);
 
     private static final int MAX_BATCH_BYTES = 16 << 20;
 

@@ -34,7 +34,7 @@ class ArchitectureTest {
             Map.entry("consensus", List.of("protocol")),
             Map.entry("log", List.of("consensus", "routing")),
             Map.entry("control", List.of("consensus", "routing")),
-            Map.entry("keyword", List.of("protocol")),
+            Map.entry("keyword", List.of("protocol", "index")),
             Map.entry("store", List.of("routing", "keyword")),
             Map.entry("vector", List.of("store", "index", "embedder")),
             Map.entry("gateway", List.of("routing", "embedder", "keyword")),

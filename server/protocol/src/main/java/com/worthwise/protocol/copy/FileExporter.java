@@ -10,7 +10,7 @@ import com.worthwise.protocol.message.ReadExportResponse;
 import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.NodeEnvironment;
-import com.worthwise.runtime.disk.Database;
+import com.worthwise.runtime.disk.CheckpointSource;
 import com.worthwise.runtime.disk.Disk;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.DiskFile;
@@ -42,8 +42,10 @@ final class FileExporter {
 
     private final FileTransfers transfers;
     private final NodeEnvironment environment;
-    private final Map<DatabaseSelector.OwnerCase, Function<DatabaseSelector, CompletableFuture<Database>>> sources =
-            new ConcurrentHashMap<>();
+    private final Map<
+                    DatabaseSelector.OwnerCase,
+                    Function<DatabaseSelector, CompletableFuture<? extends CheckpointSource>>>
+            sources = new ConcurrentHashMap<>();
     private final AtomicBoolean exporting = new AtomicBoolean();
     private final Map<Long, Export> exportsById = new ConcurrentHashMap<>();
 
@@ -66,11 +68,12 @@ final class FileExporter {
     }
 
     void registerSource(
-            DatabaseSelector.OwnerCase owner, Function<DatabaseSelector, CompletableFuture<Database>> findDatabase) {
+            DatabaseSelector.OwnerCase owner,
+            Function<DatabaseSelector, CompletableFuture<? extends CheckpointSource>> findDatabase) {
         sources.put(owner, findDatabase);
     }
 
-    private <R> CompletableFuture<R> callWithDatabase(DatabaseSelector selector, Function<Database, R> task) {
+    private <R> CompletableFuture<R> callWithDatabase(DatabaseSelector selector, Function<CheckpointSource, R> task) {
         var findDatabase = sources.get(selector.getOwnerCase());
         if (findDatabase == null) {
             throw new RpcException(
@@ -79,14 +82,14 @@ final class FileExporter {
         return findDatabase.apply(selector).thenCompose(database -> callInBackground(() -> task.apply(database)));
     }
 
-    private DatabaseDescription describeDatabase(Database database) {
+    private DatabaseDescription describeDatabase(CheckpointSource database) {
         return DatabaseDescription.newBuilder()
                 .setSizeBytes(database.getSizeBytes())
                 .setExporting(exporting.get())
                 .build();
     }
 
-    private FileExport openExport(Database database) {
+    private FileExport openExport(CheckpointSource database) {
         if (exporting.getAndSet(true)) {
             throw new RpcException(RpcStatus.OVERLOADED, "the node is sending another database");
         }

@@ -10,7 +10,7 @@ import com.worthwise.protocol.message.ReadExportRequest;
 import com.worthwise.protocol.message.ReadExportResponse;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.NodeEnvironment;
-import com.worthwise.runtime.disk.Database;
+import com.worthwise.runtime.disk.CheckpointSource;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcMethod;
 import com.worthwise.runtime.rpc.RpcStatus;
@@ -76,7 +76,8 @@ public final class FileTransfers {
 
     /** Offers the databases of {@code owner}. {@code findDatabase} fails with an {@code RpcException} to refuse. */
     public void registerSource(
-            DatabaseSelector.OwnerCase owner, Function<DatabaseSelector, CompletableFuture<Database>> findDatabase) {
+            DatabaseSelector.OwnerCase owner,
+            Function<DatabaseSelector, CompletableFuture<? extends CheckpointSource>> findDatabase) {
         exporter.registerSource(owner, findDatabase);
     }
 

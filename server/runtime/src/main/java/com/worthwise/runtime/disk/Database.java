@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * An ordered key-value store without a write-ahead log. Thread-safe. A write is visible at once and durable after the
  * next flush, which covers all tables atomically. The database also flushes by itself when its buffers fill.
  */
-public interface Database extends DatabaseReader, AutoCloseable {
+public interface Database extends DatabaseReader, CheckpointSource, AutoCloseable {
     /** Applies {@code batch} atomically. */
     void write(WriteBatch batch);
 
@@ -30,9 +30,6 @@ public interface Database extends DatabaseReader, AutoCloseable {
         return createSnapshot();
     }
 
-    /** Flushes, then creates a durable, independent copy at {@code path} from hard links. */
-    void createCheckpoint(String path);
-
     /** Blocks while the range is compacted, which releases the space of deleted rows. Empty keys are unbounded. */
     void compactRange(Table table, byte[] startKey, byte[] endKey);
 
@@ -45,9 +42,6 @@ public interface Database extends DatabaseReader, AutoCloseable {
 
     /** Returns the approximate bytes of the range, blob files excluded. An empty {@code endKey} is unbounded. */
     long estimateRangeBytes(Table table, byte[] startKey, byte[] endKey);
-
-    /** Returns the bytes of all files of the database. */
-    long getSizeBytes();
 
     /** Reads every file and checks its checksums. */
     void verifyChecksums();

@@ -17,6 +17,9 @@ public interface DiskFile extends AutoCloseable {
     /** Makes all earlier writes durable (fdatasync). */
     void sync();
 
+    /** Starts to read a range into the page cache. The operating system then no longer reads ahead in this file. */
+    default void prefetchRange(long offset, int length) {}
+
     /** Advises the operating system to evict the synced content of this file from the page cache. */
     default void dropCachedPages() {}
 

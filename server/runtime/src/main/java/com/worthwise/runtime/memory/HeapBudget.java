@@ -16,9 +16,11 @@ public enum HeapBudget {
     PENDING_CHUNKS("vector.max_resident_chunks", 1024, 0.05, 128),
     VECTOR_BUFFERS("vector.write_buffer_size", 1, 0.06, 256),
     /** Also gets what the maximums of the other budgets leave. */
-    INDEX_CACHE("vector.index_cache_size", 1, 0.10, Integer.MAX_VALUE),
+    INDEX_CACHE("vector.index_cache_size", 1, 0.07, Integer.MAX_VALUE),
     /** The principals and filters of the searches that the stores have admitted, from all gateways. */
     SEARCH_FILTERS(null, 1, 0.04, 256),
+    /** Write buffers, merges, new segments and cached blocks of the keyword indexes. */
+    KEYWORD_POSTINGS(null, 1, 0.03, 256),
     /** Held only during a start, before the other budgets fill. */
     WAL_REPLAY("raft.wal_checkpoint_bytes", 1, 0.20, 256);
 

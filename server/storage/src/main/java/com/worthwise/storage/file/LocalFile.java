@@ -120,6 +120,12 @@ final class LocalFile implements DiskFile {
     }
 
     @Override
+    public void prefetchRange(long offset, int length) {
+        advice.disableReadAhead();
+        advice.prefetchRange(offset, length);
+    }
+
+    @Override
     public void dropCachedPages() {
         advice.dropCachedPages();
     }

@@ -1,29 +1,23 @@
 package com.worthwise.store.text;
 
 import com.google.protobuf.ByteString;
-import com.worthwise.keyword.QueryTerms;
-import com.worthwise.keyword.TextScan;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
-import com.worthwise.protocol.message.Candidate;
 import com.worthwise.protocol.message.DocumentFilter;
 import com.worthwise.protocol.message.Freshness;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.SearchKeywordsRequest;
 import com.worthwise.protocol.message.SearchKeywordsResponse;
-import com.worthwise.runtime.Clock;
-import com.worthwise.runtime.disk.Database;
-import com.worthwise.runtime.disk.DatabaseReader;
-import com.worthwise.runtime.rpc.RpcException;
-import com.worthwise.runtime.rpc.RpcStatus;
 import com.worthwise.store.ReadCost;
 import com.worthwise.store.ReadOperation;
-import com.worthwise.store.ReplicaHandle;
-import java.util.List;
 
 /** A keyword search of one workspace in a text replica. */
-record KeywordRead(SearchKeywordsRequest request, Clock clock, long deadlineMillis)
+record KeywordRead(SearchKeywordsRequest request, long deadlineMillis)
         implements ReadOperation<SearchableTextStore, SearchKeywordsResponse> {
+    private static final int MAX_ORDINARY_TERM_COUNT = 64;
+    private static final int MAX_ORDINARY_CONDITION_COUNT = 8;
+    private static final int MAX_ORDINARY_CANDIDATE_COUNT = 4096;
+
     @Override
     public ByteString getFirstKey() {
         return request.getWorkspaceKey();
@@ -36,7 +30,23 @@ record KeywordRead(SearchKeywordsRequest request, Clock clock, long deadlineMill
 
     @Override
     public ReadCost estimateCost(SearchableTextStore store) {
-        return ReadCost.SHORT_SCAN;
+        if (store.getKeywordIndex().table.findWorkspace(request.getWorkspaceKey()) == null) {
+            return ReadCost.SHORT_SCAN;
+        }
+        return request.getTermsCount() <= MAX_ORDINARY_TERM_COUNT
+                        && request.getFilter().getConditionsCount() <= MAX_ORDINARY_CONDITION_COUNT
+                        && request.getCandidateCount() <= MAX_ORDINARY_CANDIDATE_COUNT
+                ? ReadCost.LONG_SCAN
+                : ReadCost.FULL_SCAN;
+    }
+
+    @Override
+    public boolean reflectsVersion(SearchableTextStore store, long minVersion) {
+        KeywordIndex index = store.getKeywordIndex();
+        IndexedWorkspace workspace = index.table.findWorkspace(request.getWorkspaceKey());
+        return workspace == null
+                || workspace.progress.indexedVersion() >= minVersion
+                || KeywordSearch.canScanQueue(workspace, index.context);
     }
 
     @Override
@@ -46,38 +56,6 @@ record KeywordRead(SearchKeywordsRequest request, Clock clock, long deadlineMill
 
     @Override
     public SearchKeywordsResponse readRows(SearchableTextStore store, Freshness freshness) {
-        TextScan scan = new TextScan(new QueryTerms(request.getTermsList()), request.getFilter());
-        ReplicaHandle replica = store.getReplica();
-        KeyRange range = KeyRanges.intersectRanges(replica.getRange(), Keys.getPrefixRange(request.getWorkspaceKey()));
-        try (Database.Snapshot snapshot = replica.getDatabase()
-                        .createPrefixSnapshot(request.getWorkspaceKey().toByteArray());
-                DatabaseReader.Cursor cursor = snapshot.openCursor(
-                        TextStore.DOCUMENTS,
-                        range.getStartKey().toByteArray(),
-                        range.getEndKey().toByteArray())) {
-            DocumentReader reader = new DocumentReader(snapshot, scan::addDocument);
-            while (cursor.advance()) {
-                byte[] row = cursor.getValue();
-                if (clock.getMonotonicMillis() > deadlineMillis) {
-                    throw new RpcException(
-                            RpcStatus.TIMEOUT, "the scan exceeded timeout_millis=" + request.getTimeoutMillis());
-                }
-                if (!TextLayout.hasMetadata(row)) {
-                    store.getBackfill().backfillRange(range);
-                    throw new RpcException(RpcStatus.UNAVAILABLE, "the workspace's titles are being read from the log");
-                }
-                reader.addDocument(cursor.getKey(), row);
-            }
-            reader.readBatch();
-        }
-        int count = request.getCandidateCount();
-        List<Candidate> candidates =
-                scan.findCandidates(request.hasStatistics() ? request.getStatistics() : scan.getStatistics(), count);
-        return SearchKeywordsResponse.newBuilder()
-                .setFreshness(freshness)
-                .setStatistics(scan.getStatistics())
-                .addAllCandidates(candidates)
-                .setExhausted(candidates.size() < count)
-                .build();
+        return new KeywordSearch(store.getKeywordIndex(), request, freshness, deadlineMillis).runSearch();
     }
 }

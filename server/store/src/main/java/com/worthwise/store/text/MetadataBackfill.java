@@ -14,10 +14,8 @@ import com.worthwise.runtime.timing.RetryPolicy;
 import com.worthwise.store.DocumentRows;
 import com.worthwise.store.ReplicaHandle;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Adds the title, attributes and readers to document rows of format version 1, from a scan of the log. A row that is older
@@ -30,22 +28,18 @@ final class MetadataBackfill {
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
     private final ReplicaHandle replica;
-    private final Map<KeyRange, CompletableFuture<Boolean>> resultsByRange = new HashMap<>();
+    private final Set<KeyRange> activeRanges = ConcurrentHashMap.newKeySet();
 
     MetadataBackfill(ReplicaHandle replica) {
         this.replica = replica;
     }
 
-    /** Completes with true once {@code range} has been scanned, or with false if too many backfills are running. */
-    synchronized CompletableFuture<Boolean> backfillRange(KeyRange range) {
-        CompletableFuture<Boolean> running = resultsByRange.get(range);
-        if (running != null || resultsByRange.size() >= MAX_RANGE_COUNT) {
-            return running != null ? running : CompletableFuture.completedFuture(false);
+    /** Starts on the replica's part of {@code keys}, unless that or too many others are running. Callers repeat the call. */
+    void backfillRange(KeyRange keys) {
+        KeyRange range = KeyRanges.intersectRanges(replica.getRange(), keys);
+        if (activeRanges.size() < MAX_RANGE_COUNT && activeRanges.add(range)) {
+            replica.getLoop().execute(() -> scanLog(range, range.getStartKey(), 0));
         }
-        CompletableFuture<Boolean> result = new CompletableFuture<>();
-        resultsByRange.put(range, result);
-        replica.getLoop().execute(() -> scanLog(range, range.getStartKey(), 0));
-        return result;
     }
 
     private void scanLog(KeyRange range, ByteString startKey, int failureCount) {
@@ -64,17 +58,13 @@ final class MetadataBackfill {
                     if (response.hasNextKey()) {
                         scanLog(range, response.getNextKey(), 0);
                     } else {
-                        removeResult(range).complete(true);
+                        activeRanges.remove(range);
                     }
                 },
                 _ -> replica.getLoop()
                         .schedule(
                                 RetryPolicy.BACKGROUND.getDelay(failureCount + 1),
                                 () -> scanLog(range, startKey, failureCount + 1)));
-    }
-
-    private synchronized CompletableFuture<Boolean> removeResult(KeyRange range) {
-        return Objects.requireNonNull(resultsByRange.remove(range));
     }
 
     private void writeRows(ScanDocumentsResponse response) {

@@ -15,13 +15,10 @@ import com.worthwise.runtime.disk.ValueCache;
 import com.worthwise.runtime.disk.WriteBatch;
 import com.worthwise.store.ChangeBatch;
 import com.worthwise.store.ChangeBatch.DocumentChange;
-import com.worthwise.store.Store;
 import com.worthwise.store.VerificationReport;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,23 +32,20 @@ import org.jspecify.annotations.Nullable;
  *            document key | 1 | block index (2 bytes) -> {@link TextRow} of one block of a long base text
  * </pre>
  */
-final class TextStore implements Store {
+final class TextStore {
     static final Table DOCUMENTS = new Table("documents", Table.Layout.WRITE_MOSTLY_VALUES, "text_documents");
     static final Table TEXTS = new Table("pages", Table.Layout.LARGE_VALUES);
 
-    private final Supplier<CompletableFuture<?>> baseRowEraser;
     private final DatabaseReader database;
     /** Text by document key and chunk hash. The hash determines the text, so a write invalidates nothing. */
     private final ValueCache chunkCache;
 
-    TextStore(DatabaseReader database, ValueCache chunkCache, Supplier<CompletableFuture<?>> baseRowEraser) {
-        this.baseRowEraser = baseRowEraser;
+    TextStore(DatabaseReader database, ValueCache chunkCache) {
         this.database = database;
         this.chunkCache = chunkCache;
     }
 
-    @Override
-    public Runnable applyChanges(ChangeBatch batch, WriteBatch mutations) {
+    void applyChanges(ChangeBatch batch, WriteBatch mutations) {
         for (DocumentChange change : batch.changes()) {
             Change document = change.change();
             byte[] key = change.key();
@@ -81,7 +75,6 @@ final class TextStore implements Store {
                         TextRow.createDeltaRow(document).encodeRow());
             }
         }
-        return () -> {};
     }
 
     private static TextLayout getPreviousLayout(DocumentChange change) {
@@ -96,14 +89,7 @@ final class TextStore implements Store {
         return previousRow == null ? TextLayout.ABSENT : TextLayout.parseRow(previousRow);
     }
 
-    @Override
-    public boolean needsPreviousRow(Change first) {
-        return false;
-    }
-
-    @Override
-    public void compareDocument(
-            DatabaseReader snapshot, Change document, byte[] documentRow, VerificationReport report) {
+    void compareDocument(DatabaseReader snapshot, Change document, byte[] documentRow, VerificationReport report) {
         byte[] key = document.getKey().toByteArray();
         byte[] base = snapshot.getValue(TEXTS, key);
         byte[] delta = snapshot.getValue(TEXTS, TextDeltas.createRowKey(key));
@@ -138,21 +124,6 @@ final class TextStore implements Store {
             // A row cannot be parsed or decompressed.
             return false;
         }
-    }
-
-    @Override
-    public CompletableFuture<?> eraseRemovedContent() {
-        return baseRowEraser.get();
-    }
-
-    @Override
-    public boolean needsPageText() {
-        return true;
-    }
-
-    @Override
-    public boolean needsPageTextToCompare() {
-        return true;
     }
 
     /** Returns the text of each chunk. That of a chunk which its document no longer has is empty unless it is cached. */

@@ -8,7 +8,6 @@ import com.worthwise.protocol.message.Freshness;
 import com.worthwise.protocol.message.GetChunkTextsResponse;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.Role;
-import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.disk.Table;
 import com.worthwise.runtime.disk.ValueCache;
@@ -25,12 +24,12 @@ import java.util.Map;
 
 /** Plugs the text store into the replica runtime. */
 public final class TextStoreFactory implements StoreFactory {
-    private final Clock clock;
+    private final KeywordContext keywordContext;
     /** All replicas of the node share it. */
     private final ValueCache chunkCache;
 
     public TextStoreFactory(NodeEnvironment environment) {
-        clock = environment.getClock();
+        keywordContext = new KeywordContext(environment);
         chunkCache = environment.getDisk().createValueCache();
     }
 
@@ -55,6 +54,11 @@ public final class TextStoreFactory implements StoreFactory {
     }
 
     @Override
+    public List<Table> getLocalTables() {
+        return List.of(KeywordTable.TABLE);
+    }
+
+    @Override
     public void registerHandlers(Transport transport, ReadAdmission admission) {
         transport.registerHandler(
                 StoreMethods.GET_CHUNK_TEXTS,
@@ -65,12 +69,12 @@ public final class TextStoreFactory implements StoreFactory {
                 request -> admission.submitRead(
                         SearchableTextStore.class,
                         request.getTarget(),
-                        new KeywordRead(request, clock, clock.getMonotonicMillis() + request.getTimeoutMillis())));
+                        new KeywordRead(request, keywordContext.getNowMillis() + request.getTimeoutMillis())));
     }
 
     @Override
     public Store openStore(ReplicaHandle replica) {
-        return new SearchableTextStore(replica, chunkCache);
+        return new SearchableTextStore(replica, chunkCache, keywordContext);
     }
 
     private record ChunkRead(List<ChunkReference> chunks)

@@ -30,7 +30,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -47,8 +46,7 @@ class TextStoreTest {
     private final Disk disk =
             new Simulation(0).startNode("a:1", Settings.DEFAULTS).getDisk();
     private final Database database = disk.openDatabase("text", List.of(TextStore.DOCUMENTS, TextStore.TEXTS));
-    private final TextStore store =
-            new TextStore(new InterleavingReader(), new SimulatedValueCache(), CompletableFuture::new);
+    private final TextStore store = new TextStore(new InterleavingReader(), new SimulatedValueCache());
     private long readBytes;
     private Runnable afterBaseRead = () -> {};
     private Change latest = Change.getDefaultInstance();

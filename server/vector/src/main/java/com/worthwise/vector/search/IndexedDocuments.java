@@ -10,6 +10,8 @@ import com.worthwise.index.Shortlist;
 import com.worthwise.index.TermPostings;
 import com.worthwise.index.TermRange;
 import com.worthwise.runtime.disk.DiskException;
+import com.worthwise.store.AccessTerms;
+import com.worthwise.vector.message.DocumentAccess;
 import com.worthwise.vector.rows.ChunkReader;
 import com.worthwise.vector.rows.DocumentRow;
 import com.worthwise.vector.rows.VectorRows;
@@ -58,7 +60,7 @@ final class IndexedDocuments {
             long accessHash = HASHER.hashBytesToLong(row.getAccess().toByteArray());
             documentId = previousId != ABSENT && accessHashesById.getLong(previousId) == accessHash
                     ? previousId
-                    : postings.addDocument(AccessTerms.listTerms(AccessFilter.parseAccess(row.getAccess())));
+                    : postings.addDocument(listAccessTerms(AccessFilter.parseAccess(row.getAccess())));
             idsByDocumentHash.put(documentHash, documentId);
             setElement(documentHashesById, documentId, documentHash);
             setElement(accessHashesById, documentId, accessHash);
@@ -143,5 +145,9 @@ final class IndexedDocuments {
 
     private static int getChunkTag(byte[] key) {
         return ChunkReader.getChunkTag(VectorRows.getKeyHash(key));
+    }
+
+    private static List<byte[]> listAccessTerms(DocumentAccess access) {
+        return AccessTerms.listTerms(access.getReadersList(), access.getAttributesList());
     }
 }

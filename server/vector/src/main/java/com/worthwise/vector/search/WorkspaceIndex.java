@@ -11,6 +11,7 @@ import com.worthwise.index.StagedComputation;
 import com.worthwise.index.TermRange;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.DocumentFilter;
+import com.worthwise.store.AccessTerms;
 import com.worthwise.vector.pending.PendingAge;
 import com.worthwise.vector.rows.VectorRows;
 import java.util.ArrayList;

@@ -8,6 +8,7 @@ import com.worthwise.protocol.DocumentMatcher;
 import com.worthwise.protocol.message.AttributeCondition;
 import com.worthwise.protocol.message.AttributeValue;
 import com.worthwise.protocol.message.DocumentFilter;
+import com.worthwise.store.AccessTerms;
 import com.worthwise.vector.message.DocumentAccess;
 import java.util.HashMap;
 import java.util.List;
@@ -55,7 +56,8 @@ class AccessTermsTest {
                 accessById.remove(removedId);
             }
             DocumentAccess added = createAccess();
-            int addedId = postings.addDocument(AccessTerms.listTerms(added));
+            int addedId =
+                    postings.addDocument(AccessTerms.listTerms(added.getReadersList(), added.getAttributesList()));
             assertThat(accessById.put(addedId, added)).isNull();
             maxId = Math.max(maxId, addedId);
             if (step % 20 != 0) {

@@ -19,6 +19,7 @@ import com.worthwise.protocol.message.AttributeValue;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.DocumentFilter;
 import com.worthwise.runtime.settings.Settings;
+import com.worthwise.store.AccessTerms;
 import com.worthwise.testkit.workload.Corpus;
 import com.worthwise.testkit.workload.CorpusShape;
 import com.worthwise.testkit.workload.FilterShape;

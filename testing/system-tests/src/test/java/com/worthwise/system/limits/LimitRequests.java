@@ -86,6 +86,7 @@ final class LimitRequests {
     private Map<String, Object> createSearch(boolean largeBody) {
         Map<String, Object> search = new TreeMap<>(
                 Map.of("query", createWords(8192), "top_k", 1000, "timeout_ms", 60_000, "exact", random.nextBoolean()));
+        search.put("mode", chooseValue("vector", "keyword", "hybrid"));
         if (largeBody) {
             search.put("principals", createNames(10_000, chooseValue(1, MAX_NAME_BYTES)));
             search.put(

@@ -115,7 +115,9 @@ final class ErasureTest {
     }
 
     private static ClusterSpec createSpec(int nodeCount) {
-        return ClusterSpec.parseNodes("all=" + nodeCount).withSetting("log.initial_partition_count", "1");
+        return ClusterSpec.parseNodes("all=" + nodeCount)
+                .withSetting("log.initial_partition_count", "1")
+                .withSetting("keyword.index_threshold_chunks", "1");
     }
 
     private static void writeSecrets(WorthwiseClient client, List<ClusterFile.Node> nodes) {

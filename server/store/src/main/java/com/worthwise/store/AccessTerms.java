@@ -1,4 +1,4 @@
-package com.worthwise.vector.search;
+package com.worthwise.store;
 
 import com.worthwise.index.TermRange;
 import com.worthwise.protocol.ChunkHash;
@@ -6,7 +6,6 @@ import com.worthwise.protocol.message.Attribute;
 import com.worthwise.protocol.message.AttributeCondition;
 import com.worthwise.protocol.message.AttributeValue;
 import com.worthwise.protocol.message.DocumentFilter;
-import com.worthwise.vector.message.DocumentAccess;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -15,24 +14,24 @@ import java.util.List;
 import java.util.function.Function;
 
 /**
- * Translates readers, attributes and filters to the terms of {@link TermPostings}, with the semantics of {@code DocumentMatcher}.
+ * Translates readers, attributes and filters to terms for the vector and keyword indexes, with the semantics of {@code DocumentMatcher}.
  *
  * <pre>
  * reader    = 0xFE | name
  * attribute = name | 0xFF | type (1 byte) | value, in an encoding that sorts as the values do
  * </pre>
  */
-final class AccessTerms {
+public final class AccessTerms {
     // UTF-8 has neither byte.
     private static final byte[] READER_PREFIX = {(byte) 0xFE};
     private static final byte NAME_END = (byte) 0xFF;
 
     private AccessTerms() {}
 
-    static List<byte[]> listTerms(DocumentAccess access) {
+    public static List<byte[]> listTerms(List<String> readers, List<Attribute> attributes) {
         List<byte[]> terms = new ArrayList<>();
-        access.getReadersList().forEach(reader -> terms.add(encodeReader(reader)));
-        for (Attribute attribute : access.getAttributesList()) {
+        readers.forEach(reader -> terms.add(encodeReader(reader)));
+        for (Attribute attribute : attributes) {
             if (!attribute.getValue().hasListValue()) {
                 terms.add(encodeAttribute(attribute.getName(), attribute.getValue()));
             }
@@ -45,7 +44,8 @@ final class AccessTerms {
         return terms;
     }
 
-    static List<List<TermRange>> listClauses(DocumentFilter filter) {
+    /** A document passes if it has a term in one range of every clause. The last clause holds the principals. */
+    public static List<List<TermRange>> listClauses(DocumentFilter filter) {
         List<List<TermRange>> clauses = new ArrayList<>();
         filter.getConditionsList().forEach(condition -> clauses.add(listRanges(condition)));
         clauses.add(filter.getPrincipalsList().stream()

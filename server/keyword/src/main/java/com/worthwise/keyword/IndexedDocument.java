@@ -1,0 +1,54 @@
+package com.worthwise.keyword;
+
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.List;
+
+/** A document as a {@link PostingsIndex} should hold it. */
+public final class IndexedDocument {
+    /** Each chunk repeats the access terms. Beyond this size in all, they are left to the join of a search. */
+    private static final long MAX_ACCESS_BYTES = 4 << 20;
+
+    private static final int BYTES_PER_POSTING = 16;
+
+    private final int workspaceNumber;
+    private final KeywordDocument document;
+    private final List<byte[]> accessTerms;
+    private final long accessHash;
+
+    /** {@code accessTerms} encodes the readers and attributes, for the clauses of {@link PostingsSearch#findCandidates}. */
+    public IndexedDocument(int workspaceNumber, KeywordDocument document, List<byte[]> accessTerms) {
+        this.workspaceNumber = workspaceNumber;
+        this.document = document;
+        long bytesPerChunk = accessTerms.stream()
+                .mapToLong(term -> term.length + BYTES_PER_POSTING)
+                .sum();
+        this.accessTerms = bytesPerChunk * document.text().getChunks().getChunkCount() > MAX_ACCESS_BYTES
+                ? List.of(ChunkFields.EMPTY_TERM)
+                : accessTerms;
+        HashStream64 hash = Hashing.xxh3_64().hashStream();
+        this.accessTerms.forEach(hash::putByteArray);
+        accessHash = hash.getAsLong();
+    }
+
+    int getWorkspaceNumber() {
+        return workspaceNumber;
+    }
+
+    KeywordDocument getDocument() {
+        return document;
+    }
+
+    List<byte[]> getAccessTerms() {
+        return accessTerms;
+    }
+
+    long computeFingerprint(KeywordDocument.Chunk chunk) {
+        Hasher64 hasher = Hashing.xxh3_64();
+        return hasher.hashLongLongLongToLong(
+                accessHash,
+                hasher.hashBytesToLong(chunk.title()),
+                hasher.hashBytesToLong(chunk.hash().toByteArray()));
+    }
+}

@@ -1,0 +1,227 @@
+package com.worthwise.keyword;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.index.TermRange;
+import com.worthwise.protocol.message.Candidate;
+import com.worthwise.protocol.message.KeywordStatistics;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import org.apache.lucene.index.DirectoryReader;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.StoredFields;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.index.TermStates;
+import org.apache.lucene.index.Terms;
+import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.search.BooleanClause;
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.CollectionStatistics;
+import org.apache.lucene.search.Collector;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.ScoreDoc;
+import org.apache.lucene.search.TermQuery;
+import org.apache.lucene.search.TermStatistics;
+import org.apache.lucene.search.TopScoreDocCollectorManager;
+import org.apache.lucene.search.Weight;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.IOBooleanSupplier;
+
+/** One query on one workspace of a {@link PostingsIndex}. For use by one thread. It throws a TIMEOUT once it has expired. */
+public final class PostingsSearch {
+    /** Further clauses are left to the join of the search. */
+    private static final int MAX_CLAUSE_COUNT = 64;
+
+    private static final int MAX_PREFETCH_COUNT = 256;
+
+    private final DirectoryReader reader;
+    private final int workspaceNumber;
+    private final BooleanSupplier isExpired;
+    private final List<Term> terms;
+    private final List<TermStates> termStates = new ArrayList<>();
+    /** The segments that have chunks of the workspace. */
+    private final List<LeafReaderContext> leaves = new ArrayList<>();
+
+    private final KeywordStatistics statistics;
+
+    /** A lookup whose block of the term dictionary is being read. */
+    private record Lookup(LeafReaderContext leaf, TermsEnum dictionary, IOBooleanSupplier found, TermStates states) {}
+
+    PostingsSearch(DirectoryReader reader, int workspaceNumber, QueryTerms queryTerms, BooleanSupplier isExpired)
+            throws IOException {
+        this.reader = reader;
+        this.workspaceNumber = workspaceNumber;
+        this.isExpired = isExpired;
+        terms = queryTerms.getTerms().stream()
+                .map(term -> new Term(ChunkFields.TEXT, ChunkFields.createTerm(workspaceNumber, term.toByteArray())))
+                .toList();
+        Term workspaceTerm =
+                new Term(ChunkFields.WORKSPACE, ChunkFields.createTerm(workspaceNumber, ChunkFields.EMPTY_TERM));
+        TermStates workspace =
+                findTerms(List.of(workspaceTerm), reader.leaves()).getFirst();
+        for (LeafReaderContext leaf : reader.leaves()) {
+            if (workspace.get(leaf) != null) {
+                leaves.add(leaf);
+            }
+        }
+        termStates.addAll(findTerms(terms, leaves));
+        KeywordStatistics.Builder builder = KeywordStatistics.newBuilder()
+                .setChunkCount(workspace.docFreq())
+                .setTermCount(workspace.totalTermFreq() - workspace.docFreq());
+        termStates.forEach(states -> builder.addMatchCounts(states.docFreq()));
+        statistics = builder.build();
+    }
+
+    /** They include the workspace's deleted chunks until a merge removes those. */
+    public KeywordStatistics getStatistics() {
+        return statistics;
+    }
+
+    /**
+     * Returns the best {@code count} chunks, in descending score, except those of the documents {@code excludedKeys}.
+     *
+     * @param clauses a chunk must have an access term in one range of each. The result can include some that do not.
+     */
+    public List<Candidate> findCandidates(
+            KeywordStatistics workspaceStatistics,
+            List<List<TermRange>> clauses,
+            ByteString workspaceKey,
+            Set<ByteString> excludedKeys,
+            int count) {
+        if (count == 0 || termStates.stream().allMatch(states -> states.docFreq() == 0)) {
+            return List.of();
+        }
+        Bm25 bm25 = new Bm25(workspaceStatistics);
+        IndexSearcher searcher = createSearcher(bm25);
+        Query query = createQuery(clauses);
+        try {
+            for (int requestedCount = excludedKeys.isEmpty() ? count : 2 * count; ; requestedCount *= 4) {
+                ScoreDoc[] hits = searcher.search(
+                                query, new TopScoreDocCollectorManager(requestedCount, requestedCount))
+                        .scoreDocs;
+                requireNotExpired();
+                List<Candidate> candidates = readCandidates(hits, bm25, workspaceKey, excludedKeys, count);
+                if (candidates.size() == count || hits.length < requestedCount) {
+                    return candidates;
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Requests the dictionary blocks of many terms and segments before it waits for the first. */
+    private List<TermStates> findTerms(List<Term> soughtTerms, List<LeafReaderContext> searchedLeaves)
+            throws IOException {
+        List<TermStates> results = new ArrayList<>();
+        List<Lookup> lookups = new ArrayList<>();
+        for (Term term : soughtTerms) {
+            results.add(new TermStates(reader.getContext()));
+            for (LeafReaderContext leaf : searchedLeaves) {
+                TermsEnum dictionary =
+                        Terms.getTerms(leaf.reader(), term.field()).iterator();
+                IOBooleanSupplier found = dictionary.prepareSeekExact(term.bytes());
+                if (found != null) {
+                    lookups.add(new Lookup(leaf, dictionary, found, results.getLast()));
+                }
+            }
+            if (lookups.size() >= MAX_PREFETCH_COUNT) {
+                finishLookups(lookups);
+            }
+        }
+        finishLookups(lookups);
+        return results;
+    }
+
+    private void finishLookups(List<Lookup> lookups) throws IOException {
+        requireNotExpired();
+        for (Lookup lookup : lookups) {
+            if (lookup.found.get()) {
+                TermsEnum dictionary = lookup.dictionary;
+                lookup.states.register(
+                        dictionary.termState(), lookup.leaf.ord, dictionary.docFreq(), dictionary.totalTermFreq());
+            }
+        }
+        lookups.clear();
+    }
+
+    private IndexSearcher createSearcher(Bm25 bm25) {
+        IndexSearcher searcher = new IndexSearcher(reader) {
+            @Override
+            public CollectionStatistics collectionStatistics(String field) {
+                return bm25.getCollectionStatistics();
+            }
+
+            @Override
+            public TermStatistics termStatistics(Term term, int matchCount, long occurrenceCount) {
+                return bm25.createTermStatistics(terms.indexOf(term));
+            }
+
+            @Override
+            protected void searchLeaf(LeafReaderContext leaf, int minId, int maxId, Weight weight, Collector collector)
+                    throws IOException {
+                if (leaves.contains(leaf)) {
+                    requireNotExpired();
+                    super.searchLeaf(leaf, minId, maxId, weight, collector);
+                }
+            }
+        };
+        searcher.setSimilarity(Bm25.SIMILARITY);
+        searcher.setQueryCache(null);
+        searcher.setTimeout(isExpired::getAsBoolean);
+        return searcher;
+    }
+
+    private Query createQuery(List<List<TermRange>> clauses) {
+        BooleanQuery.Builder query = new BooleanQuery.Builder().setMinimumNumberShouldMatch(1);
+        for (int index = 0; index < terms.size(); index++) {
+            if (termStates.get(index).docFreq() > 0) {
+                query.add(new TermQuery(terms.get(index), termStates.get(index)), BooleanClause.Occur.SHOULD);
+            }
+        }
+        // The clause of the principals is the last one.
+        for (List<TermRange> ranges : clauses.subList(Math.max(0, clauses.size() - MAX_CLAUSE_COUNT), clauses.size())) {
+            query.add(
+                    AccessQuery.createClause(workspaceNumber, ranges, this::requireNotExpired),
+                    BooleanClause.Occur.FILTER);
+        }
+        return query.build();
+    }
+
+    private List<Candidate> readCandidates(
+            ScoreDoc[] hits, Bm25 bm25, ByteString workspaceKey, Set<ByteString> excludedKeys, int count)
+            throws IOException {
+        StoredFields storedFields = reader.storedFields();
+        List<Candidate> candidates = new ArrayList<>();
+        for (int index = 0, prefetchedCount = 0; index < hits.length && candidates.size() < count; index++) {
+            requireNotExpired();
+            while (prefetchedCount
+                    < Math.min(hits.length, index + Math.min(MAX_PREFETCH_COUNT, count - candidates.size()))) {
+                storedFields.prefetch(hits[prefetchedCount++].doc);
+            }
+            BytesRef value = storedFields.document(hits[index].doc).getBinaryValue(ChunkFields.CANDIDATE);
+            Candidate.Builder candidate = Candidate.newBuilder().mergeFrom(value.bytes, value.offset, value.length);
+            ByteString key = ByteString.copyFrom(
+                    workspaceKey.concat(candidate.getDocumentKey()).toByteArray());
+            if (!excludedKeys.contains(key)) {
+                candidates.add(candidate
+                        .setDocumentKey(key)
+                        .setScore(bm25.normalizeScore(hits[index].score))
+                        .build());
+            }
+        }
+        return candidates;
+    }
+
+    private void requireNotExpired() {
+        if (isExpired.getAsBoolean()) {
+            throw new RpcException(RpcStatus.TIMEOUT, "the search of the keyword index exceeded its timeout");
+        }
+    }
+}

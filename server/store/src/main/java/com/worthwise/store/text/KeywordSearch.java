@@ -1,0 +1,186 @@
+package com.worthwise.store.text;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.keyword.Bm25;
+import com.worthwise.keyword.KeywordDocument;
+import com.worthwise.keyword.PostingsSearch;
+import com.worthwise.keyword.QueryTerms;
+import com.worthwise.keyword.TextScan;
+import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.message.Candidate;
+import com.worthwise.protocol.message.Freshness;
+import com.worthwise.protocol.message.KeywordStatistics;
+import com.worthwise.protocol.message.SearchKeywordsRequest;
+import com.worthwise.protocol.message.SearchKeywordsResponse;
+import com.worthwise.runtime.disk.Database;
+import com.worthwise.runtime.disk.DatabaseReader;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
+import com.worthwise.store.AccessTerms;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** One keyword search in a text replica: a scan of a small workspace, or else its postings and a scan of its queued documents. */
+final class KeywordSearch {
+    /** A workspace that grows fast is scanned up to this multiple of the threshold, while its postings are built. */
+    private static final int MAX_WORKSPACE_SCAN_FACTOR = 8;
+
+    private static final int MAX_QUEUE_SCAN_FACTOR = 2;
+    /** A scan of the threshold divided by this costs about as much as a search of postings. */
+    private static final int CHEAP_SCAN_DIVISOR = 16;
+    /** Younger changes are reported as lag if they are too many for a cheap scan. */
+    private static final long MAX_LAG_MILLIS = 1000;
+    /** The same while they wait for the indexer, because scans would add to its overload. */
+    private static final long MAX_OVERLOAD_LAG_MILLIS = 4000;
+
+    private final KeywordIndex index;
+    private final KeywordContext context;
+    private final SearchKeywordsRequest request;
+    private final long deadlineMillis;
+    private final QueryTerms terms;
+    private final TextScan scan;
+    private final int cheapScanCost;
+    private final Set<ByteString> queuedKeys = new TreeSet<>(Keys::compareKeys);
+    private Freshness freshness;
+
+    KeywordSearch(KeywordIndex index, SearchKeywordsRequest request, Freshness freshness, long deadlineMillis) {
+        this.index = index;
+        this.request = request;
+        this.freshness = freshness;
+        this.deadlineMillis = deadlineMillis;
+        context = index.context;
+        terms = new QueryTerms(request.getTermsList());
+        scan = new TextScan(terms, request.getFilter());
+        cheapScanCost = context.scanThreshold / CHEAP_SCAN_DIVISOR;
+    }
+
+    static boolean canScanQueue(IndexedWorkspace workspace, KeywordContext context) {
+        return workspace.queuedCost.get() <= (long) MAX_QUEUE_SCAN_FACTOR * context.scanThreshold;
+    }
+
+    SearchKeywordsResponse runSearch() {
+        requireNotExpired();
+        IndexedWorkspace workspace = index.table.findWorkspace(request.getWorkspaceKey());
+        if (workspace == null || !workspace.progress.isBuilt()) {
+            scanWorkspace();
+            return createResponse(null);
+        }
+        // The queue is read before the postings, so a document that is indexed meanwhile is in at least one of them.
+        if (workspace.queuedCost.get() > 0) {
+            scanQueue(workspace);
+        }
+        context.indexSearches.increment();
+        return index.callIndex(
+                postings -> postings.searchWorkspace(workspace.number, terms, this::isExpired, this::createResponse));
+    }
+
+    private void scanWorkspace() {
+        ByteString workspaceKey = request.getWorkspaceKey();
+        try (Database.Snapshot snapshot = createSnapshot()) {
+            long maxCost = (long) MAX_WORKSPACE_SCAN_FACTOR * context.scanThreshold;
+            long cost = DocumentReader.measureWorkspace(snapshot, workspaceKey, maxCost);
+            if (cost > cheapScanCost) {
+                index.requestPostings(workspaceKey);
+            }
+            if (cost >= maxCost) {
+                throw new RpcException(RpcStatus.UNAVAILABLE, "the workspace's keyword index is being built");
+            }
+            DocumentReader reader = new DocumentReader(snapshot, this::scanDocument);
+            try (DatabaseReader.Cursor cursor = DocumentReader.openCursor(snapshot, workspaceKey)) {
+                while (cursor.advance()) {
+                    byte[] row = cursor.getValue();
+                    if (!TextLayout.hasMetadata(row)) {
+                        index.backfill.backfillRange(Keys.getPrefixRange(workspaceKey));
+                        throw new RpcException(
+                                RpcStatus.UNAVAILABLE, "the workspace's titles are being read from the log");
+                    }
+                    reader.addDocument(cursor.getKey(), row);
+                }
+            }
+            reader.readBatch();
+        }
+    }
+
+    private void scanQueue(IndexedWorkspace workspace) {
+        long indexedVersion = workspace.progress.indexedVersion();
+        long queuedCost = workspace.queuedCost.get();
+        long maxLagMillis = workspace.due.get() ? MAX_OVERLOAD_LAG_MILLIS : MAX_LAG_MILLIS;
+        if (queuedCost > cheapScanCost / 2) {
+            index.indexer.requestIndexing(workspace);
+        }
+        try (Database.Snapshot snapshot = createSnapshot()) {
+            List<KeywordTable.Entry> remaining = KeywordTable.readQueue(snapshot, workspace.key, indexedVersion, 1);
+            if (remaining.isEmpty()) {
+                return;
+            }
+            Freshness indexed = remaining.getFirst().previousFreshness();
+            boolean required = indexed.getVersion() < request.getTarget().getMinVersion()
+                    || freshness.getLogTimeMillis() - indexed.getLogTimeMillis() > maxLagMillis;
+            if (queuedCost <= cheapScanCost || (required && canScanQueue(workspace, context))) {
+                List<KeywordTable.Entry> entries = KeywordTable.readQueue(
+                        snapshot, workspace.key, indexedVersion, (long) MAX_QUEUE_SCAN_FACTOR * context.scanThreshold);
+                entries.forEach(entry -> queuedKeys.add(entry.documentKey()));
+                DocumentReader reader = new DocumentReader(snapshot, this::scanDocument);
+                reader.addDocuments(queuedKeys, _ -> {});
+                reader.readBatch();
+                remaining = KeywordTable.readQueue(
+                        snapshot, workspace.key, entries.getLast().version(), 1);
+            }
+            if (!remaining.isEmpty()
+                    && remaining.getFirst().previousFreshness().getVersion() < freshness.getVersion()) {
+                freshness = remaining.getFirst().previousFreshness();
+            }
+        }
+    }
+
+    private void scanDocument(KeywordDocument document) {
+        requireNotExpired();
+        scan.addDocument(document);
+        context.scannedChunks.increment(document.text().getChunks().getChunkCount());
+    }
+
+    private SearchKeywordsResponse createResponse(@Nullable PostingsSearch postings) {
+        SearchKeywordsResponse.Builder response =
+                SearchKeywordsResponse.newBuilder().setFreshness(freshness);
+        if (!request.hasStatistics()) {
+            response.setStatistics(
+                    postings == null
+                            ? scan.getStatistics()
+                            : Bm25.addStatistics(scan.getStatistics(), postings.getStatistics()));
+        }
+        KeywordStatistics statistics = request.hasStatistics() ? request.getStatistics() : response.getStatistics();
+        int count = request.getCandidateCount();
+        List<Candidate> candidates = new ArrayList<>(scan.findCandidates(statistics, count));
+        if (postings != null) {
+            candidates.addAll(postings.findCandidates(
+                    statistics,
+                    AccessTerms.listClauses(request.getFilter()),
+                    request.getWorkspaceKey(),
+                    queuedKeys,
+                    count));
+            candidates.sort((left, right) -> Float.compare(right.getScore(), left.getScore()));
+        }
+        return response.addAllCandidates(candidates.subList(0, Math.min(count, candidates.size())))
+                .setExhausted(candidates.size() < count)
+                .build();
+    }
+
+    private Database.Snapshot createSnapshot() {
+        return index.replica
+                .getDatabase()
+                .createPrefixSnapshot(request.getWorkspaceKey().toByteArray());
+    }
+
+    private boolean isExpired() {
+        return context.getNowMillis() > deadlineMillis;
+    }
+
+    private void requireNotExpired() {
+        if (isExpired()) {
+            throw new RpcException(RpcStatus.TIMEOUT, "the scan exceeded timeout_millis=" + request.getTimeoutMillis());
+        }
+    }
+}
