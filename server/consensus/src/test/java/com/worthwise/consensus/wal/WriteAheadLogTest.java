@@ -123,6 +123,17 @@ final class WriteAheadLogTest {
         assertThat(simulation.getDisk(ADDRESS).listPaths()).contains("raft/wal/0000000000000001");
     }
 
+    @Test
+    void writesWholeBlocks() {
+        WriteAheadLog wal = openWal();
+        for (WalRecord record : createRecords(1, 5)) {
+            wal.appendRecord(record);
+            wal.syncNow();
+            assertThat(simulation.getDisk(ADDRESS).readPath("raft/wal/0000000000000001").length % 4096)
+                    .isZero();
+        }
+    }
+
     private WriteAheadLog openWal() {
         node = simulation.startNode(ADDRESS, Settings.DEFAULTS);
         replayedRecords.clear();

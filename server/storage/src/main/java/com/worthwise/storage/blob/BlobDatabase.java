@@ -42,6 +42,7 @@ public final class BlobDatabase implements Database {
     private final ReentrantLock collectionLock = new ReentrantLock();
 
     private final AtomicBoolean measurementRequested = new AtomicBoolean();
+    private volatile boolean measured;
     /** Since the last report to the scheduler. */
     private long appendedBytes;
     /** As of the last scan of the references. All other bytes count as garbage, also those appended since. */
@@ -220,6 +221,10 @@ public final class BlobDatabase implements Database {
         }
     }
 
+    boolean isMeasured() {
+        return measured;
+    }
+
     boolean hasFailed() {
         return failure != null;
     }
@@ -241,6 +246,7 @@ public final class BlobDatabase implements Database {
     /** Reports the garbage to the scheduler, and returns the size of the row files. */
     long measureGarbage() {
         measurementRequested.set(false);
+        measured = true;
         try {
             measuredLiveBytes = collector.sumLiveBytes(delegate);
             reportUsage();

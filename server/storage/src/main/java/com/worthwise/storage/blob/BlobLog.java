@@ -59,10 +59,11 @@ final class BlobLog {
         // If the write fails, the next one goes to a new file.
         activeFile = null;
         nextAddress = address + 1;
-        ByteBuffer buffer = ByteBuffer.allocate(Math.clamp(address - file.getEndAddress(), 1, BUFFER_BYTES));
+        ByteBuffer buffer = directory.context.appendBuffers.acquireBuffer();
         BufferedFileWriter writer = new BufferedFileWriter(file.file, file.sizeBytes, buffer);
         values.forEach(value -> writer.writeBytes(ByteBuffer.wrap(value)));
         writer.flushBuffer();
+        directory.context.appendBuffers.releaseBuffer(buffer);
         addUnsyncedBytes(file, address - file.getEndAddress(), created);
         file.sizeBytes = address - file.startAddress;
         if (created) {

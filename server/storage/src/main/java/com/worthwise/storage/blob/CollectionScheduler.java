@@ -19,6 +19,9 @@ final class CollectionScheduler {
     /** Spaces the measurements, so that they read a negligible amount beside the node's other work. */
     private static final long MEASURED_ROW_BYTES_PER_MILLI = 512;
 
+    /** The budget does not know the garbage of a newly opened database, so its first measurement comes sooner. */
+    private static final int FIRST_MEASUREMENT_SPEEDUP = 32;
+
     private final TaskRunner tasks;
     private final GarbageBudget<BlobDatabase> budget;
     private final Set<BlobDatabase> collectingDatabases = new LinkedHashSet<>();
@@ -89,8 +92,10 @@ final class CollectionScheduler {
             }
             database = changedDatabases.removeFirst();
         }
+        int speedup = database.isMeasured() ? 1 : FIRST_MEASUREMENT_SPEEDUP;
         long rowBytes = database.measureGarbage();
         tasks.schedule(
-                Duration.ofMillis(rowBytes / MEASURED_ROW_BYTES_PER_MILLI), () -> measureDatabases(remainingCount - 1));
+                Duration.ofMillis(rowBytes / MEASURED_ROW_BYTES_PER_MILLI / speedup),
+                () -> measureDatabases(remainingCount - 1));
     }
 }

@@ -36,9 +36,9 @@ public final class CachingDatabase implements Database {
     private final ReentrantLock drainLock = new ReentrantLock();
     private final BufferBudget.Buffer budgetedBuffer;
 
-    private WriteBuffer activeBuffer = new WriteBuffer();
+    private WriteBuffer activeBuffer;
     /** Older than {@code activeBuffer}. It is empty unless a drain is running or has failed. */
-    private WriteBuffer drainingBuffer = new WriteBuffer();
+    private WriteBuffer drainingBuffer;
 
     private long writeCount;
     private volatile boolean closed;
@@ -72,6 +72,8 @@ public final class CachingDatabase implements Database {
         this.memory = memory;
         this.maxBufferedBytes = maxBufferedBytes;
         tables.forEach(table -> tablesByName.put(table.name(), new TableState(table, tables.indexOf(table), memory)));
+        activeBuffer = new WriteBuffer(memory.blockPool);
+        drainingBuffer = new WriteBuffer(memory.blockPool);
         budgetedBuffer = memory.writeBackBudget.addBuffer(this::drainBuffer);
     }
 
@@ -334,11 +336,12 @@ public final class CachingDatabase implements Database {
         long stamp = stateLock.writeLock();
         try {
             budgetedBuffer.setSizeBytes(activeBuffer.getSizeBytes());
+            drainingBuffer.releaseBlocks();
             if (startsDrain) {
                 drainingBuffer = activeBuffer;
-                activeBuffer = new WriteBuffer();
+                activeBuffer = new WriteBuffer(memory.blockPool);
             } else {
-                drainingBuffer = new WriteBuffer();
+                drainingBuffer = new WriteBuffer(memory.blockPool);
             }
         } finally {
             stateLock.unlockWrite(stamp);

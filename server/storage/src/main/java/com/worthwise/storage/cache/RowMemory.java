@@ -2,6 +2,7 @@ package com.worthwise.storage.cache;
 
 import com.worthwise.runtime.disk.ValueCache;
 import com.worthwise.storage.BufferBudget;
+import com.worthwise.storage.BufferPool;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +18,7 @@ public final class RowMemory {
     private final RowCache rows;
     private final RowCache derivedValues;
     final BufferBudget writeBackBudget;
+    final BufferPool blockPool = WriteBuffer.createBlockPool();
     private final AtomicLong lastNamespace = new AtomicLong();
 
     /** Derived values get a third of {@code cacheBytes}, and rows the rest. The write-back buffers are on the Java heap. */

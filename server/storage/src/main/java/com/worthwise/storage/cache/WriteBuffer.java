@@ -2,6 +2,7 @@ package com.worthwise.storage.cache;
 
 import com.worthwise.runtime.disk.Table;
 import com.worthwise.runtime.disk.WriteBatch;
+import com.worthwise.storage.BufferPool;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,8 +25,9 @@ final class WriteBuffer {
     private static final int TABLE_OFFSET = INSERTED_OFFSET + 1;
     private static final int KEY_OFFSET = TABLE_OFFSET + 1;
     private static final int INDEX_BYTES_PER_ROW = 3 * Long.BYTES;
-    private static final int MIN_BLOCK_BYTES = 4 << 10;
-    private static final int BLOCK_BITS = 18;
+    private static final int BLOCK_BITS = 14;
+    private static final int BLOCK_BYTES = 1 << BLOCK_BITS;
+    private static final int MAX_IDLE_BLOCK_COUNT = 320;
     private static final int PREFIX_HASH_BITS = 15;
     private static final long HASH_MASK = -1L << Integer.SIZE;
     private static final int DIGIT_BYTES = 4;
@@ -41,6 +43,23 @@ final class WriteBuffer {
 
     private int rowCount;
     private long sizeBytes;
+
+    private final BufferPool blockPool;
+
+    WriteBuffer(BufferPool blockPool) {
+        this.blockPool = blockPool;
+    }
+
+    /** A block outlives the young generation, so without a pool every written byte would be promoted. */
+    static BufferPool createBlockPool() {
+        return new BufferPool(MAX_IDLE_BLOCK_COUNT, () -> ByteBuffer.allocate(BLOCK_BYTES));
+    }
+
+    /** Returns the blocks to the pool. The buffer must not be used afterwards. */
+    void releaseBlocks() {
+        blocks.stream().filter(block -> block.capacity() == BLOCK_BYTES).forEach(blockPool::releaseBuffer);
+        blocks.clear();
+    }
 
     long getSizeBytes() {
         return sizeBytes;
@@ -174,8 +193,7 @@ final class WriteBuffer {
     private int appendRecord(int tableIndex, byte[] key, int valueLength, boolean inserted) {
         int recordBytes = KEY_OFFSET + key.length + valueLength;
         if (blocks.isEmpty() || blocks.getLast().remaining() < recordBytes) {
-            blocks.add(ByteBuffer.allocate(
-                    Math.max(recordBytes, Math.clamp(sizeBytes, MIN_BLOCK_BYTES, 1 << BLOCK_BITS))));
+            blocks.add(recordBytes > BLOCK_BYTES ? ByteBuffer.allocate(recordBytes) : blockPool.acquireBuffer());
         }
         ByteBuffer block = blocks.getLast();
         int offset = block.position();

@@ -8,6 +8,7 @@ import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
@@ -72,6 +73,11 @@ public final class IoStatistics {
     /** Reports all later I/O to {@code target}. */
     public void registerMeters(MeterRegistry target) {
         registry.add(target);
+    }
+
+    /** Records a wait of a writer for the flush of memtables. */
+    public void recordStall(long stallMillis) {
+        registry.timer("worthwise.storage.stalls").record(stallMillis, TimeUnit.MILLISECONDS);
     }
 
     public void registerMemory(String use, Supplier<Number> sizeBytes) {

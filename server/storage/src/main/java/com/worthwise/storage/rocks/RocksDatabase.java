@@ -99,10 +99,7 @@ final class RocksDatabase implements Database {
 
     @Override
     public void write(WriteBatch batch) {
-        for (int millis = 0; millis < MAX_STALL_MILLIS && resources.memtableBudget.isExceeded(); millis++) {
-            resources.memtableBudget.releaseLargestIfDue();
-            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
-        }
+        waitForMemtableBudget();
         byte[] encodedBatch =
                 RocksBatchEncoder.encodeBatch(batch, table -> Objects.requireNonNull(familyIds.get(table.name())));
         handle.runGuarded(database -> {
@@ -219,6 +216,17 @@ final class RocksDatabase implements Database {
     public void close() {
         handle.close();
         memtables.close();
+    }
+
+    private void waitForMemtableBudget() {
+        int stallMillis = 0;
+        for (; stallMillis < MAX_STALL_MILLIS && resources.memtableBudget.isExceeded(); stallMillis++) {
+            resources.memtableBudget.releaseLargestIfDue();
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
+        }
+        if (stallMillis > 0) {
+            volume.getStatistics().recordStall(stallMillis);
+        }
     }
 
     /** Records a write, or the end of a flush of the first {@code durableBytes}. Returns all bytes written so far. */

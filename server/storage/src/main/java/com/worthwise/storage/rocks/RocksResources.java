@@ -139,7 +139,7 @@ final class RocksResources {
                 .setArenaBlockSize(Math.clamp(Long.highestOneBit(memoryBytes / 4096), 16 << 10, MIB / 4))
                 .setMaxWriteBufferNumber(4)
                 // Keys are random, so each compaction of level 0 rewrites the whole next level.
-                .setLevel0FileNumCompactionTrigger(8)
+                .setLevel0FileNumCompactionTrigger(12)
                 .setLevel0SlowdownWritesTrigger(30)
                 .setLevel0StopWritesTrigger(50)
                 // Small memtables make level 0 small, so the next level must be small too.

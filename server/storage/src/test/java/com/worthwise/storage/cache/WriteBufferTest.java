@@ -19,7 +19,7 @@ class WriteBufferTest {
     @Test
     void sortsLatestRowsByTableAndUnsignedKey() {
         SplittableRandom random = new SplittableRandom(1);
-        WriteBuffer buffer = new WriteBuffer();
+        WriteBuffer buffer = new WriteBuffer(WriteBuffer.createBlockPool());
         Map<String, byte[]> model = new TreeMap<>();
         for (int step = 0; step < 20_000; step++) {
             byte[] key = new byte[random.nextInt(14)];
@@ -47,7 +47,7 @@ class WriteBufferTest {
     void omitsDeletionOnlyOfRowThatWasAbsentBeforeTheBuffer() {
         RowKey newKey = new RowKey(new byte[] {1});
         RowKey storedKey = new RowKey(new byte[] {2});
-        WriteBuffer buffer = new WriteBuffer();
+        WriteBuffer buffer = new WriteBuffer(WriteBuffer.createBlockPool());
         buffer.putRow(0, storedKey, RowCache.ABSENT, false);
         for (RowKey key : List.of(newKey, storedKey)) {
             buffer.putRow(0, key, new byte[1], true);

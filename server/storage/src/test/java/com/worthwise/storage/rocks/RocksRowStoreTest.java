@@ -77,6 +77,22 @@ class RocksRowStoreTest {
         }
     }
 
+    @Test
+    void flushesLargestDatabaseInsteadOfWriter() {
+        RowStore store = new RocksRowStore(new LocalVolume(directory), Runnable::run, 16 << 20);
+        try (Database idleDatabase = store.openRows("idle", TABLES, null);
+                Database busyDatabase = store.openRows("busy", TABLES, null)) {
+            putRows(idleDatabase, new byte[3 << 20]);
+            for (int count = 0; count < 20; count++) {
+                putRows(busyDatabase, new byte[100_000]);
+            }
+            assertThat(idleDatabase.getDurableValue(TABLES.getFirst(), new byte[1]))
+                    .isNotNull();
+            assertThat(busyDatabase.getDurableValue(TABLES.getFirst(), new byte[1]))
+                    .isNull();
+        }
+    }
+
     private static void putRows(Database database, byte[] value) {
         WriteBatch batch = new WriteBatch();
         TABLES.forEach(table -> batch.put(table, new byte[1], value));
