@@ -16,6 +16,7 @@ public final class BufferBudget {
     private final long maxBytes;
     private final Executor executor;
     private final AtomicLong totalBytes = new AtomicLong();
+    private final AtomicLong releasingBytes = new AtomicLong();
     private final Set<Buffer> buffers = new LinkedHashSet<>();
 
     /** The buffer of one database. */
@@ -40,12 +41,15 @@ public final class BufferBudget {
                 }
                 releasing = true;
             }
+            long initialBytes = sizeBytes.get();
+            releasingBytes.addAndGet(initialBytes);
             executor.execute(() -> {
                 try {
                     release.run();
                 } catch (DiskException _) {
                     // The content stays buffered, and the next write or flush of the database reports the failure.
                 } finally {
+                    releasingBytes.addAndGet(-initialBytes);
                     releasing = false;
                 }
             });
@@ -78,7 +82,7 @@ public final class BufferBudget {
 
     /** Call it after a buffer has grown, without a lock that a release needs. */
     public void releaseLargestIfDue() {
-        if (totalBytes.get() <= RELEASE_THRESHOLD * maxBytes) {
+        if (totalBytes.get() - releasingBytes.get() <= RELEASE_THRESHOLD * maxBytes) {
             return;
         }
         Buffer largest = null;
