@@ -22,16 +22,15 @@ final class FanOutLimit {
     /** A workspace may have {@code replicasPerNode} replicas on the mean node. */
     FanOutLimit(Round round, NodePool pool, int replicasPerNode) {
         int nodeCount = pool.getRetainedNodeCount();
-        maxShardCount = Math.max(
-                Math.clamp(nodeCount, 2, SMALL_NODE_COUNT),
-                Math.ceilDiv(replicasPerNode * nodeCount, PlannerLimits.getReplicationFactor(pool.role)));
+        int replicaCount = (nodeCount <= SMALL_NODE_COUNT ? 2 : replicasPerNode) * nodeCount;
+        maxShardCount = Math.max(2, Math.ceilDiv(replicaCount, PlannerLimits.getReplicationFactor(pool.role)));
         this.round = round;
         this.pool = pool;
     }
 
-    /** A growing workspace that would cover most nodes gets all of them, because later splits would leave unequal shards. */
+    /** A growing workspace that would cover over a third of the nodes gets all of them, because later splits would leave unequal shards. */
     int roundUpParts(ReplicaSet set, int partCount) {
-        return StoreTrait.SCANS.appliesTo(pool.role) && !set.load().hasSiblings() && 2 * partCount > maxShardCount
+        return StoreTrait.SCANS.appliesTo(pool.role) && !set.load().hasSiblings() && 3 * partCount > maxShardCount
                 ? Math.max(partCount, Math.min(maxShardCount, SplitRules.MAX_PART_COUNT))
                 : partCount;
     }

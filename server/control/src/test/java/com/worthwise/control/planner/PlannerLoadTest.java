@@ -37,7 +37,7 @@ class PlannerLoadTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"12, 50000", "12, 100000", "12, 150000", "6, 80000"})
+    @CsvSource({"12, 50000", "12, 100000", "12, 150000", "10, 50000", "6, 80000"})
     void growsOneWorkspaceTo60MillionChunks(int nodeCount, int chunksPerSecond) {
         LoadSimulation simulation = new LoadSimulation(nodeCount);
         WorkloadModel.Population workspace = simulation.workload.large;
@@ -56,7 +56,7 @@ class PlannerLoadTest {
         assertThat(lateCopies).isEmpty();
         assertThat(simulation.harness.listExecuted(Step.SplitPartition.class)).isEmpty();
         assertThat(simulation.peakShardFill).isLessThan(2.0);
-        assertThat(simulation.listLargeShards(Role.VECTOR)).hasSizeBetween(4, nodeCount);
+        assertThat(simulation.listLargeShards(Role.VECTOR)).hasSize(nodeCount > 6 ? nodeCount / 2 : nodeCount);
         assertThat(simulation.copiedVectorCount)
                 .as("at most one copy of each stored vector")
                 .isLessThan(120_000_000);

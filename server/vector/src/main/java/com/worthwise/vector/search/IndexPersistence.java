@@ -154,7 +154,8 @@ final class IndexPersistence {
     private @Nullable CodebookVersion parseCodebook(GetCodebookResponse response, long chunkCount) {
         Codebook codebook =
                 Codebook.fromBytes(context.codec(), response.getCodebook().asReadOnlyByteBuffer());
-        return codebook != null && codebook.suitsEntryCount(chunkCount)
+        // A replica should serve soon, so a codebook that the workspace has just outgrown is renewed after the load.
+        return codebook != null && (codebook.suitsEntryCount(chunkCount) || codebook.suitsEntryCount(chunkCount / 2))
                 ? new CodebookVersion(codebook, response.getIntactAtMillis())
                 : null;
     }
