@@ -23,7 +23,7 @@ public final class VectorSettings {
     public static final Setting<Long> INDEX_CACHE_SIZE = Setting.ofSize(
             "vector.index_cache_size",
             "0",
-            "Memory for the indexes of large workspaces, most of it outside the heap. 0: derived from node.memory.");
+            "Memory for the indexes of large workspaces, most of it outside the heap, in addition to storage.memory. 0: they share storage.memory.");
     public static final Setting<Integer> CACHE_THRESHOLD = Setting.ofInteger(
             "vector.cache_threshold_chunks",
             50_000,

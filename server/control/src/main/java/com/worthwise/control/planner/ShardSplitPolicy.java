@@ -63,7 +63,8 @@ final class ShardSplitPolicy {
         int partCount = Math.max(
                 SplitRules.countParts((double) chunkCount, partChunkCount),
                 Math.min(SplitRules.countParts(projectedCount, partChunkCount), pool.getRetainedNodeCount()));
-        if (addedChunksPerSecond > Math.max(MIN_IMPORT_CHUNKS_PER_SECOND, 2 * medianAddedChunksPerSecond)) {
+        if (measureSet(set, ReplicaView::getPeakAddedChunksPerSecond) > MIN_IMPORT_CHUNKS_PER_SECOND
+                && addedChunksPerSecond > 2 * medianAddedChunksPerSecond) {
             partCount = fanOutLimit.roundUpParts(set, partCount);
         }
         if (chunkCount > maxChunkCount) {
