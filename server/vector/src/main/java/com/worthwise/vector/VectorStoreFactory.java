@@ -128,7 +128,9 @@ public final class VectorStoreFactory implements StoreFactory {
                 codec,
                 () -> Math.max(
                         (long) (MIN_CODE_CACHE_SHARE * (double) codeCacheBytes),
-                        codeCacheBytes - cache.getUsedNativeBytes() - governor.getWithheldBytes()),
+                        codeCacheBytes
+                                - (cacheBytes > 0 ? 0 : cache.getUsedNativeBytes())
+                                - governor.getWithheldBytes()),
                 environment.getMemoryPlan().getBytes(HeapBudget.VECTOR_BUFFERS),
                 metrics);
         governor.addListener(extents::evictExcessSections);
