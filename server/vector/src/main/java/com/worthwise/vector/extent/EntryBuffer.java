@@ -47,7 +47,7 @@ final class EntryBuffer {
     /** Summaries are charged in advance, so that a search does not change the size. */
     private static final int LOG_BYTES_PER_SUMMARY_BYTE = 12;
 
-    final EntryLog log = new EntryLog();
+    final EntryLog log;
 
     private final IntArrayList slots = new IntArrayList();
     private final IntArrayList nodes = new IntArrayList();
@@ -110,7 +110,8 @@ final class EntryBuffer {
             @Nullable BufferedDocuments summary,
             int endSlot) {}
 
-    EntryBuffer() {
+    EntryBuffer(EntryLog log) {
+        this.log = log;
         firstSlotsByWorkspace.defaultReturnValue(NONE);
         firstSlotsByHashes.defaultReturnValue(NONE);
     }

@@ -9,10 +9,13 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.zip.CRC32C;
 
 /**
- * The changes of one {@link EntryBuffer}, in order, in a few large arrays. A journal file holds the same bytes. One
+ * The changes of one {@link EntryBuffer}, in order, in reused blocks. A journal file holds the same bytes. One
  * thread appends, and any thread that has obtained the address of a record can read it.
  *
  * <pre>
@@ -21,15 +24,43 @@ import java.util.zip.CRC32C;
  * </pre>
  */
 final class EntryLog {
-    private static final int OFFSET_BITS = 18;
-    private static final int MIN_BLOCK_BYTES = 4 << 10;
-    private static final int MAX_BLOCK_BYTES = (1 << OFFSET_BITS) - 64;
+    private static final int OFFSET_BITS = 15;
+    private static final int BLOCK_BYTES = (1 << OFFSET_BITS) - 64;
     private static final int KEY_OFFSET = 1 + Character.BYTES + Integer.BYTES;
     private static final int HASHES_OFFSET = Long.BYTES + Integer.BYTES;
 
+    private final Queue<ByteBuffer> idleBlocks;
+    private final AtomicInteger referenceCount = new AtomicInteger(1);
     private final CRC32C checksum = new CRC32C();
     private volatile ByteBuffer[] blocks = {};
     private long sizeBytes;
+
+    /** Creates a log with one reference. {@code idleBlocks} comes from {@link #createBlockPool}. */
+    EntryLog(Queue<ByteBuffer> idleBlocks) {
+        this.idleBlocks = idleBlocks;
+    }
+
+    /** A block outlives young collections, so the collector would have to copy each new one and reclaim it by marking. */
+    static Queue<ByteBuffer> createBlockPool(long maxBytes) {
+        return new LinkedBlockingQueue<>(Math.clamp(maxBytes / BLOCK_BYTES, 1, Integer.MAX_VALUE));
+    }
+
+    void addReference() {
+        referenceCount.incrementAndGet();
+    }
+
+    /** After the last reference, other logs overwrite the blocks. */
+    void releaseReference() {
+        if (referenceCount.decrementAndGet() == 0) {
+            ByteBuffer[] releasedBlocks = blocks;
+            blocks = new ByteBuffer[0];
+            for (ByteBuffer block : releasedBlocks) {
+                if (block.capacity() == BLOCK_BYTES) {
+                    idleBlocks.offer(block.clear());
+                }
+            }
+        }
+    }
 
     static byte[] encodeHeader(DocumentEntry header) {
         List<ChunkHash> hashes = header.inheritedHashes;
@@ -62,8 +93,9 @@ final class EntryLog {
         int recordBytes = KEY_OFFSET + key.length + value.length;
         if (blocks.length == 0 || blocks[blocks.length - 1].remaining() < recordBytes) {
             ByteBuffer[] extended = Arrays.copyOf(blocks, blocks.length + 1);
-            extended[blocks.length] = ByteBuffer.allocate(
-                    Math.max(recordBytes, Math.clamp(sizeBytes / 8, MIN_BLOCK_BYTES, MAX_BLOCK_BYTES)));
+            ByteBuffer idleBlock = recordBytes <= BLOCK_BYTES ? idleBlocks.poll() : null;
+            extended[blocks.length] =
+                    idleBlock == null ? ByteBuffer.allocate(Math.max(recordBytes, BLOCK_BYTES)) : idleBlock;
             blocks = extended;
         }
         ByteBuffer block = blocks[blocks.length - 1];

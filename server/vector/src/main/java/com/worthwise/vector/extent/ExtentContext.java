@@ -9,6 +9,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -33,6 +34,7 @@ public final class ExtentContext {
     final VectorMetrics metrics;
     final Executor backgroundExecutor;
     final long maxBufferBytes;
+    final Queue<ByteBuffer> idleLogBlocks;
 
     /** The heap bytes of all {@link EntryBuffer}s. */
     final AtomicLong bufferBytes = new AtomicLong();
@@ -66,6 +68,7 @@ public final class ExtentContext {
         this.backgroundExecutor = backgroundExecutor;
         this.loadExecutor = loadExecutor;
         this.maxBufferBytes = maxBufferBytes;
+        idleLogBlocks = EntryLog.createBlockPool(maxBufferBytes);
         metrics.registerDirectoryBytes(() -> replicaLayers.stream()
                 .flatMap(layers -> layers.getSegments().stream())
                 .mapToLong(segment -> segment.directory.getHeapBytes())

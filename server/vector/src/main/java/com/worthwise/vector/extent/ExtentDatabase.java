@@ -40,7 +40,7 @@ public final class ExtentDatabase implements Database, ChunkReader {
     private final ExtentContext context;
     private final Journal journal;
     private final Database rows;
-    private final LayerSet layers = new LayerSet();
+    private final LayerSet layers;
     private final TaskScope scope;
     private final SegmentStore store;
     private final MergeScheduler merges;
@@ -57,6 +57,7 @@ public final class ExtentDatabase implements Database, ChunkReader {
     /** Opens or creates the database at {@code path}. */
     public ExtentDatabase(ExtentContext context, RowFormat format, String path, List<Table> tables) {
         this.context = context;
+        layers = new LayerSet(context.idleLogBlocks);
         journal = new Journal(context, path);
         rows = format.openDatabase(context.disk, path, listRowTables(tables), journal::persistLogs);
         scope = new TaskScope(context.backgroundExecutor);
@@ -319,6 +320,7 @@ public final class ExtentDatabase implements Database, ChunkReader {
                 }
                 writeSegment(buffer, truncation);
                 journal.releasePreviousLog(rows);
+                buffer.log.releaseReference();
                 context.bufferBytes.addAndGet(-buffer.getHeapBytes());
             });
         }

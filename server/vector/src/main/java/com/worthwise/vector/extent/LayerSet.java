@@ -5,7 +5,9 @@ import com.worthwise.protocol.ChunkHash;
 import com.worthwise.protocol.Keys;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.WriteBatch;
+import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -15,14 +17,16 @@ import org.jspecify.annotations.Nullable;
 final class LayerSet {
     private static final String CLOSED_MESSAGE = "the vector segments are closed";
 
+    private final Queue<ByteBuffer> idleLogBlocks;
+
     // The newest first: the buffer that takes writes, then at most one that is being written to a segment.
-    private List<EntryBuffer> buffers = List.of(new EntryBuffer());
+    private List<EntryBuffer> buffers;
     private List<Segment> segments = List.of();
-    private FileReferences references = new FileReferences(segments);
+    private LayerReferences references;
     private boolean closed;
 
-    /** Immutable layers, whose files stay readable until it is closed. */
-    record View(List<BufferSnapshot> buffers, List<Segment> segments, Runnable releaseFiles) implements AutoCloseable {
+    /** Immutable layers, which stay readable until it is closed. */
+    record View(List<BufferSnapshot> buffers, List<Segment> segments, Runnable releaseLayers) implements AutoCloseable {
         MergingCursor openCursor() {
             return new MergingCursor(
                     Stream.<Layer>concat(buffers.stream(), segments.stream()).toList());
@@ -30,25 +34,30 @@ final class LayerSet {
 
         @Override
         public void close() {
-            releaseFiles.run();
+            releaseLayers.run();
         }
     }
 
-    /** Holds one reference to each file for all its users, so that a search changes one counter only. */
-    private static final class FileReferences {
-        private final List<Segment> segments;
-        private final AtomicInteger userCount = new AtomicInteger(1);
-
-        FileReferences(List<Segment> segments) {
-            this.segments = segments;
+    /** Holds one reference to each log and file for all its users, so that a search changes one counter only. */
+    private record LayerReferences(List<EntryBuffer> buffers, List<Segment> segments, AtomicInteger userCount) {
+        LayerReferences(List<EntryBuffer> buffers, List<Segment> segments) {
+            this(buffers, segments, new AtomicInteger(1));
+            buffers.forEach(buffer -> buffer.log.addReference());
             segments.forEach(segment -> segment.file.addReference());
         }
 
         void removeUser() {
             if (userCount.decrementAndGet() == 0) {
+                buffers.forEach(buffer -> buffer.log.releaseReference());
                 segments.forEach(segment -> segment.file.releaseReference());
             }
         }
+    }
+
+    LayerSet(Queue<ByteBuffer> idleLogBlocks) {
+        this.idleLogBlocks = idleLogBlocks;
+        buffers = List.of(new EntryBuffer(new EntryLog(idleLogBlocks)));
+        references = new LayerReferences(buffers, segments);
     }
 
     synchronized List<Segment> getSegments() {
@@ -75,18 +84,18 @@ final class LayerSet {
 
     /** Directs later entries to a new buffer, and returns the previous one. */
     synchronized EntryBuffer freezeBuffer() {
-        buffers = List.of(new EntryBuffer(), buffers.getFirst());
+        buffers = List.of(new EntryBuffer(new EntryLog(idleLogBlocks)), buffers.getFirst());
+        replaceReferences();
         return buffers.getLast();
     }
 
     synchronized void replaceSegments(List<Segment> newSegments, boolean includesFrozenBuffer) {
         segments = List.copyOf(newSegments);
-        FileReferences previous = references;
-        references = new FileReferences(segments);
-        previous.removeUser();
+
         if (includesFrozenBuffer) {
             buffers = List.of(buffers.getFirst());
         }
+        replaceReferences();
     }
 
     /** Returns a view that is valid for the keys that start with {@code prefix}. */
@@ -105,7 +114,7 @@ final class LayerSet {
         for (EntryBuffer buffer : buffers) {
             visitor.accept(buffer);
             if (buffer.deletesWorkspace(workspaceKey)) {
-                return new View(List.of(), List.of(), () -> {});
+                return new View(List.of(), List.of(), openView(List.of())::close);
             }
         }
         return openView(List.of());
@@ -136,6 +145,12 @@ final class LayerSet {
 
     static DiskException createClosedFailure() {
         return new DiskException(DiskException.Kind.CLOSED, CLOSED_MESSAGE, null);
+    }
+
+    private void replaceReferences() {
+        LayerReferences previous = references;
+        references = new LayerReferences(buffers, segments);
+        previous.removeUser();
     }
 
     private View openView(List<BufferSnapshot> snapshots) {

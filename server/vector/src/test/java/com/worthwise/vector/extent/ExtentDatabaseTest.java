@@ -236,6 +236,19 @@ class ExtentDatabaseTest {
     }
 
     @Test
+    void snapshotKeepsBufferedVectorsWhileTheirMemoryCouldBeReused() {
+        startReplica(0, 100_000);
+        replica.importDocuments("w", 10);
+        try (Database.Snapshot snapshot = replica.database.createSnapshot()) {
+            replica.deleteWorkspace("w");
+            replica.importDocuments("other", 300);
+
+            byte[] key = VectorRows.createKey(createKey("w", 7), ModeledDatabase.createHash(56));
+            assertThat(snapshot.getValue(VectorTables.VECTORS, key)).isEqualTo(ModeledDatabase.createValue(56));
+        }
+    }
+
+    @Test
     void migrationKeepsEveryVectorThroughAPowerLossAtAnyStep() {
         node = simulation.startNode(ADDRESS, Settings.DEFAULTS);
         Map<ByteString, ModeledDatabase.Document> documents = new HashMap<>();
