@@ -52,7 +52,7 @@ public final class ExtentContext {
     private final Executor loadExecutor;
     private final Set<SectionCache.Key> loadingKeys = ConcurrentHashMap.newKeySet();
 
-    /** {@code cacheBytes} is off the heap and may change. {@code maxBufferBytes} is on the heap. */
+    /** {@code cacheBytes} is off the heap, includes the directories, and may change. {@code maxBufferBytes} is on the heap. */
     public ExtentContext(
             Disk disk,
             Executor backgroundExecutor,
@@ -63,21 +63,25 @@ public final class ExtentContext {
             VectorMetrics metrics) {
         this.disk = disk;
         this.codec = codec;
-        cache = new SectionCache(cacheBytes, metrics);
+        cache = new SectionCache(() -> Math.max(0, cacheBytes.getAsLong() - metrics.directoryBytes.get()), metrics);
         this.metrics = metrics;
         this.backgroundExecutor = backgroundExecutor;
         this.loadExecutor = loadExecutor;
         this.maxBufferBytes = maxBufferBytes;
         idleLogBlocks = EntryLog.createBlockPool(maxBufferBytes);
-        metrics.registerDirectoryBytes(() -> replicaLayers.stream()
-                .flatMap(layers -> layers.getSegments().stream())
-                .mapToLong(segment -> segment.directory.getHeapBytes())
-                .sum());
     }
 
     /** Call it after {@code cacheBytes} has decreased. */
     public void evictExcessSections() {
         cache.evictExcess();
+    }
+
+    /** Call it after a replica's segments have changed. */
+    synchronized void recountDirectoryBytes() {
+        metrics.directoryBytes.set(replicaLayers.stream()
+                .flatMap(layers -> layers.getSegments().stream())
+                .mapToLong(segment -> segment.directory.getSizeBytes())
+                .sum());
     }
 
     Semaphore getMergePermits(long inputBytes) {

@@ -263,6 +263,7 @@ public final class ExtentDatabase implements Database, ChunkReader {
             journal.close();
             context.bufferBytes.addAndGet(-layers.closeLayers());
             context.replicaLayers.remove(layers);
+            context.recountDirectoryBytes();
         }
     }
 

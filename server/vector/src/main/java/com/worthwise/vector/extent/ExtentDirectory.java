@@ -13,7 +13,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The extents of a segment, in key order. Immutable.
+ * The extents of a segment, in key order, off the heap. Immutable.
  *
  * <pre>
  * part  = extent count N (4 bytes) | N workspace hashes (8) | N entries
@@ -27,8 +27,9 @@ final class ExtentDirectory {
     private static final int HAS_PLANES = 4;
 
     private final ByteBuffer workspaceHashes;
-    private final byte[] entries;
-    private final int[] entryOffsets;
+    private final ByteBuffer entries;
+    private final ByteBuffer entryOffsets;
+    private final int extentCount;
 
     /** Encodes one part. */
     static final class Builder {
@@ -78,29 +79,30 @@ final class ExtentDirectory {
             allHashes = allHashes.concat(part.substring(Integer.BYTES, hashesEnd));
             allEntries = allEntries.concat(part.substring(hashesEnd));
         }
-        workspaceHashes = ByteBuffer.wrap(allHashes.toByteArray());
-        entries = allEntries.toByteArray();
-        entryOffsets = new int[allHashes.size() / Long.BYTES];
-        for (int index = 1; index < entryOffsets.length; index++) {
+        workspaceHashes = copyOffHeap(allHashes);
+        entries = copyOffHeap(allEntries);
+        extentCount = allHashes.size() / Long.BYTES;
+        entryOffsets = ByteBuffer.allocateDirect(extentCount * Integer.BYTES);
+        for (int index = 1; index < extentCount; index++) {
             int offset = getIdEnd(index - 1);
             for (int varintCount = hasFlag(index - 1, HAS_PLANES) ? 6 : 4; varintCount > 0; offset++) {
-                varintCount -= entries[offset] < 0 ? 0 : 1;
+                varintCount -= entries.get(offset) < 0 ? 0 : 1;
             }
-            entryOffsets[index] = offset;
+            entryOffsets.putInt(index * Integer.BYTES, offset);
         }
     }
 
     int getExtentCount() {
-        return entryOffsets.length;
+        return extentCount;
     }
 
-    long getHeapBytes() {
-        return entries.length + (long) (Long.BYTES + Integer.BYTES) * entryOffsets.length;
+    long getSizeBytes() {
+        return entries.capacity() + (long) (Long.BYTES + Integer.BYTES) * extentCount;
     }
 
     Extent getExtent(SegmentFile file, int index) {
-        CodedInputStream input =
-                CodedInputStream.newInstance(entries, getIdEnd(index), entries.length - getIdEnd(index));
+        CodedInputStream input = CodedInputStream.newInstance(
+                copyBytes(getIdEnd(index), index + 1 == extentCount ? entries.capacity() : getEntryOffset(index + 1)));
         try {
             long offset = input.readUInt64();
             int vectorCount = input.readUInt32();
@@ -129,19 +131,18 @@ final class ExtentDirectory {
     }
 
     long getFirstDocumentHash(int index) {
-        return hasFlag(index, HAS_FIRST_HASH) ? ByteBuffer.wrap(entries).getLong(entryOffsets[index] + 1) : 0;
+        return hasFlag(index, HAS_FIRST_HASH) ? entries.getLong(getEntryOffset(index) + 1) : 0;
     }
 
     ByteString getWorkspaceKey(int index) {
         int idBytes = getIdEnd(index) - getIdStart(index);
         ByteBuffer key = ByteBuffer.allocate(Long.BYTES + idBytes).putLong(workspaceHashes.getLong(index * Long.BYTES));
-        return UnsafeByteOperations.unsafeWrap(
-                key.put(entries, getIdStart(index), idBytes).flip());
+        return UnsafeByteOperations.unsafeWrap(key.put(copyId(index)).flip());
     }
 
     /** Returns the index of the first extent whose workspace key is not below {@code key}. */
     int findStart(byte[] key) {
-        int start = SortedHashes.findHash(workspaceHashes, 0, entryOffsets.length, readHash(key));
+        int start = SortedHashes.findHash(workspaceHashes, 0, extentCount, readHash(key));
         return skipExtents(start, key, -1);
     }
 
@@ -153,21 +154,42 @@ final class ExtentDirectory {
     private int skipExtents(int start, byte[] key, int maxOrder) {
         // Nearly every workspace has one extent at most.
         for (int index = start; index < start + 2; index++) {
-            if (index == entryOffsets.length || compareWorkspace(index, key) > maxOrder) {
+            if (index == extentCount || compareWorkspace(index, key) > maxOrder) {
                 return index;
             }
         }
         return start
                 + DocumentList.findFirstIndex(
-                        entryOffsets.length - start, index -> compareWorkspace(start + index, key) > maxOrder);
+                        extentCount - start, index -> compareWorkspace(start + index, key) > maxOrder);
     }
 
     private int compareWorkspace(int index, byte[] key) {
         int order = Long.compareUnsigned(workspaceHashes.getLong(index * Long.BYTES), readHash(key));
-        return order != 0
-                ? order
-                : Arrays.compareUnsigned(
-                        entries, getIdStart(index), getIdEnd(index), key, Math.min(Long.BYTES, key.length), key.length);
+        if (order != 0) {
+            return order;
+        }
+        byte[] id = copyId(index);
+        return Arrays.compareUnsigned(id, 0, id.length, key, Math.min(Long.BYTES, key.length), key.length);
+    }
+
+    private byte[] copyId(int index) {
+        return copyBytes(getIdStart(index), getIdEnd(index));
+    }
+
+    private byte[] copyBytes(int start, int end) {
+        byte[] bytes = new byte[end - start];
+        entries.get(start, bytes);
+        return bytes;
+    }
+
+    private int getEntryOffset(int index) {
+        return entryOffsets.getInt(index * Integer.BYTES);
+    }
+
+    private static ByteBuffer copyOffHeap(ByteString bytes) {
+        ByteBuffer copy = ByteBuffer.allocateDirect(bytes.size());
+        bytes.copyTo(copy);
+        return copy.flip();
     }
 
     private static long readHash(byte[] key) {
@@ -176,14 +198,14 @@ final class ExtentDirectory {
     }
 
     private boolean hasFlag(int index, int flag) {
-        return (entries[entryOffsets[index]] & flag) != 0;
+        return (entries.get(getEntryOffset(index)) & flag) != 0;
     }
 
     private int getIdStart(int index) {
-        return entryOffsets[index] + 1 + (hasFlag(index, HAS_FIRST_HASH) ? Long.BYTES : 0);
+        return getEntryOffset(index) + 1 + (hasFlag(index, HAS_FIRST_HASH) ? Long.BYTES : 0);
     }
 
     private int getIdEnd(int index) {
-        return getIdStart(index) + 2 + Byte.toUnsignedInt(entries[getIdStart(index)]);
+        return getIdStart(index) + 2 + Byte.toUnsignedInt(entries.get(getIdStart(index)));
     }
 }

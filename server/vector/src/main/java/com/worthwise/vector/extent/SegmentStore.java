@@ -67,6 +67,7 @@ final class SegmentStore {
                 file.truncate(descriptor.getSizeBytes());
             }
         }
+        context.recountDirectoryBytes();
         unnamedFiles.forEach(name -> context.disk.deletePath(SegmentFile.getDirectory(path) + "/" + name));
     }
 
@@ -174,5 +175,6 @@ final class SegmentStore {
         mutations.put(VectorTables.MANIFEST, MANIFEST_KEY, manifest.build().toByteArray());
         rows.write(mutations);
         layers.replaceSegments(segments, includesFrozenBuffer);
+        context.recountDirectoryBytes();
     }
 }

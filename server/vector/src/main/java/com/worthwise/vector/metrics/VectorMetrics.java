@@ -4,7 +4,6 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Supplier;
 
 /** The meters of all vector replicas of one node. Thread-safe. */
 public final class VectorMetrics {
@@ -38,6 +37,7 @@ public final class VectorMetrics {
     public final AtomicLong rejectedChunks = new AtomicLong();
     public final AtomicLong concurrencyLimit = new AtomicLong();
     public final AtomicLong cacheBytes = new AtomicLong();
+    public final AtomicLong directoryBytes = new AtomicLong();
     public final AtomicLong indexBytes = new AtomicLong();
 
     private final MeterRegistry registry;
@@ -66,6 +66,10 @@ public final class VectorMetrics {
                 registerCounter("extents.written_bytes", "Bytes written to segment files, merges included");
         journalWrittenBytes = registerCounter("journal.written_bytes", "Bytes written to journal files");
         cacheEvictions = registerCounter("cache.evictions", "Sections of extents evicted for more useful ones");
+        registerGauge(
+                "extents.directory_bytes",
+                "Bytes of the directories of segments, which reduce the cache",
+                directoryBytes);
         registerGauge("cache.bytes", "Bytes of the cached sections of extents, off the heap", cacheBytes);
         indexLoads = registerCounter("index.loads", "Workspaces whose sign codes were loaded");
         residualPlaneLoads = registerCounter("index.plane_loads", "Passes that added residual planes to an index");
@@ -76,12 +80,6 @@ public final class VectorMetrics {
         registerGauge("chunks.rejected", "Chunks that the embedder refuses in every form", rejectedChunks);
         registerGauge("embedding.concurrency_limit", "Current limit on concurrent embedder calls", concurrencyLimit);
         registerGauge("index.bytes", "Estimated bytes of the workspace indexes, on and outside the heap", indexBytes);
-    }
-
-    public void registerDirectoryBytes(Supplier<Number> getBytes) {
-        Gauge.builder(PREFIX + "extents.directory_bytes", getBytes)
-                .description("Heap bytes of the directories of segments")
-                .register(registry);
     }
 
     private Counter registerCounter(String name, String description) {

@@ -368,6 +368,18 @@ class ExtentDatabaseTest {
     }
 
     @Test
+    void directoriesAndSectionsShareOneBudget() {
+        startReplica(50_000, 8 << 20);
+        IntStream.range(0, 1000).forEach(index -> replica.importDocuments("w" + index, 1));
+        settleAndMeasureBytes();
+        IntStream.range(0, 100).forEach(index -> replica.searchWorkspace("w" + index, "*", 0, 10, false));
+
+        assertThat(replica.metrics.directoryBytes.get()).isBetween(20_000L, 30_000L);
+        assertThat(replica.metrics.directoryBytes.get() + replica.metrics.cacheBytes.get())
+                .isBetween(45_000L, 50_000L);
+    }
+
+    @Test
     void rareWorkspacesDoNotFillTheSpaceOfAnEvictedSection() {
         startReplica(1_000_000, 8 << 20);
         SectionCache cache = replica.context.cache;
