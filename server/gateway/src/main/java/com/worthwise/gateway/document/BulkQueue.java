@@ -9,15 +9,16 @@ import org.jspecify.annotations.Nullable;
  * The bulk writes that wait for one partition, taken from each workspace in turn. Not thread-safe.
  *
  * <p>The leader prepares a write before it can refuse it. So each refusal halves the bytes that may be in flight, and
- * each accepted byte adds one.
+ * so does each answer while single writes are slow. Otherwise each accepted byte adds one.
  */
 final class BulkQueue {
     private static final int MAX_IN_FLIGHT_REQUEST_COUNT = 8;
     private static final long MIN_WINDOW_BYTES = 128 << 10;
+    private static final long INITIAL_WINDOW_BYTES = 1 << 20;
     private static final long MAX_WINDOW_BYTES = 8 << 20;
 
     private final FairQueue<PendingWrite> writes = new FairQueue<>(write -> Keys.getWorkspaceKey(write.getKey()));
-    private long windowBytes = MAX_WINDOW_BYTES;
+    private long windowBytes = INITIAL_WINDOW_BYTES;
     private long inFlightBytes;
     private int inFlightRequestCount;
     private boolean paused;
@@ -56,11 +57,13 @@ final class BulkQueue {
      * Ends a request of {@code requestBytes}, and puts its {@code deferred} writes first. Returns true if that has paused
      * the queue until {@link #resumeSending}.
      */
-    boolean finishRequest(long requestBytes, List<PendingWrite> deferred) {
+    boolean finishRequest(long requestBytes, List<PendingWrite> deferred, boolean singleWritesAreSlow) {
         inFlightRequestCount--;
         inFlightBytes -= requestBytes;
         windowBytes = Math.clamp(
-                deferred.isEmpty() ? windowBytes + requestBytes : windowBytes / 2, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+                deferred.isEmpty() && !singleWritesAreSlow ? windowBytes + requestBytes : windowBytes / 2,
+                MIN_WINDOW_BYTES,
+                MAX_WINDOW_BYTES);
         deferred.reversed().forEach(writes::addFirst);
         boolean pausing = !paused && !deferred.isEmpty();
         paused |= pausing;

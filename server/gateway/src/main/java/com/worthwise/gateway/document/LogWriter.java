@@ -24,6 +24,7 @@ public final class LogWriter {
     private final NodeContext context;
     private final GatewayMetrics metrics;
     private final WriteFlusher flusher;
+    private final AckLatency ackLatency = new AckLatency();
     private final Duration timeout;
     private final Map<Long, PartitionWriteQueue> queuesByPartitionId = new ConcurrentHashMap<>();
 
@@ -120,7 +121,8 @@ public final class LogWriter {
     private PartitionWriteQueue getQueue(PartitionRoute route) {
         return queuesByPartitionId.computeIfAbsent(
                 route.getPartitionId(),
-                _ -> new PartitionWriteQueue(context, route, metrics, flusher, timeout, this::handleFailure));
+                _ -> new PartitionWriteQueue(
+                        context, route, metrics, flusher, ackLatency, timeout, this::handleFailure));
     }
 
     private long getNowMillis() {

@@ -59,6 +59,7 @@ final class PartitionWriteQueue {
     private final Duration timeout;
     private final BiConsumer<PendingWrite, RpcException> onFailure;
     private final WriteFlusher flusher;
+    private final AckLatency ackLatency;
     private final EventLoop timer;
     private final PutThrottle throttle;
     private final HedgePolicy stallPolicy = new HedgePolicy(MIN_STALL_TIMEOUT, MAX_STALL_TIMEOUT);
@@ -80,6 +81,7 @@ final class PartitionWriteQueue {
             PartitionRoute route,
             GatewayMetrics metrics,
             WriteFlusher flusher,
+            AckLatency ackLatency,
             Duration timeout,
             BiConsumer<PendingWrite, RpcException> onFailure) {
         this.context = context;
@@ -91,6 +93,7 @@ final class PartitionWriteQueue {
         timer = context.environment().getTimer();
         throttle = new PutThrottle(context.environment().getClock());
         this.flusher = flusher;
+        this.ackLatency = ackLatency;
     }
 
     /** See {@link PutThrottle#requireCapacity}. */
@@ -217,6 +220,9 @@ final class PartitionWriteQueue {
                 throttle.recordAnsweredWrites(singleCount, writes.getFirst().getEnqueuedMillis());
                 lastResponseMillis = getNowMillis();
                 stallPolicy.recordCall(sentMillis, getNowMillis());
+                if (singleCount > 0) {
+                    ackLatency.recordAnswer(writes.getFirst().getEnqueuedMillis(), lastResponseMillis);
+                }
                 deferred = handleResponse(writes, response);
             } else {
                 throttle.recordFailedWrites(singleCount);
@@ -288,7 +294,7 @@ final class PartitionWriteQueue {
 
     private synchronized void finishBulkRequest(List<PendingWrite> writes, List<PendingWrite> deferred) {
         queuedBytes += sumBytes(deferred);
-        if (bulkWrites.finishRequest(sumBytes(writes), deferred)) {
+        if (bulkWrites.finishRequest(sumBytes(writes), deferred, ackLatency.isHigh(getNowMillis()))) {
             timer.schedule(DEFERRAL, this::resumeBulkWrites);
         }
     }

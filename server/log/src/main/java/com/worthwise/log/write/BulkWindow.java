@@ -28,7 +28,7 @@ import java.util.TreeMap;
  * the work that the replica does in a given time at its recent rate. Work is measured in bytes of the whole partition.
  */
 final class BulkWindow {
-    private static final long MIN_WINDOW_BYTES = 2 << 20;
+    private static final long MIN_WINDOW_BYTES = 512 << 10;
     private static final long WINDOW_PERCENT = 75;
     private static final long RATE_INTERVAL_MILLIS = 1000;
     /** The work of a chunk beyond its compressed text. */

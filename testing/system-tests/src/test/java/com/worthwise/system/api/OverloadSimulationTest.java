@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -52,16 +53,7 @@ class OverloadSimulationTest {
     @Test
     void slowLogLimitsPutsToItsRate() {
         workspace.putText("first", "apple");
-        api.simulation.getNetwork().setInterceptor((message, deliver) -> {
-            if (message.payload() instanceof WriteRequest request) {
-                long nowNanos = api.simulation.getNowNanos();
-                logBusyUntilNanos =
-                        Math.max(logBusyUntilNanos, nowNanos) + request.getOperationsCount() * OPERATION_NANOS;
-                api.simulation.schedule(Duration.ofNanos(logBusyUntilNanos - nowNanos), () -> deliver.accept(request));
-            } else {
-                deliver.accept(message.payload());
-            }
-        });
+        limitLog(request -> request.getOperationsCount() * OPERATION_NANOS);
         sendTraffic(3 * CAPACITY_PER_SECOND, 20);
         Traffic overload = sendTraffic(3 * CAPACITY_PER_SECOND, 5);
 
@@ -136,6 +128,25 @@ class OverloadSimulationTest {
     }
 
     @Test
+    void importYieldsASaturatedLogToSingleWrites() {
+        TestWorkspace other = new TestWorkspace(api.client, "other");
+        other.putText("page", "apple");
+        limitLog(request -> request.getSerializedSize() * BYTE_NANOS);
+
+        List<CompletableFuture<Reply>> batches = startImport();
+        LongSummaryStatistics ackMillis = new LongSummaryStatistics();
+        while (!batches.stream().allMatch(CompletableFuture::isDone)) {
+            api.simulation.runFor(Duration.ofMillis(20));
+            long startMillis = api.getNowMillis();
+            other.putText("page", "apple " + ackMillis.getCount());
+            ackMillis.accept(api.getNowMillis() - startMillis);
+        }
+
+        assertThat(ackMillis.getMax()).isLessThan(1200);
+        batches.forEach(this::assertAcknowledged);
+    }
+
+    @Test
     void storeThatAppliesNothingRefusesNoPut() {
         workspace.putText("first", "apple");
         api.stallFeed("text");
@@ -167,6 +178,18 @@ class OverloadSimulationTest {
     private void limitTextStore() {
         workspace.putText("first", "apple");
         limitFeed("text", batch -> batch.getChangesCount() * OPERATION_NANOS);
+    }
+
+    private void limitLog(ToLongFunction<WriteRequest> computeNanos) {
+        api.simulation.getNetwork().setInterceptor((message, deliver) -> {
+            if (message.payload() instanceof WriteRequest request) {
+                long nowNanos = api.simulation.getNowNanos();
+                logBusyUntilNanos = Math.max(logBusyUntilNanos, nowNanos) + computeNanos.applyAsLong(request);
+                api.simulation.schedule(Duration.ofNanos(logBusyUntilNanos - nowNanos), () -> deliver.accept(request));
+            } else {
+                deliver.accept(message.payload());
+            }
+        });
     }
 
     private void limitFeed(String namePrefix, ToLongFunction<FetchChangesResponse> computeNanos) {
