@@ -48,3 +48,22 @@ which has no such spin, had idle vector nodes at 23 and then 18.
 
 In that first run a vector node's resident memory grew from 243 to 807 MiB. With a heap of 192 MiB, the same data fitted
 and it grew by 40 MiB, so the growth was heap and cache that were allowed, not state for each workspace.
+
+## One hundred separate machines
+
+`benchmarks/scale-model` at `a22263b0`, on 100 machines of 2 cores with 1,500 MiB for a node, 60 million chunks and the peak, for 90 s.
+It failed, with 21% errors and no wrong answer. Three quarters of the machines were saturated.
+
+| For an edit | 16 machines | 100 machines |
+|---|---|---|
+| Server µs | 2,548 | 4,961 |
+| Frames | 2.4 | 8.4 |
+
+| Finding | Change |
+|---|---|
+| A quarter of all frames were leader probes and their refusals. A gateway sent one request a second to a partition, and its stall timeout gave each a weight of 1/128, so it stayed near its minimum for minutes | The weight grows with the time since the last sample |
+| The hot workspace was split by load into 14 vector shards, most too small for lists, so each search read nearly every code | A workspace's fan-out is limited |
+| 317 leadership transfers in 7 minutes, as nodes were found slow and then not | The rate at which nodes become slow is bounded |
+| The compiler still took 28% of the CPU in the second minute of traffic | None. Each small node pays for its own compilation |
+
+Small machines are a poor fit for another reason: nothing batches, because a pair of nodes exchanges 2.5 writes a second.
