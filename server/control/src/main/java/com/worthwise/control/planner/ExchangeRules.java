@@ -178,15 +178,19 @@ final class ExchangeRules {
     private static Predicate<NodeLoad> createDataOutlierFilter(NodePool pool) {
         double meanChunkCount = pool.computeMean(node -> node.chunkCount);
         double meanBytes = pool.computeMean(node -> node.sizeBytes);
+        // The replacement of a lost node will take replicas from the fullest nodes, so a gain would not last.
+        boolean awaitsReplacement = pool.getLoads().stream()
+                .anyMatch(load -> load.node.health() == ClusterView.Health.LOST && !load.node.draining());
+        double tolerance = (awaitsReplacement ? 2 : 1) * DATA_TOLERANCE;
         return node -> {
             if (Math.max((double) node.chunkCount / 2, meanChunkCount) < MIN_BALANCED_CHUNKS) {
                 return false;
             }
             double chunkDeviation = Math.abs((double) node.chunkCount - meanChunkCount);
             // Bytes count only if the chunks deviate too, and not just the state of compaction.
-            return chunkDeviation > DATA_TOLERANCE * meanChunkCount
-                    || (chunkDeviation > DATA_TOLERANCE / 2 * meanChunkCount
-                            && Math.abs((double) node.sizeBytes - meanBytes) > DATA_TOLERANCE * meanBytes);
+            return chunkDeviation > tolerance * meanChunkCount
+                    || (chunkDeviation > tolerance / 2 * meanChunkCount
+                            && Math.abs((double) node.sizeBytes - meanBytes) > tolerance * meanBytes);
         };
     }
 

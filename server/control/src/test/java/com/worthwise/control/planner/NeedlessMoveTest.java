@@ -55,6 +55,22 @@ class NeedlessMoveTest {
     }
 
     @Test
+    void copiesOnlyTheReplicasOfALostNode() {
+        harness.setChunkCounts(shard -> shard.getRange().getStartKey().isEmpty() ? 2_900_000 : 1_750_000);
+        assertThat(harness.planSteps()).isEmpty();
+        long lostReplicaCount = PlannerHarness.ROLES.stream()
+                .filter(role -> role != Role.LOG)
+                .flatMap(role -> harness.model.listReplicaSets(role).stream())
+                .filter(addresses -> addresses.contains("n5"))
+                .count();
+        harness.setHealth("n5", Health.LOST);
+        harness.runUntilQuiet();
+        harness.setChunkCounts(shard -> 1_600_000 + 100_000 * (shard.getShardId() % 4));
+        harness.runUntilQuiet();
+        assertThat(harness.listExecuted(Step.MoveShard.class)).hasSize((int) lostReplicaCount);
+    }
+
+    @Test
     void movesOnlyToAnAddedNodeDuringOverload() {
         overloadFirstNode();
         assertThat(harness.planSteps()).isNotEmpty();
