@@ -65,9 +65,8 @@ final class CodeList {
 
     /** Returns the start of the unsorted postings and the {@code bandCount} outermost bands, or the size for no band. */
     int getSuffixStart(int bandCount) {
-        return bandCount == 0
-                ? size
-                : (sortedCount * (BAND_COUNT - bandCount) / BAND_COUNT + Kernels.GROUP_SIZE / 4) & -Kernels.GROUP_SIZE;
+        int roundedStart = sortedCount * (BAND_COUNT - bandCount) / BAND_COUNT + Kernels.GROUP_SIZE / 4;
+        return bandCount == 0 ? size : Math.min(sortedCount, roundedStart) & -Kernels.GROUP_SIZE;
     }
 
     float getBandCosine(int band) {
