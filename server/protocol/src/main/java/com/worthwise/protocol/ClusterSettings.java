@@ -11,7 +11,7 @@ public final class ClusterSettings {
     public static final Setting<Long> COPY_BYTES_PER_SECOND = Setting.ofSize(
             "copy.max_bytes_per_second",
             "0",
-            "Rate at which a node sends files, receives files, or copies the rows of one role, for splits, moves and repairs. 0: 16MiB for files and 64MiB for rows, and up to 2GiB while it does not slow reads.");
+            "Rate at which a node sends files, receives files, or copies the rows of one role, for splits, moves and repairs. 0: at least 16MiB, and up to 2GiB while it does not slow reads.");
 
     public static final Setting<Long> MIN_FILE_COPY_BYTES = Setting.ofSize(
             "copy.min_file_copy_size",

@@ -17,6 +17,7 @@ final class CopyBudget {
     private static final long MAX_READ_DELAY_MILLIS = 20;
 
     private static final double MAX_SLOW_READ_SHARE = 0.01;
+    private static final double MIN_SPEEDUP = 0.25;
     private static final double MAX_SPEEDUP = 32;
     private static final double SPEEDUP_GROWTH = 1.25;
     private static final int MAX_REQUESTS_PER_COPY = 8;
@@ -91,7 +92,7 @@ final class CopyBudget {
             // The rate of an earlier copy says nothing about the present load.
             speedup = 1;
         } else if (congested || sourceCongested) {
-            speedup = Math.max(1, speedup / 2);
+            speedup = Math.max(automatic ? MIN_SPEEDUP : 1, speedup / 2);
         } else if (throttled && automatic) {
             speedup = Math.min(MAX_SPEEDUP, speedup * SPEEDUP_GROWTH);
         }

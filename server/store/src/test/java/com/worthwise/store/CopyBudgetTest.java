@@ -31,7 +31,7 @@ class CopyBudgetTest {
 
         CopyRowsResponse response =
                 RESPONSE.toBuilder().setSourceCongested(slowAtSource).build();
-        assertThat(measureSpeedup(budget, response, slowAtSource ? 1 : 50)).isBetween(0.9, 1.1);
+        assertThat(measureSpeedup(budget, response, slowAtSource ? 1 : 50)).isBetween(0.22, 0.28);
     }
 
     @Test
