@@ -84,6 +84,12 @@ public final class CompareCommand implements Callable<Integer> {
     @Option(names = "--size", paramLabel = "N", description = "Chunks in the corpus.")
     private long chunkCount = 1_000_000;
 
+    @Option(
+            names = "--large-chunk-share",
+            paramLabel = "X",
+            description = "Share of the chunks in the large workspace.")
+    private double largeChunkShare = CorpusShape.REFERENCE_LARGE_WORKSPACE_SHARE;
+
     @Option(names = "--seed", paramLabel = "N", description = "Seed of the first round. Each round adds 1.")
     private long firstSeed = 1;
 
@@ -181,7 +187,7 @@ public final class CompareCommand implements Callable<Integer> {
         String peerName = peerKind.name().toLowerCase(Locale.ROOT);
         List<RunSummary> runs = new ArrayList<>();
         for (long seed = firstSeed; seed < firstSeed + roundCount; seed++) {
-            CorpusShape shape = CorpusShape.createReference(seed, "bench", chunkCount);
+            CorpusShape shape = CorpusShape.createReference(seed, "bench", chunkCount, largeChunkShare);
             runs.add(recordReport(peerName, seed, measurePeer(shape, peerPlan)));
             if (!runsPeerOnly) {
                 runs.add(recordReport(Comparison.WORTHWISE, seed, measureWorthwise(shape, plan)));
@@ -270,6 +276,7 @@ public final class CompareCommand implements Callable<Integer> {
                 "--json",
                 "--size=" + shape.chunkCount(),
                 "--seed=" + shape.seed(),
+                "--large-chunk-share=" + shape.largeWorkspaceShare(),
                 "--dimensions=" + DIMENSIONS,
                 "--rate=" + plan.editsPerSecond(),
                 "--searches-per-edit=" + SEARCHES_PER_EDIT,

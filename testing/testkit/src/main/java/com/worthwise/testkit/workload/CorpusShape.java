@@ -25,6 +25,7 @@ public record CorpusShape(
         FilterShape filterShape) {
     public static final int MAX_PAGE_BYTES = 4 << 20;
     public static final int REFERENCE_PARAGRAPH_BYTES = 600;
+    public static final double REFERENCE_LARGE_WORKSPACE_SHARE = 0.15;
 
     public CorpusShape {
         if (!workspacePrefix.matches("[A-Za-z0-9_-]{1,64}")) {
@@ -45,13 +46,18 @@ public record CorpusShape(
 
     /** Returns the reference shape at a size of {@code chunkCount}. */
     public static CorpusShape createReference(long seed, String workspacePrefix, long chunkCount) {
+        return createReference(seed, workspacePrefix, chunkCount, REFERENCE_LARGE_WORKSPACE_SHARE);
+    }
+
+    public static CorpusShape createReference(
+            long seed, String workspacePrefix, long chunkCount, double largeWorkspaceShare) {
         return new CorpusShape(
                 seed,
                 workspacePrefix,
                 chunkCount,
                 83,
                 2,
-                0.15,
+                largeWorkspaceShare,
                 4000,
                 1,
                 REFERENCE_PARAGRAPH_BYTES,
