@@ -8,8 +8,8 @@ import java.util.List;
 public final class GatewaySettings {
     public static final Setting<Duration> WRITE_LINGER = Setting.ofDuration(
             "gateway.write_linger",
-            "25ms",
-            "Least interval between write requests to one log node. Writes that arrive within it share a message.");
+            "40ms",
+            "Least interval between write requests, unless none is unanswered. Writes for one log node share a message.");
     public static final Setting<Duration> WRITE_TIMEOUT = Setting.ofDuration(
             "gateway.write_timeout",
             "10s",

@@ -129,7 +129,7 @@ final class PartitionWriteQueue {
         if (requestFull) {
             flushQueue();
         } else {
-            flusher.requestFlush(route.getClient().getLeaderAddress(), this);
+            flusher.requestFlush(this);
         }
     }
 
@@ -202,6 +202,7 @@ final class PartitionWriteQueue {
             request.addAllOperations(write.prepareAttempt(committedVersion.get()));
         }
         metrics.countEvent(GatewayMetrics.Event.WRITE_BATCH);
+        flusher.recordSentRequest();
         String leaderAddress = route.getClient().getLeaderAddress();
         CompletableFuture<WriteResponse> call =
                 route.getClient().callLeaderOnce(LogMethods.WRITE, request.build(), timeout);
@@ -210,6 +211,7 @@ final class PartitionWriteQueue {
                 timer.schedule(Duration.ofMillis(stallPolicy.getDelayMillis()), () -> handleStall(call, leaderAddress));
         call.whenComplete((response, failure) -> {
             stallCheck.cancel();
+            flusher.recordFinishedRequest();
             synchronized (this) {
                 inFlightRequestCount--;
                 holding &= failure != null;

@@ -5,47 +5,57 @@ import com.worthwise.runtime.timing.LingerPolicy;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Flushes the queues of all partitions with the same leader together, once in each linger interval. A gateway's frames
- * then depend on the number of log nodes, and not on the number of partitions. Thread-safe.
+ * Flushes the queues of all partitions together, once in each linger interval, with one frame for each leader. As in
+ * Nagle's algorithm, a write does not wait if no other is queued or unanswered, so a lone client is never delayed.
+ * Thread-safe.
  */
 final class WriteFlusher {
     private final NodeEnvironment environment;
-    private final Duration linger;
-    private final Map<String, Destination> destinationsByAddress = new ConcurrentHashMap<>();
+    private final LingerPolicy policy;
+    private final Set<PartitionWriteQueue> waitingQueues = new LinkedHashSet<>();
+    private final AtomicInteger inFlightRequestCount = new AtomicInteger();
 
     WriteFlusher(NodeEnvironment environment, Duration linger) {
         this.environment = environment;
-        this.linger = linger;
+        policy = new LingerPolicy(environment.getTimer(), environment.getClock(), linger, this::flushQueues);
     }
 
-    void requestFlush(String leaderAddress, PartitionWriteQueue queue) {
-        Destination destination = destinationsByAddress.computeIfAbsent(leaderAddress, _ -> new Destination());
-        destination.addQueue(queue);
-        destination.policy.requestFlush();
+    void requestFlush(PartitionWriteQueue queue) {
+        if (addQueueUnlessIdle(queue)) {
+            policy.requestFlush();
+        } else {
+            queue.flushQueue();
+        }
     }
 
-    private final class Destination {
-        final LingerPolicy policy =
-                new LingerPolicy(environment.getTimer(), environment.getClock(), linger, this::flushQueues);
-        private final Set<PartitionWriteQueue> queues = new LinkedHashSet<>();
+    void recordSentRequest() {
+        inFlightRequestCount.incrementAndGet();
+    }
 
-        synchronized void addQueue(PartitionWriteQueue queue) {
-            queues.add(queue);
-        }
+    /** Call it before the writes of the request complete. */
+    void recordFinishedRequest() {
+        inFlightRequestCount.decrementAndGet();
+    }
 
-        private synchronized List<PartitionWriteQueue> takeQueues() {
-            List<PartitionWriteQueue> taken = List.copyOf(queues);
-            queues.clear();
-            return taken;
+    private synchronized boolean addQueueUnlessIdle(PartitionWriteQueue queue) {
+        if (waitingQueues.isEmpty() && inFlightRequestCount.get() == 0) {
+            return false;
         }
+        waitingQueues.add(queue);
+        return true;
+    }
 
-        private void flushQueues() {
-            environment.getTransport().batchCalls(() -> takeQueues().forEach(PartitionWriteQueue::flushQueue));
-        }
+    private synchronized List<PartitionWriteQueue> takeQueues() {
+        List<PartitionWriteQueue> taken = List.copyOf(waitingQueues);
+        waitingQueues.clear();
+        return taken;
+    }
+
+    private void flushQueues() {
+        environment.getTransport().batchCalls(() -> takeQueues().forEach(PartitionWriteQueue::flushQueue));
     }
 }

@@ -175,10 +175,23 @@ class WriteSimulationTest {
     }
 
     @Test
+    void sendsEachWriteOfALoneClientAtOnce() {
+        workspace.putText("page", "first");
+        for (int index = 0; index < 10; index++) {
+            double batchCount = api.readCounter("write.batches");
+            CompletableFuture<Reply> put = startPut("page", "{'text': 'a'}");
+            waitForBatchCount(batchCount + 1);
+            api.client.waitForReply(put).requireSuccess();
+        }
+    }
+
+    @Test
     void overloadRefusesPutsBeforeWritingAndAdmitsDeletesAndPatches() {
-        // The first put finds the leader. The last one lingers, so the burst falls within an interval that has had its
-        // flush.
-        IntStream.range(0, 3).forEach(_ -> workspace.putText("page", "first"));
+        // The put finds the leader. The deletes are unanswered during the burst, and have used the interval's flush.
+        workspace.putText("page", "first");
+        double initialBatchCount = api.readCounter("write.batches");
+        IntStream.range(0, 2).forEach(_ -> api.client.startRequest("DELETE", workspace.getDocumentPath("absent"), ""));
+        waitForBatchCount(initialBatchCount + 2);
         double batchCountBefore = api.readCounter("write.batches");
         List<CompletableFuture<Reply>> puts = IntStream.range(0, 60)
                 .mapToObj(index -> startPut("d" + index, "{'text': 'a'}"))
@@ -262,6 +275,14 @@ class WriteSimulationTest {
         workspace.putDocument("page", "{'text': 'third'}").requireProblem(503, "unavailable", "stopping");
         api.client.waitForReply(accepted).requireSuccess();
         assertThat(stopped).isDone();
+    }
+
+    /** Fails if the requests wait for the linger. */
+    private void waitForBatchCount(double expectedCount) {
+        api.simulation.runUntil(
+                "the write requests are sent",
+                Duration.ofMillis(2),
+                () -> api.readCounter("write.batches") == expectedCount);
     }
 
     private CompletableFuture<Reply> startPut(String documentId, String body) {
