@@ -23,8 +23,10 @@ final class NodeEndpoints implements HttpHandler {
 
     private final ProcessEnvironment environment;
     private final Node node;
+    private final StartSaturation saturation;
 
-    NodeEndpoints(ProcessEnvironment environment, Node node) {
+    NodeEndpoints(ProcessEnvironment environment, Node node, StartSaturation saturation) {
+        this.saturation = saturation;
         this.environment = environment;
         this.node = node;
     }
@@ -34,7 +36,7 @@ final class NodeEndpoints implements HttpHandler {
         int queryStart = request.uri().indexOf('?');
         return switch (queryStart < 0 ? request.uri() : request.uri().substring(0, queryStart)) {
             case "/healthz" -> CompletableFuture.completedFuture(OK);
-            case "/readyz" -> CompletableFuture.completedFuture(node.isReadyForRequests() ? OK : NOT_READY);
+            case "/readyz" -> CompletableFuture.completedFuture(isReadyForRequests() ? OK : NOT_READY);
             case "/readyz/replicas" -> CompletableFuture.completedFuture(node.areReplicasReady() ? OK : NOT_READY);
             case "/metrics" -> CompletableFuture.supplyAsync(this::scrapeMetrics, environment.getWorkerExecutor());
             default -> {
@@ -62,6 +64,10 @@ final class NodeEndpoints implements HttpHandler {
     public FairPool getMemoryPool() {
         HttpHandler gateway = node.getGateway();
         return gateway == null ? HttpHandler.super.getMemoryPool() : gateway.getMemoryPool();
+    }
+
+    private boolean isReadyForRequests() {
+        return node.isReadyForRequests() && (!saturation.isSaturated() || node.areReplicasReady());
     }
 
     private HttpResponse scrapeMetrics() {

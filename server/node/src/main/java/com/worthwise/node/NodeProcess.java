@@ -5,6 +5,7 @@ import com.worthwise.protocol.message.Role;
 import com.worthwise.runtime.ClusterSecret;
 import com.worthwise.runtime.ProcessEnvironment;
 import com.worthwise.runtime.ProcessHalt;
+import com.worthwise.runtime.ProcessResources;
 import com.worthwise.runtime.RuntimeSettings;
 import com.worthwise.runtime.SystemCalls;
 import com.worthwise.runtime.TimeSlices;
@@ -79,9 +80,12 @@ public final class NodeProcess {
         node.addHeartbeatParticipant(new TrafficReporter(environment.getMeterRegistry(), environment.getClock()));
         disk.registerMeters(environment.getMeterRegistry());
         DiskIoMetrics.registerMeters(environment.getMeterRegistry(), options.dataDirectory());
+        StartSaturation saturation =
+                new StartSaturation(environment.getTimer(), ProcessResources::getCpuTime, descriptor.getCoreCount());
         NodeServer server = environment.startServer(
-                Addresses.resolveAddress(options.listenAddress()), new NodeEndpoints(environment, node));
+                Addresses.resolveAddress(options.listenAddress()), new NodeEndpoints(environment, node, saturation));
         node.start();
+        saturation.start();
         TimeSlices.startAdjusting();
         LOGGER.info(
                 "node started: name={} roles={} address={}",
