@@ -15,8 +15,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicIntegerArray;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -134,52 +134,56 @@ final class OpenLoopTraffic implements AutoCloseable {
         Edit edit = workload.createEdit(random);
         markWarm(edit.page().getId().workspace(), scheduledNanos);
         String probeText = random.nextDouble() < probeProbability ? workload.findNewChunk(edit) : null;
-        AtomicReference<String> gatewayUrl = new AtomicReference<>();
-        return context.system().sendTracedEdit(edit, gatewayUrl::set).thenCompose(outcome -> {
-            long nowNanos = System.nanoTime();
-            workload.completeEdit(edit, outcome);
-            countEdit(edit, outcome);
-            recordWrite(window, nowNanos - scheduledNanos, describeError(outcome), isFaulted(gatewayUrl.get()));
-            if (probeText == null || !(outcome instanceof WriteOutcome.Acked(long version))) {
-                workload.releasePage(edit);
-                return DONE;
-            }
-            return new FreshnessProbe(context, edit, version, probeText, nowNanos)
-                    .measureDelay()
-                    .thenApply(delayNanos -> {
+        AtomicBoolean gatewayFaulted = new AtomicBoolean();
+        return context.system()
+                .sendTracedEdit(edit, url -> recordAttempt(url, gatewayFaulted))
+                .thenCompose(outcome -> {
+                    long nowNanos = System.nanoTime();
+                    workload.completeEdit(edit, outcome);
+                    countEdit(edit, outcome);
+                    recordWrite(window, nowNanos - scheduledNanos, describeError(outcome), gatewayFaulted.get());
+                    if (probeText == null || !(outcome instanceof WriteOutcome.Acked(long version))) {
                         workload.releasePage(edit);
-                        recordProbe(window, delayNanos);
-                        return true;
-                    });
-        });
+                        return DONE;
+                    }
+                    return new FreshnessProbe(context, edit, version, probeText, nowNanos)
+                            .measureDelay()
+                            .thenApply(delayNanos -> {
+                                workload.releasePage(edit);
+                                recordProbe(window, delayNanos);
+                                return true;
+                            });
+                });
     }
 
     private CompletableFuture<Boolean> sendSearch(long scheduledNanos, int window, RandomGenerator random) {
         Search search = workload.createSearch(random);
         boolean isCold = markWarm(search.getWorkspace(), scheduledNanos);
-        AtomicReference<String> gatewayUrl = new AtomicReference<>();
-        return context.system().sendTracedSearch(search, gatewayUrl::set).handle((result, failure) -> {
-            long latencyNanos = System.nanoTime() - scheduledNanos;
-            recordSearchLatency(window, search, isCold, latencyNanos);
-            if (window >= 0 && isFaulted(gatewayUrl.get())) {
-                boolean failed = failure != null || result.partial();
-                recorder.addToWindow(Series.OWN_GATEWAY_SEARCHES, window, 1);
-                recorder.addToWindow(Series.OWN_GATEWAY_FAILED_SEARCHES, window, failed ? 1 : 0);
-                recorder.addToWindow(
-                        Series.OWN_GATEWAY_DEGRADED_SEARCHES,
-                        window,
-                        failed || latencyNanos > DEGRADED_SEARCH_NANOS ? 1 : 0);
-            }
-            if (failure == null) {
-                workload.checkSearch(search, result);
-                recordSearchResult(window, latencyNanos, result);
-            } else if (Futures.unwrapFailure(failure) instanceof SearchFailedException cause) {
-                recordFailedSearch(window, String.valueOf(cause.getMessage()));
-            } else {
-                throw new IllegalStateException(failure);
-            }
-            return true;
-        });
+        AtomicBoolean gatewayFaulted = new AtomicBoolean();
+        return context.system()
+                .sendTracedSearch(search, url -> recordAttempt(url, gatewayFaulted))
+                .handle((result, failure) -> {
+                    long latencyNanos = System.nanoTime() - scheduledNanos;
+                    recordSearchLatency(window, search, isCold, latencyNanos);
+                    if (window >= 0 && gatewayFaulted.get()) {
+                        boolean failed = failure != null || result.partial();
+                        recorder.addToWindow(Series.OWN_GATEWAY_SEARCHES, window, 1);
+                        recorder.addToWindow(Series.OWN_GATEWAY_FAILED_SEARCHES, window, failed ? 1 : 0);
+                        recorder.addToWindow(
+                                Series.OWN_GATEWAY_DEGRADED_SEARCHES,
+                                window,
+                                failed || latencyNanos > DEGRADED_SEARCH_NANOS ? 1 : 0);
+                    }
+                    if (failure == null) {
+                        workload.checkSearch(search, result);
+                        recordSearchResult(window, latencyNanos, result);
+                    } else if (Futures.unwrapFailure(failure) instanceof SearchFailedException cause) {
+                        recordFailedSearch(window, String.valueOf(cause.getMessage()));
+                    } else {
+                        throw new IllegalStateException(failure);
+                    }
+                    return true;
+                });
     }
 
     /** Returns whether the workspace was cold. */
@@ -218,8 +222,11 @@ final class OpenLoopTraffic implements AutoCloseable {
         }
     }
 
-    private boolean isFaulted(@Nullable String gatewayUrl) {
-        return plan.externalFaults().gatewayUrl().equals(gatewayUrl);
+    /** A request that moves on to another gateway has first waited for the connection to the faulted one. */
+    private void recordAttempt(String gatewayUrl, AtomicBoolean gatewayFaulted) {
+        if (plan.externalFaults().gatewayUrl().equals(gatewayUrl)) {
+            gatewayFaulted.set(true);
+        }
     }
 
     private void recordProbe(int window, long delayNanos) {
