@@ -194,12 +194,13 @@ class SearchSimulationTest {
                 && message.receiver().startsWith("metadata")
                 && stalledNodes.add(message.receiver()));
         workspace.patchDocument("page", "{'title': 'new'}").requireSuccess();
+        api.simulation.runFor(Duration.ofMillis(150));
+        assertThat(stalledNodes).hasSize(2);
         long startMillis = api.getNowMillis();
 
         assertThat(workspace.searchDocuments("{'query': 'apple'}").listHitValues("title"))
                 .containsExactly("new");
         assertThat(api.getNowMillis() - startMillis).isLessThan(200);
-        assertThat(stalledNodes).hasSize(2);
     }
 
     @Test
