@@ -25,7 +25,7 @@ import java.util.concurrent.CompletableFuture;
  */
 final class CopyPipeline {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(15);
-    private static final int MAX_REQUEST_COUNT = 4;
+    private static final int MAX_REQUEST_COUNT = 8;
 
     /** With large rows, the latest response's size lowers the request count so that the responses take about this much. */
     private static final int MAX_BUFFERED_BYTES = 8 << 20;

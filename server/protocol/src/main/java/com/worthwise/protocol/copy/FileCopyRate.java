@@ -27,7 +27,7 @@ public final class FileCopyRate {
     private static final long MAX_READ_DELAY_MILLIS = 100;
 
     private static final double MAX_SLOW_READ_SHARE = 0.01;
-    private static final long MAX_QUEUEING_MILLIS = 10;
+    private static final long MAX_QUEUEING_MILLIS = 5;
 
     private final Clock clock;
     private final boolean automatic;

@@ -40,6 +40,9 @@ final class FileExporter {
     private static final Logger LOGGER = LoggerFactory.getLogger(FileExporter.class);
     private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(20);
 
+    /** Above the interval at which a waiting import asks again. */
+    private static final long DEMAND_MILLIS = 1500;
+
     private final FileTransfers transfers;
     private final NodeEnvironment environment;
     private final Map<
@@ -48,6 +51,8 @@ final class FileExporter {
             sources = new ConcurrentHashMap<>();
     private final AtomicBoolean exporting = new AtomicBoolean();
     private final Map<Long, Export> exportsById = new ConcurrentHashMap<>();
+    private volatile boolean exportingStore;
+    private volatile long storeDemandEndMillis = Long.MIN_VALUE;
 
     private record Export(List<DiskFile> files, AtomicLong lastReadMillis, CompletableFuture<Boolean> released) {
         void close() {
@@ -62,7 +67,9 @@ final class FileExporter {
         Transport transport = environment.getTransport();
         transport.registerHandler(
                 FileTransfers.DESCRIBE_DATABASE, selector -> callWithDatabase(selector, this::describeDatabase));
-        transport.registerHandler(FileTransfers.OPEN_EXPORT, selector -> callWithDatabase(selector, this::openExport));
+        transport.registerHandler(
+                FileTransfers.OPEN_EXPORT,
+                selector -> callWithDatabase(selector, database -> openExport(database, selector.hasStoreReplica())));
         transport.registerHandler(FileTransfers.READ_EXPORT, this::readExport);
         transport.registerHandler(FileTransfers.CLOSE_EXPORT, request -> closeExport(request.getExportId()));
     }
@@ -79,6 +86,9 @@ final class FileExporter {
             throw new RpcException(
                     RpcStatus.UNAVAILABLE, "the node has no database of owner=" + selector.getOwnerCase());
         }
+        if (selector.hasStoreReplica()) {
+            storeDemandEndMillis = environment.getClock().getMonotonicMillis() + DEMAND_MILLIS;
+        }
         return findDatabase.apply(selector).thenCompose(database -> callInBackground(() -> task.apply(database)));
     }
 
@@ -86,13 +96,16 @@ final class FileExporter {
         return DatabaseDescription.newBuilder()
                 .setSizeBytes(database.getSizeBytes())
                 .setExporting(exporting.get())
+                .setStoreInDemand((exporting.get() && exportingStore)
+                        || environment.getClock().getMonotonicMillis() < storeDemandEndMillis)
                 .build();
     }
 
-    private FileExport openExport(CheckpointSource database) {
+    private FileExport openExport(CheckpointSource database, boolean ofStore) {
         if (exporting.getAndSet(true)) {
             throw new RpcException(RpcStatus.OVERLOADED, "the node is sending another database");
         }
+        exportingStore = ofStore;
         Disk disk = environment.getDisk();
         String directory = transfers.createTemporaryPath();
         long exportId = environment.createRandom().nextLong();

@@ -9,6 +9,7 @@ import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.disk.DiskException;
+import com.worthwise.runtime.disk.DiskFile;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import com.worthwise.runtime.timing.RetryPolicy;
@@ -21,6 +22,7 @@ import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,6 +39,7 @@ public final class FileImport implements AutoCloseable {
     /** How long the other sources may take after the first answer. In a repair, one of them never answers. */
     private static final Duration LATER_ANSWER_TIMEOUT = Duration.ofMillis(200);
 
+    private static final Duration EVICTION_INTERVAL = Duration.ofMillis(200);
     private static final Duration OPEN_TIMEOUT = Duration.ofSeconds(15);
 
     private final FileTransfers transfers;
@@ -50,6 +53,7 @@ public final class FileImport implements AutoCloseable {
     private final CompletableFuture<Boolean> released;
     private volatile @Nullable FileDownload download;
     private volatile boolean closed;
+    private int roundCount;
 
     FileImport(
             FileTransfers transfers,
@@ -100,11 +104,7 @@ public final class FileImport implements AutoCloseable {
             return;
         }
         describeSources().thenAccept(descriptions -> {
-            String address = selectorsByAddress.keySet().stream()
-                    .filter(source -> descriptions.get(source) != null
-                            && !descriptions.get(source).getExporting())
-                    .findFirst()
-                    .orElse(null);
+            String address = selectSource(descriptions);
             if (descriptions.isEmpty()) {
                 result.complete(false);
             } else if (address == null || transfers.downloading.getAndSet(true)) {
@@ -115,6 +115,22 @@ public final class FileImport implements AutoCloseable {
                                 environment.getBackgroundExecutor().execute(() -> handleOutcome(address, failure)));
             }
         });
+    }
+
+    /** Returns an idle source, or null. One that a store replica needs is left alone if there is another. */
+    private @Nullable String selectSource(Map<String, DatabaseDescription> descriptions) {
+        // The store copies of the same repair can start a heartbeat later.
+        if (++roundCount == 1 && descriptions.size() > 1) {
+            return null;
+        }
+        boolean allInDemand = descriptions.values().stream().allMatch(DatabaseDescription::getStoreInDemand);
+        for (String address : selectorsByAddress.keySet()) {
+            DatabaseDescription source = descriptions.get(address);
+            if (source != null && !source.getExporting() && (allInDemand || !source.getStoreInDemand())) {
+                return address;
+            }
+        }
+        return null;
     }
 
     /** Returns the descriptions, by address, of the sources that answer and are large enough. */
@@ -154,7 +170,7 @@ public final class FileImport implements AutoCloseable {
                 .thenAcceptAsync(
                         finished -> {
                             long receivedMillis = clock.getMonotonicMillis();
-                            verifyDatabase.accept(finished.directory);
+                            verifyFiles(finished.directory);
                             transfers.finishedImports.increment();
                             LOGGER.info(
                                     "file copy finished: source={} copiedBytes={} receiveMillis={} verifyMillis={}",
@@ -176,6 +192,40 @@ public final class FileImport implements AutoCloseable {
                 .whenComplete(
                         (_, _) -> environment.getTransport().send(address, FileTransfers.CLOSE_EXPORT, closeRequest))
                 .thenApply(_ -> current);
+    }
+
+    /** The verification reads tables through the page cache, where they would displace those that requests need. */
+    private void verifyFiles(String directory) {
+        List<DiskFile> files = new ArrayList<>();
+        AtomicBoolean finished = new AtomicBoolean();
+        try {
+            environment
+                    .getDisk()
+                    .listFiles(directory)
+                    .forEach(path -> files.add(environment.getDisk().openFile(directory + "/" + path)));
+            scheduleEviction(files, finished);
+            verifyDatabase.accept(directory);
+        } finally {
+            synchronized (files) {
+                finished.set(true);
+                files.forEach(DiskFile::close);
+            }
+        }
+    }
+
+    private void scheduleEviction(List<DiskFile> files, AtomicBoolean finished) {
+        environment
+                .getTimer()
+                .schedule(
+                        EVICTION_INTERVAL,
+                        () -> environment.getBackgroundExecutor().execute(() -> {
+                            synchronized (files) {
+                                if (!finished.get()) {
+                                    files.forEach(DiskFile::dropCachedPages);
+                                    scheduleEviction(files, finished);
+                                }
+                            }
+                        }));
     }
 
     private void handleOutcome(String address, @Nullable Throwable wrappedFailure) {
