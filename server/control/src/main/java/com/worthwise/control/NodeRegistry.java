@@ -99,7 +99,7 @@ final class NodeRegistry {
             node.delays.addSample(nowMillis
                     - node.heartbeatMillis
                     - ControllerLink.HEARTBEAT_INTERVAL.toMillis()
-                    + heartbeat.getWalSyncMillis());
+                    + heartbeat.getDelayMillis());
         }
         replaceDescriptor(node, descriptor);
         node.reported = true;

@@ -6,7 +6,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds the nodes whose heartbeats and fsyncs are far later than those of the median node. Handing over leadership costs
+ * Finds the nodes whose delays are far above those of the median node. Handing over leadership costs
  * the cluster too, and cannot relieve a general overload, so only a few nodes are marked, at a bounded rate.
  */
 final class SlowNodeDetector {

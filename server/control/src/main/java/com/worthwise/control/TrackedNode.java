@@ -23,7 +23,7 @@ final class TrackedNode {
     long stableAtMillis;
     long slowUntilMillis;
 
-    /** The time between heartbeats beyond their interval, plus the duration of an fsync. */
+    /** The time between heartbeats beyond their interval, plus the delay that each one reports. */
     final SlowNodeDetector.Delays delays = new SlowNodeDetector.Delays();
 
     long freeDiskBytes;

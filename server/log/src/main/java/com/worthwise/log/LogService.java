@@ -16,14 +16,12 @@ import com.worthwise.protocol.LogMethods;
 import com.worthwise.protocol.message.ChangeMembershipRequest;
 import com.worthwise.protocol.message.CreatePartitionReplicaRequest;
 import com.worthwise.protocol.message.CreatePartitionReplicaResponse;
-import com.worthwise.protocol.message.HeartbeatRequest;
 import com.worthwise.protocol.message.ReadConfirmation;
 import com.worthwise.protocol.message.Replica;
 import com.worthwise.protocol.message.ReportBacklogRequest;
 import com.worthwise.protocol.message.ReportBacklogsRequest;
 import com.worthwise.protocol.message.ReportBacklogsResponse;
 import com.worthwise.routing.ClosedReplica;
-import com.worthwise.routing.ControllerLink;
 import com.worthwise.routing.ErasureTarget;
 import com.worthwise.routing.NodeContext;
 import com.worthwise.routing.RoleService;
@@ -53,6 +51,7 @@ public final class LogService implements RoleService {
     private final NodeContext nodeContext;
     private final NodeEnvironment environment;
     private final RaftHost raftHost;
+    private final LeaderDelays leaderDelays;
     private final LogContext context;
     private volatile @Nullable LocalReplicas<PartitionReplica> replicas;
     private volatile @Nullable ReplicaReconciler reconciler;
@@ -60,6 +59,7 @@ public final class LogService implements RoleService {
     public LogService(NodeContext nodeContext, RaftHost raftHost) {
         this.nodeContext = nodeContext;
         this.raftHost = raftHost;
+        leaderDelays = new LeaderDelays(nodeContext.environment(), raftHost);
         environment = nodeContext.environment();
         context = new LogContext(environment);
     }
@@ -107,12 +107,7 @@ public final class LogService implements RoleService {
         });
         reconciler = new ReplicaReconciler(nodeContext, getReplicas());
         nodeContext.controllerLink().addParticipant(reconciler);
-        nodeContext.controllerLink().addParticipant(new ControllerLink.Participant() {
-            @Override
-            public void addToHeartbeat(HeartbeatRequest.Builder heartbeat) {
-                heartbeat.setWalSyncMillis(raftHost.getWalSyncDuration().toMillis());
-            }
-        });
+        nodeContext.controllerLink().addParticipant(leaderDelays);
     }
 
     @Override
@@ -148,7 +143,8 @@ public final class LogService implements RoleService {
                 request -> getReplica(request.getPartitionId()).getWriter().submitWrite(request));
         register(
                 LogMethods.CHECK_VERSIONS,
-                request -> getReads(request.getPartitionId()).checkVersions(request));
+                request -> leaderDelays.trackVersionCheck(
+                        getReads(request.getPartitionId()).checkVersions(request)));
         register(
                 LogMethods.GET_DOCUMENT,
                 request -> getReads(request.getPartitionId()).getDocument(request));

@@ -28,7 +28,7 @@ final class ShardRead<Q extends MessageLite, R extends MessageLite> {
     private static final int MIN_QUEUE_MILLIS = 100;
 
     /** A responsive node gets this many hedge delays before a budgeted hedge. */
-    private static final int SLOW_READ_DELAY_COUNT = 4;
+    private static final int SLOW_READ_DELAY_COUNT = 2;
 
     private static final long DESCRIPTOR_REFRESH_MILLIS = 250;
 

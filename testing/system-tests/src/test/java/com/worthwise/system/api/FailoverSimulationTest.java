@@ -218,6 +218,20 @@ class FailoverSimulationTest {
     }
 
     @Test
+    void nodeWithPunctualHeartbeatsAndSlowVersionChecksHandsOverItsLeadership() {
+        startCluster(1);
+        api.simulation.runFor(Duration.ofSeconds(30));
+        String leaderName = api.findLogLeader();
+        delayResponses(
+                60,
+                message -> message.receiver().startsWith(leaderName)
+                        && message.method().name().equals("raft_confirm_term"));
+
+        assertThat(measureLatencies(2)).allMatch(millis -> millis <= 200);
+        assertThat(api.findLogLeader()).isNotEqualTo(leaderName);
+    }
+
+    @Test
     void responseAboveTheReservedSizeArrivesWhole() {
         startGroupedCluster();
         String title = "t".repeat(4000);
