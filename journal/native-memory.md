@@ -60,3 +60,29 @@ One pair of 25 s runs at 18,000 edits/s and 1 million chunks, on the otherwise i
 a search p99 of 93 ms with two arenas, against 870 µs and 155 ms with 256. In so short a run two arenas did not save memory (26.9 GB
 resident against 20.9). A run with two arenas on a much more contended host had a search p99 of 401 ms at 20,000 edits/s; it had no
 counterpart with the old setting.
+
+## A plan without feedback
+
+Three machines ran the scale model with 230 store replicas each and 1,830 MiB. The kernel killed two nodes 35 s after the traffic began,
+when the cache of vectors had filled. On the third, malloc had handed out 1,008 MiB and retained 168.
+
+| Use | MiB |
+|---|---|
+| Cache of vectors | 373 |
+| RocksDB's cache and memtables | 185 |
+| The JVM, with row caches and buffers. The compiler's peak was 51 | 180 |
+| The rest: vector indexes, and about 0.6 for each database with three tables, in RocksDB's file buffers, loggers and statistics | 270 |
+
+Every budget was kept, but the plan knows neither the number of replicas nor the fragmentation. A larger fixed slack would waste memory on other nodes.
+`MemoryGovernor` reads the resident size five times a second, and at 93% shrinks the cache of vectors. RocksDB's Java library cannot resize its cache.
+No node was killed in the same run with it. The three nodes had different malloc options, and the second had 10% fewer replicas. MiB after two minutes of traffic:
+
+| Option | Retained by malloc | Cache of vectors | CPU in malloc |
+|---|---|---|---|
+| Two arenas | 242 | 251 | 4.7% |
+| **Two arenas, `mmap_threshold=131072`** | 72 | 340 | 4.6% |
+| One arena, no fast bins | 191 | 185 | 5.2% |
+
+Only small nodes get that threshold. On a large one, the mappings could reach `vm.max_map_count`.
+
+RocksDB's index and filter blocks are now inside its cache, and a writer waits while the memtables exceed their budget.

@@ -27,4 +27,30 @@ In rows 3 to 7 the metadata bypassed the row cache. With a second page for each 
 We had guessed that 16 KiB blocks would save a third of the metadata reads. They save 6% for twice the bytes, probably because a workspace's edited rows are spread over
 the files of level 0. A large row cache does harm: a block also holds the rows that the next search of the workspace needs.
 
-Not tried: index and filter blocks inside the cache, universal compaction, and reading the blocks of one request concurrently.
+## With the page cache
+
+A second replay ran a third of one machine's rows in a cgroup, with all tables and the flush intervals of the peak. One run each.
+*Waits* are the context switches of the reading thread, which are nearly all disk reads. Equal runs differ by about 0.04.
+
+| For an edit | Waits | Blocks read: log, metadata, references | KB written |
+|---|---|---|---|
+| The choice above | 0.67 | 0.73, 0.82, 0.21 | 7.5 |
+| A: one block cache with a protected part; 18% for the row and chunk caches; log rows only in the row cache | 0.58 | 0.70, 0.76, 0.19 | 7.2 |
+| A without the protected part | 0.66 | 0.70, 0.77, 0.24 | 7.5 |
+| A with 4% for the row and chunk caches | 0.56 | 0.91, 0.68, 0.16 | 7.4 |
+| A with the log's blocks in the block cache | 0.64 | 0.63, 0.84, 0.22 | 7.6 |
+| A with `HyperClockCache` | 0.63 | 0.70, 0.75, 0.23 | 7.5 |
+| A with `get` instead of `multiGet` | 0.63 | 0.70, 0.77, 0.22 | 7.4 |
+| A with 4 KiB blocks for metadata and references | 0.71 | 0.70, 0.90, 0.25 | 7.5 |
+| A with 16 KiB blocks for them | 0.48 | 0.70, 0.63, 0.16 | 7.1 |
+| A with their compaction after 4 flushes instead of 8 | 0.51 | 0.70, 0.64, 0.17 | 8.4 |
+| A with 30% for memtables instead of 50% | 0.55 | 0.70, 0.65, 0.16 | 12.5 |
+| **16 KiB, 4 flushes, `get`, all blocks in the cache, and the largest memtables flushed first** | 0.44 | 0.72, 0.57, 0.17 | 8.1 |
+
+- `multiGet` gains nothing: without io_uring it reads one block after another too.
+- The row cache for log rows only breaks even under the limit. It stays for nodes with ample memory.
+- Memtables decide the written bytes. RocksDB flushes whichever database writes when their budget is full, however small its memtables are.
+- Two-level indexes for all tables took 1.7% of a cluster's CPU, of which 0.7 allocated their iterators. Only tables that are seldom read keep them.
+- Reads of rows remain about 12% of the CPU, a third of it in the kernel. No option of RocksDB halves that.
+
+Not tried: universal compaction, and reading the blocks of one request concurrently. A search reads about three.

@@ -37,7 +37,7 @@ public interface NodeEnvironment {
     /** Returns a new serial executor. A task that blocks on the disk delays other loops by milliseconds at most. */
     EventLoop createEventLoop(String name);
 
-    /** Returns the pool, one thread for each core, for reads and parsing that a request waits for. */
+    /** Returns the pool, two threads for each core, for reads and parsing that a request waits for. */
     Executor getWorkerExecutor();
 
     /** Returns a new such pool with {@code coreShare} threads for each core, and at least two, for work that would starve the first. */

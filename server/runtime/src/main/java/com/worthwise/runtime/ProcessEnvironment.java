@@ -55,7 +55,8 @@ public final class ProcessEnvironment implements NodeEnvironment {
     private final Executor loopPool = new WorkerPool(
             Executors.newCachedThreadPool(new DefaultThreadFactory("loop", true)), timer, clock, Integer.MAX_VALUE);
     private final Executor workerThreads = Executors.newCachedThreadPool(new DefaultThreadFactory("worker", true));
-    private final Executor workerPool = createWorkerPool(1);
+    // Its tasks wait for the disk for about half of their time.
+    private final Executor workerPool = createWorkerPool(2);
     // Callers bound their own number of background tasks, and a limit here would let a compaction delay an fsync.
     private final Executor backgroundPool = Executors.newCachedThreadPool(new DefaultThreadFactory("background", true));
 
