@@ -20,6 +20,8 @@ final class BlockInput extends IndexInput implements RandomAccessInput {
     private final BlockFile file;
     private final long startOffset;
     private final long length;
+    /** True for postings and norms. In other files, a few ascending accesses are mostly chance. */
+    private final boolean isScanned;
     /** Null in clones and slices. */
     private @Nullable Runnable onClose;
 
@@ -33,12 +35,23 @@ final class BlockInput extends IndexInput implements RandomAccessInput {
     private long readAheadEndIndex;
     private int sequentialCount;
 
-    BlockInput(String description, BlockFile file, long startOffset, long length, @Nullable Runnable onClose) {
+    BlockInput(
+            String description,
+            BlockFile file,
+            long startOffset,
+            long length,
+            boolean isScanned,
+            @Nullable Runnable onClose) {
         super(description);
         this.file = file;
         this.startOffset = startOffset;
         this.length = length;
+        this.isScanned = isScanned;
         this.onClose = onClose;
+    }
+
+    static boolean isScannedFile(String name) {
+        return name.endsWith(".doc") || name.endsWith(".nvd");
     }
 
     @Override
@@ -153,7 +166,8 @@ final class BlockInput extends IndexInput implements RandomAccessInput {
     @Override
     public IndexInput slice(String description, long position, long byteCount) {
         Objects.checkFromIndexSize(position, byteCount, length);
-        return new BlockInput(description, file, startOffset + position, byteCount, null);
+        return new BlockInput(
+                description, file, startOffset + position, byteCount, isScanned || isScannedFile(description), null);
     }
 
     @Override
@@ -186,7 +200,9 @@ final class BlockInput extends IndexInput implements RandomAccessInput {
     private void readAhead(long index) {
         boolean sequential = index > lastBlockIndex && index <= lastBlockIndex + MAX_SEQUENTIAL_STEP;
         if (sequential) {
-            int windowCount = Math.min(MAX_READ_AHEAD_BLOCK_COUNT, 4 * sequentialCount++);
+            int windowCount = Math.min(
+                    MAX_READ_AHEAD_BLOCK_COUNT, isScanned ? 8 * (sequentialCount + 1) : 2 * (sequentialCount - 3));
+            sequentialCount++;
             long firstIndex = Math.max(index, readAheadEndIndex);
             long endIndex = Math.min(index + windowCount, getBlockIndex(length - 1) + 1);
             if (firstIndex < endIndex && firstIndex - index <= windowCount / 2) {

@@ -2,7 +2,9 @@ package com.worthwise.keyword;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.NumericDocValues;
@@ -12,9 +14,13 @@ import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.Bits;
+import org.apache.lucene.util.IOBooleanSupplier;
 
 /** Finds the live chunks of documents in one reader. For use by one thread. */
 final class ChunkFinder {
+    /** The documents of a batch share the few blocks of a smaller segment. */
+    private static final int MIN_PREFETCH_CHUNK_COUNT = 100_000;
+
     private final DirectoryReader reader;
     private final List<TermsEnum> documentTermsByLeaf = new ArrayList<>();
 
@@ -25,6 +31,30 @@ final class ChunkFinder {
         for (LeafReaderContext leaf : reader.leaves()) {
             documentTermsByLeaf.add(
                     Terms.getTerms(leaf.reader(), ChunkFields.DOCUMENT).iterator());
+        }
+    }
+
+    /** Starts the reads of {@link #findChunks} for many documents together, which would otherwise follow one another. */
+    void prefetchDocuments(List<Term> documentTerms) throws IOException {
+        for (LeafReaderContext leaf : reader.leaves()) {
+            if (leaf.reader().maxDoc() < MIN_PREFETCH_CHUNK_COUNT) {
+                continue;
+            }
+            Map<TermsEnum, IOBooleanSupplier> lookups = new LinkedHashMap<>();
+            for (Term term : documentTerms) {
+                TermsEnum terms =
+                        Terms.getTerms(leaf.reader(), ChunkFields.DOCUMENT).iterator();
+                IOBooleanSupplier found = terms.prepareSeekExact(term.bytes());
+                if (found != null) {
+                    lookups.put(terms, found);
+                }
+            }
+            for (Map.Entry<TermsEnum, IOBooleanSupplier> lookup : lookups.entrySet()) {
+                if (lookup.getValue().get()) {
+                    // Opening the postings requests their first block.
+                    lookup.getKey().postings(null, PostingsEnum.NONE);
+                }
+            }
         }
     }
 

@@ -125,7 +125,13 @@ final class DiskDirectory extends BaseDirectory {
         DiskFile file = openFile(name);
         BlockFile blocks = new BlockFile(resolvePath(name), file, cache);
         lengthsByName.put(name, blocks.getContentBytes());
-        return new BlockInput(resolvePath(name), blocks, 0, blocks.getContentBytes(), () -> closeFile(file));
+        return new BlockInput(
+                resolvePath(name),
+                blocks,
+                0,
+                blocks.getContentBytes(),
+                BlockInput.isScannedFile(name),
+                () -> closeFile(file));
     }
 
     @Override

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** A live document with its text. {@code metadata} needs no chunk list. */
@@ -22,10 +23,11 @@ public record KeywordDocument(ByteString key, long version, MetadataRow metadata
 
     /** The unit of ranking. {@code hash} is empty for the title of a document without text. */
     record Chunk(ByteString hash, byte[] title, Supplier<byte[]> textReader) {
-        void visitTerms(TextAnalyzer.TermVisitor visitor) {
-            TextAnalyzer.visitTerms(textReader.get(), visitor);
+        /** Visits the texts whose terms together are those of the chunk. */
+        void visitTexts(Consumer<byte[]> visitor) {
+            visitor.accept(textReader.get());
             for (int count = 0; count < TITLE_WEIGHT; count++) {
-                TextAnalyzer.visitTerms(title, visitor);
+                visitor.accept(title);
             }
         }
     }

@@ -134,6 +134,17 @@ public final class PostingsIndex {
         });
     }
 
+    /** Prepares updates of the documents {@code keys}. */
+    public void prefetchDocuments(int workspaceNumber, List<ByteString> keys) {
+        callLucene(() -> {
+            getFinder()
+                    .prefetchDocuments(keys.stream()
+                            .map(key -> ChunkFields.createDocumentTerm(workspaceNumber, key))
+                            .toList());
+            return true;
+        });
+    }
+
     public void deleteDocument(int workspaceNumber, ByteString documentKey) {
         callLucene(() -> writer.deleteDocuments(ChunkFields.createDocumentTerm(workspaceNumber, documentKey)));
     }
@@ -193,7 +204,8 @@ public final class PostingsIndex {
             int workspaceNumber, QueryTerms terms, BooleanSupplier isExpired, Function<PostingsSearch, R> action) {
         DirectoryReader reader = callLucene(readers::acquire);
         try {
-            return action.apply(new PostingsSearch(reader, workspaceNumber, terms, isExpired));
+            return action.apply(
+                    new PostingsSearch(reader, resources.searchExecutor, workspaceNumber, terms, isExpired));
         } catch (IOException | UncheckedIOException | DiskException e) {
             // Any other exception is specific to the query, and no reason to build the index again.
             throw closed ? createClosedFailure() : translateFailure(e);
@@ -281,10 +293,7 @@ public final class PostingsIndex {
         List<KeywordDocument.Chunk> chunks = document.getDocument().listChunks();
         Map<Long, KeywordDocument.Chunk> missingChunks = new LinkedHashMap<>();
         chunks.forEach(chunk -> missingChunks.put(document.computeFingerprint(chunk), chunk));
-        if (finder == null) {
-            finder = new ChunkFinder(latestReader);
-        }
-        for (ChunkFinder.StoredChunk stored : finder.findChunks(documentTerm)) {
+        for (ChunkFinder.StoredChunk stored : getFinder().findChunks(documentTerm)) {
             if (missingChunks.remove(stored.fingerprint()) == null
                     && writer.tryDeleteDocument(latestReader, stored.luceneId()) < 0) {
                 // A merge has renumbered the chunk since the refresh.
@@ -293,6 +302,13 @@ public final class PostingsIndex {
             }
         }
         return missingChunks.values();
+    }
+
+    private ChunkFinder getFinder() throws IOException {
+        if (finder == null) {
+            finder = new ChunkFinder(latestReader);
+        }
+        return finder;
     }
 
     private void trackReader(DirectoryReader reader) {

@@ -15,11 +15,15 @@ import org.jspecify.annotations.Nullable;
 public final class PostingsResources {
     private static final double INDEXING_CORE_SHARE = 0.25;
     private static final double MERGE_CORE_SHARE = 0.125;
+    private static final double SEARCH_CORE_SHARE = 0.75;
     private static final double MIB = 1 << 20;
     private static final long MAX_BUFFERED_SEGMENT_BYTES = 2 << 20;
     private static final long MAX_SHORT_MERGE_BYTES = 8 << 20;
 
     final Disk disk;
+    /** Helps with the segments of a large search, whose own thread takes those that no other has started. */
+    final Executor searchExecutor;
+
     final BlockFile.@Nullable CachedBlock[] blockCache;
 
     /** The budget has four equal parts: write buffers, merges, the block cache, and small segments until their commit. */
@@ -33,6 +37,7 @@ public final class PostingsResources {
         disk = environment.getDisk();
         partBytes = environment.getMemoryPlan().getBytes(HeapBudget.KEYWORD_POSTINGS) / 4;
         blockCache = new BlockFile.CachedBlock[(int) (partBytes / BlockFile.BLOCK_BYTES)];
+        searchExecutor = environment.createWorkerPool(SEARCH_CORE_SHARE);
         indexingExecutor = environment.createWorkerPool(INDEXING_CORE_SHARE);
         mergeExecutor = environment.createWorkerPool(MERGE_CORE_SHARE);
     }

@@ -11,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.LeafReaderContext;
@@ -38,9 +39,11 @@ public final class PostingsSearch {
     /** Further clauses are left to the join of the search. */
     private static final int MAX_CLAUSE_COUNT = 64;
 
+    private static final int MIN_PARALLEL_CHUNK_COUNT = 500_000;
     private static final int MAX_PREFETCH_COUNT = 256;
 
     private final DirectoryReader reader;
+    private final Executor executor;
     private final int workspaceNumber;
     private final BooleanSupplier isExpired;
     private final List<Term> terms;
@@ -53,9 +56,15 @@ public final class PostingsSearch {
     /** A lookup whose block of the term dictionary is being read. */
     private record Lookup(LeafReaderContext leaf, TermsEnum dictionary, IOBooleanSupplier found, TermStates states) {}
 
-    PostingsSearch(DirectoryReader reader, int workspaceNumber, QueryTerms queryTerms, BooleanSupplier isExpired)
+    PostingsSearch(
+            DirectoryReader reader,
+            Executor executor,
+            int workspaceNumber,
+            QueryTerms queryTerms,
+            BooleanSupplier isExpired)
             throws IOException {
         this.reader = reader;
+        this.executor = executor;
         this.workspaceNumber = workspaceNumber;
         this.isExpired = isExpired;
         terms = queryTerms.getTerms().stream()
@@ -152,26 +161,28 @@ public final class PostingsSearch {
     }
 
     private IndexSearcher createSearcher(Bm25 bm25) {
-        IndexSearcher searcher = new IndexSearcher(reader) {
-            @Override
-            public CollectionStatistics collectionStatistics(String field) {
-                return bm25.getCollectionStatistics();
-            }
+        IndexSearcher searcher =
+                new IndexSearcher(reader, statistics.getChunkCount() >= MIN_PARALLEL_CHUNK_COUNT ? executor : null) {
+                    @Override
+                    public CollectionStatistics collectionStatistics(String field) {
+                        return bm25.getCollectionStatistics();
+                    }
 
-            @Override
-            public TermStatistics termStatistics(Term term, int matchCount, long occurrenceCount) {
-                return bm25.createTermStatistics(terms.indexOf(term));
-            }
+                    @Override
+                    public TermStatistics termStatistics(Term term, int matchCount, long occurrenceCount) {
+                        return bm25.createTermStatistics(terms.indexOf(term));
+                    }
 
-            @Override
-            protected void searchLeaf(LeafReaderContext leaf, int minId, int maxId, Weight weight, Collector collector)
-                    throws IOException {
-                if (leaves.contains(leaf)) {
-                    requireNotExpired();
-                    super.searchLeaf(leaf, minId, maxId, weight, collector);
-                }
-            }
-        };
+                    @Override
+                    protected void searchLeaf(
+                            LeafReaderContext leaf, int minId, int maxId, Weight weight, Collector collector)
+                            throws IOException {
+                        if (leaves.contains(leaf)) {
+                            requireNotExpired();
+                            super.searchLeaf(leaf, minId, maxId, weight, collector);
+                        }
+                    }
+                };
         searcher.setSimilarity(Bm25.SIMILARITY);
         searcher.setQueryCache(null);
         searcher.setTimeout(isExpired::getAsBoolean);

@@ -18,6 +18,10 @@ final class TextAnalyzer {
     /** Two-way set-associative, about 4 MiB when full. Entries are immutable, so a race only loses one. */
     private static final @Nullable CachedTerm[] CACHE = new CachedTerm[1 << CACHE_INDEX_BITS];
 
+    private static final int MAX_PLAIN_WORD_BYTES = 64;
+    private static final long EACH_BYTE = 0x0101010101010101L;
+    private static final byte[] REJECTED_TERM = {};
+
     private static final byte SEPARATOR = 0;
     private static final byte CONNECTOR = 1;
     private static final byte WORD_PART = 2;
@@ -29,7 +33,8 @@ final class TextAnalyzer {
     }
 
     private interface WordVisitor {
-        void visitWord(int start, int end);
+        /** A {@code plain} word has only ASCII letters, in lower case after the first, and so exactly one term. */
+        void visitWord(int start, int end, boolean plain);
     }
 
     /** One term of the word whose bytes are {@code head} and {@code tail}. */
@@ -44,9 +49,16 @@ final class TextAnalyzer {
 
     /** Visits every occurrence of a term in the text or title of a document, in no particular order. */
     static void visitTerms(byte[] text, TermVisitor visitor) {
-        visitWords(text, (start, end) -> {
-            for (CachedTerm term = findTerms(text, start, end); term != null; term = term.next) {
-                visitor.visitTerm(term.term, term.hash);
+        visitWords(text, (start, end, _) -> visitCachedTerms(text, start, end, visitor));
+    }
+
+    /** The same, but passes an empty term in place of one that {@code filter} rejects. */
+    static void visitTerms(byte[] text, PrefixFilter filter, TermVisitor visitor) {
+        visitWords(text, (start, end, plain) -> {
+            if (plain && !filter.mayMatchWord(text, start, end)) {
+                visitor.visitTerm(REJECTED_TERM, 0);
+            } else {
+                visitCachedTerms(text, start, end, visitor);
             }
         });
     }
@@ -54,7 +66,7 @@ final class TextAnalyzer {
     /** Returns the terms in text order, without using the cache. */
     static List<byte[]> listTerms(byte[] text, WordAnalyzer analyzer) {
         List<byte[]> terms = new ArrayList<>();
-        visitWords(text, (start, end) -> terms.addAll(analyzer.listTerms(decodeWord(text, start, end))));
+        visitWords(text, (start, end, _) -> terms.addAll(analyzer.listTerms(decodeWord(text, start, end))));
         return terms;
     }
 
@@ -65,6 +77,8 @@ final class TextAnalyzer {
             if (BYTE_CLASSES[text[start] & 0xFF] != WORD_PART) {
                 continue;
             }
+            position = skipLowercaseLetters(text, position);
+            int plainEnd = position;
             while (position < text.length && BYTE_CLASSES[text[position] & 0xFF] != SEPARATOR) {
                 position++;
             }
@@ -72,7 +86,28 @@ final class TextAnalyzer {
             while (BYTE_CLASSES[text[end - 1] & 0xFF] == CONNECTOR) {
                 end--;
             }
-            visitor.visitWord(start, end);
+            visitor.visitWord(start, end, end == plainEnd && text[start] >= 'A' && end - start <= MAX_PLAIN_WORD_BYTES);
+        }
+    }
+
+    /** Tests eight bytes at a time, because a loop over single bytes mispredicts the end of every word. */
+    private static int skipLowercaseLetters(byte[] text, int start) {
+        int position = start;
+        for (; position + Long.BYTES <= text.length; position += Long.BYTES) {
+            long bytes = (long) BitUtil.VH_LE_LONG.get(text, position);
+            long lowBits = bytes & (0x7F * EACH_BYTE);
+            long letters = (lowBits + (0x80 - 'a') * EACH_BYTE) & ~(lowBits + (0x7F - 'z') * EACH_BYTE) & ~bytes;
+            long others = ~letters & (EACH_BYTE << 7);
+            if (others != 0) {
+                return position + Long.numberOfTrailingZeros(others) / Byte.SIZE;
+            }
+        }
+        return position;
+    }
+
+    private static void visitCachedTerms(byte[] text, int start, int end, TermVisitor visitor) {
+        for (CachedTerm term = findTerms(text, start, end); term != null; term = term.next) {
+            visitor.visitTerm(term.term, term.hash);
         }
     }
 

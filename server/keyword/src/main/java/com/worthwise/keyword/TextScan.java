@@ -16,6 +16,7 @@ import org.apache.lucene.util.SmallFloat;
 /** Scores documents for one query by analyzing their text. For use by one thread. */
 public final class TextScan {
     private final QueryTerms terms;
+    private final PrefixFilter prefixFilter;
     private final DocumentMatcher matcher;
     private final List<Match> matches = new ArrayList<>();
     private final long[] matchCounts;
@@ -34,6 +35,7 @@ public final class TextScan {
 
     public TextScan(QueryTerms terms, DocumentFilter filter) {
         this.terms = terms;
+        prefixFilter = new PrefixFilter(terms.getTerms());
         matcher = new DocumentMatcher(filter);
         matchCounts = new long[terms.getTerms().size()];
         frequencies = new int[matchCounts.length];
@@ -47,7 +49,7 @@ public final class TextScan {
                 metadata.getReadersList(), metadata.getHeader().getAttributesList());
         for (KeywordDocument.Chunk chunk : document.listChunks()) {
             long previousTermCount = termCount;
-            chunk.visitTerms(this::countTerm);
+            chunk.visitTexts(text -> TextAnalyzer.visitTerms(text, prefixFilter, this::countTerm));
             chunkCount++;
             char[] occurrences = takeOccurrences();
             if (visible && occurrences.length > 0) {
@@ -85,7 +87,7 @@ public final class TextScan {
 
     private void countTerm(byte[] term, int hash) {
         termCount++;
-        int termIndex = terms.findTerm(term, hash);
+        int termIndex = term.length == 0 ? -1 : terms.findTerm(term, hash);
         if (termIndex >= 0 && frequencies[termIndex]++ == 0) {
             matchedTermIndexes[matchedTermCount++] = termIndex;
             matchCounts[termIndex]++;

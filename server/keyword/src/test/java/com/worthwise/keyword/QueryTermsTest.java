@@ -86,6 +86,34 @@ class QueryTermsTest {
         }
     }
 
+    @Test
+    void prefixFilterKeepsEveryTermOfTheQueryAndTheTermCount() {
+        SplittableRandom random = new SplittableRandom(1);
+        String[] parts =
+                ("a b e i l s t y z A Z 1 é _ . ' ` { ies sses eed ed ing ational tional enci izer bli alli ousli ization"
+                                + " iveness aliti iviti ility bility logi icate ative alize ical ful ness ement ion")
+                        .split(" ", -1);
+        PrefixFilter unrelated = new PrefixFilter(List.of());
+        for (int round = 0; round < 100_000; round++) {
+            String word = random.ints(random.nextInt(1, 6), 0, parts.length)
+                    .mapToObj(index -> parts[index])
+                    .collect(Collectors.joining());
+            byte[] text = (word + " ".repeat(random.nextInt(10))).getBytes(StandardCharsets.UTF_8);
+            List<ByteString> expected = new ArrayList<>();
+            TextAnalyzer.visitTerms(text, (term, _) -> expected.add(ByteString.copyFrom(term)));
+            assertThat(listTerms(text, new PrefixFilter(expected))).as(word).isEqualTo(expected);
+            assertThat(listTerms(text, unrelated)).as(word).hasSameSizeAs(expected);
+        }
+        assertThat(listTerms("Rejected words          ".getBytes(StandardCharsets.UTF_8), unrelated))
+                .containsOnly(ByteString.EMPTY);
+    }
+
+    private static List<ByteString> listTerms(byte[] text, PrefixFilter filter) {
+        List<ByteString> terms = new ArrayList<>();
+        TextAnalyzer.visitTerms(text, filter, (term, _) -> terms.add(ByteString.copyFrom(term)));
+        return terms;
+    }
+
     private static boolean matchesText(String query, String text) {
         return QueryTerms.analyzeQuery(ByteString.copyFromUtf8(query)).matchesText(ByteString.copyFromUtf8(text));
     }

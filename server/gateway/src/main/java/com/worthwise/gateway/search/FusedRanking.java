@@ -11,10 +11,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.StringTokenizer;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * The ranking of a hybrid search: the mean of a chunk's scaled vector and keyword scores.
+ * The ranking of a hybrid search: a weighted mean of a chunk's scaled vector and keyword scores.
  *
  * <p>Both kinds of score end at 1 for a perfect match. Each is scaled so that 1 stays 1, and the lowest of its first candidates,
  * the baseline, becomes 0, which is also what a chunk outside those candidates gets. A ranking therefore decides only as far as
@@ -24,6 +25,12 @@ final class FusedRanking implements Ranking {
     /** The candidates of each source beyond the requested count. They set its baseline. */
     private static final int EXTRA_CANDIDATE_COUNT = 30;
 
+    /** The weight of keywords relative to vectors is 1 plus this, divided by the query's words. Short queries name things. */
+    private static final float SHORT_QUERY_WEIGHT = 6;
+
+    /** For scripts without spaces. */
+    private static final int IDEOGRAPHS_PER_WORD = 2;
+
     private final List<Source> sources;
     private final Set<ChunkKey> fusedChunks = new HashSet<>();
     private final Deque<Candidate> unusedCandidates = new ArrayDeque<>();
@@ -32,15 +39,18 @@ final class FusedRanking implements Ranking {
     private static final class Source {
         final ShardRanking ranking;
         final Set<ChunkKey> takenChunks = new HashSet<>();
+        final float weight;
         float baseline = Float.NaN;
 
-        Source(ShardRanking ranking) {
+        Source(ShardRanking ranking, float weight) {
+            this.weight = weight;
             this.ranking = ranking;
         }
     }
 
-    FusedRanking(ShardRanking vectors, ShardRanking keywords) {
-        sources = List.of(new Source(vectors), new Source(keywords));
+    FusedRanking(ShardRanking vectors, ShardRanking keywords, String query) {
+        float vectorWeight = 1 / (2 + SHORT_QUERY_WEIGHT / countWords(query));
+        sources = List.of(new Source(vectors, vectorWeight), new Source(keywords, 1 - vectorWeight));
     }
 
     @Override
@@ -89,6 +99,12 @@ final class FusedRanking implements Ranking {
         return sources.stream().map(source -> source.ranking).toList();
     }
 
+    private static int countWords(String query) {
+        long ideographCount =
+                query.codePoints().filter(Character::isIdeographic).count();
+        return Math.max(1, new StringTokenizer(query).countTokens()) + (int) ideographCount / IDEOGRAPHS_PER_WORD;
+    }
+
     private static CompletableFuture<List<Candidate>> readCandidates(
             ShardRanking ranking, int count, List<Candidate> candidates) {
         candidates.addAll(ranking.takeCandidates(count - candidates.size()));
@@ -97,7 +113,7 @@ final class FusedRanking implements Ranking {
                 : ranking.refill().thenCompose(_ -> readCandidates(ranking, count, candidates));
     }
 
-    private List<Candidate> scaleScores(Source source, List<Candidate> candidates) {
+    private static List<Candidate> scaleScores(Source source, List<Candidate> candidates) {
         if (Float.isNaN(source.baseline) && !candidates.isEmpty()) {
             // Chunks that an exhausted keyword ranking lacks have no term of the query, and so a score of 0.
             boolean hasAllMatches = source.ranking.isExhausted() && source.ranking.getStore() == Role.TEXT;
@@ -107,7 +123,7 @@ final class FusedRanking implements Ranking {
         for (Candidate candidate : candidates) {
             source.takenChunks.add(ChunkKey.fromCandidate(candidate));
             float score = (candidate.getScore() - source.baseline) / (1 - source.baseline);
-            scaled.add(candidate.toBuilder().setScore(score / sources.size()).build());
+            scaled.add(candidate.toBuilder().setScore(score * source.weight).build());
         }
         return scaled;
     }

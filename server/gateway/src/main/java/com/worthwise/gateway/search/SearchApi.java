@@ -155,8 +155,10 @@ public final class SearchApi {
                 prepareVectorRanking(query, workspaceKey, deadlineMillis)
                         .thenCombine(
                                 prepareKeywordRanking(query, workspaceKey, deadlineMillis),
-                                (vectors, keywords) ->
-                                        plan -> new FusedRanking(vectors.apply(plan), keywords.apply(plan)));
+                                (vectors, keywords) -> plan -> new FusedRanking(
+                                        vectors.apply(plan),
+                                        keywords.apply(plan),
+                                        Objects.requireNonNull(query.getText()).toStringUtf8()));
         };
     }
 

@@ -19,6 +19,9 @@ final class IndexedWorkspace {
     /** True while it waits for the indexer. */
     final AtomicBoolean due = new AtomicBoolean();
 
+    /** As of its latest search of the postings. */
+    volatile long chunkCount;
+
     /** Set after the refresh that makes it true. */
     volatile Progress progress;
 

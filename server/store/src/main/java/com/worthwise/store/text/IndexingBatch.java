@@ -15,10 +15,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /** Updates the postings of one workspace from one snapshot: with its next documents while it is built, then from its queue. */
 final class IndexingBatch {
+    private static final int PREFETCH_DOCUMENT_COUNT = 128;
+
     final IndexedWorkspace workspace;
     /** The queue entries that the batch has indexed. */
     final List<KeywordTable.Entry> entries = new ArrayList<>();
@@ -64,8 +67,7 @@ final class IndexingBatch {
     /** Call it after the refresh of the index. */
     void publishProgress() {
         workspace.progress = progress;
-        workspace.queuedCost.addAndGet(
-                -entries.stream().mapToLong(KeywordTable.Entry::cost).sum());
+        workspace.queuedCost.addAndGet(-KeywordTable.sumCost(entries));
     }
 
     long getCost() {
@@ -89,7 +91,10 @@ final class IndexingBatch {
             cost += entry.cost();
             progress = new IndexedWorkspace.Progress(entry.version(), null);
         }
-        reader.addDocuments(keys, deletedKey -> index.deleteDocument(workspace.number, deletedKey));
+        keys.stream().gather(Gatherers.windowFixed(PREFETCH_DOCUMENT_COUNT)).forEach(window -> {
+            index.prefetchDocuments(workspace.number, window);
+            reader.addDocuments(window, deletedKey -> index.deleteDocument(workspace.number, deletedKey));
+        });
     }
 
     /** Returns the key at which to continue, or null after the last document. */

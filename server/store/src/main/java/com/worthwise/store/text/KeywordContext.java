@@ -5,6 +5,7 @@ import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.store.StoreSettings;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** What keyword search shares among the text replicas of a node. */
 final class KeywordContext {
@@ -12,6 +13,9 @@ final class KeywordContext {
     final PostingsResources resources;
     /** The {@link DocumentReader#estimateCost cost} of the documents that a search is expected to scan, at most. */
     final int scanThreshold;
+
+    /** The scans of workspaces that postings would make cheaper. */
+    final AtomicLong scanCount = new AtomicLong();
 
     final Counter scannedChunks;
     final Counter indexSearches;

@@ -39,7 +39,7 @@ final class KeywordIndexer {
     private static final int STEP_COST = 8192;
     private static final int MIN_BATCH_COST = 1024;
     /** Each step writes a segment, so steps that are not full keep this distance. */
-    private static final Duration STEP_INTERVAL = Duration.ofMillis(250);
+    private static final Duration STEP_INTERVAL = Duration.ofMillis(500);
 
     private final ReplicaHandle replica;
     private final KeywordContext context;

@@ -14,6 +14,7 @@ import com.worthwise.store.ReadOperation;
 /** A keyword search of one workspace in a text replica. */
 record KeywordRead(SearchKeywordsRequest request, long deadlineMillis)
         implements ReadOperation<SearchableTextStore, SearchKeywordsResponse> {
+    private static final int MIN_LONG_SCAN_CHUNK_COUNT = 100_000;
     private static final int MAX_ORDINARY_TERM_COUNT = 64;
     private static final int MAX_ORDINARY_CONDITION_COUNT = 8;
     private static final int MAX_ORDINARY_CANDIDATE_COUNT = 4096;
@@ -30,14 +31,15 @@ record KeywordRead(SearchKeywordsRequest request, long deadlineMillis)
 
     @Override
     public ReadCost estimateCost(SearchableTextStore store) {
-        if (store.getKeywordIndex().table.findWorkspace(request.getWorkspaceKey()) == null) {
-            return ReadCost.SHORT_SCAN;
+        if (request.getTermsCount() > MAX_ORDINARY_TERM_COUNT
+                || request.getFilter().getConditionsCount() > MAX_ORDINARY_CONDITION_COUNT
+                || request.getCandidateCount() > MAX_ORDINARY_CANDIDATE_COUNT) {
+            return ReadCost.FULL_SCAN;
         }
-        return request.getTermsCount() <= MAX_ORDINARY_TERM_COUNT
-                        && request.getFilter().getConditionsCount() <= MAX_ORDINARY_CONDITION_COUNT
-                        && request.getCandidateCount() <= MAX_ORDINARY_CANDIDATE_COUNT
-                ? ReadCost.LONG_SCAN
-                : ReadCost.FULL_SCAN;
+        IndexedWorkspace workspace = store.getKeywordIndex().table.findWorkspace(request.getWorkspaceKey());
+        return workspace == null || workspace.chunkCount < MIN_LONG_SCAN_CHUNK_COUNT
+                ? ReadCost.SHORT_SCAN
+                : ReadCost.LONG_SCAN;
     }
 
     @Override

@@ -31,6 +31,8 @@ final class KeywordSearch {
     private static final int MAX_QUEUE_SCAN_FACTOR = 2;
     /** A scan of the threshold divided by this costs about as much as a search of postings. */
     private static final int CHEAP_SCAN_DIVISOR = 16;
+    /** Building postings costs about this many scans, so a small workspace gets them after that many on average. */
+    private static final int SCANS_PER_BUILD = 11;
     /** Younger changes are reported as lag if they are too many for a cheap scan. */
     private static final long MAX_LAG_MILLIS = 1000;
     /** The same while they wait for the indexer, because scans would add to its overload. */
@@ -74,7 +76,10 @@ final class KeywordSearch {
         }
         context.indexSearches.increment();
         return index.callIndex(
-                postings -> postings.searchWorkspace(workspace.number, terms, this::isExpired, this::createResponse));
+                postings -> postings.searchWorkspace(workspace.number, terms, this::isExpired, search -> {
+                    workspace.chunkCount = search.getStatistics().getChunkCount();
+                    return createResponse(search);
+                }));
     }
 
     private void scanWorkspace() {
@@ -82,7 +87,8 @@ final class KeywordSearch {
         try (Database.Snapshot snapshot = createSnapshot()) {
             long maxCost = (long) MAX_WORKSPACE_SCAN_FACTOR * context.scanThreshold;
             long cost = DocumentReader.measureWorkspace(snapshot, workspaceKey, maxCost);
-            if (cost > cheapScanCost) {
+            if (cost >= context.scanThreshold
+                    || (cost > cheapScanCost && context.scanCount.incrementAndGet() % SCANS_PER_BUILD == 0)) {
                 index.requestPostings(workspaceKey);
             }
             if (cost >= maxCost) {
@@ -106,33 +112,29 @@ final class KeywordSearch {
 
     private void scanQueue(IndexedWorkspace workspace) {
         long indexedVersion = workspace.progress.indexedVersion();
-        long queuedCost = workspace.queuedCost.get();
         long maxLagMillis = workspace.due.get() ? MAX_OVERLOAD_LAG_MILLIS : MAX_LAG_MILLIS;
-        if (queuedCost > cheapScanCost / 2) {
+        if (workspace.queuedCost.get() > cheapScanCost / 2) {
             index.indexer.requestIndexing(workspace);
         }
         try (Database.Snapshot snapshot = createSnapshot()) {
-            List<KeywordTable.Entry> remaining = KeywordTable.readQueue(snapshot, workspace.key, indexedVersion, 1);
-            if (remaining.isEmpty()) {
-                return;
+            List<KeywordTable.Entry> entries =
+                    KeywordTable.readQueue(snapshot, workspace.key, indexedVersion, cheapScanCost + 1L);
+            if (KeywordTable.sumCost(entries) > cheapScanCost) {
+                Freshness indexed = entries.getFirst().previousFreshness();
+                boolean required = indexed.getVersion() < request.getTarget().getMinVersion()
+                        || freshness.getLogTimeMillis() - indexed.getLogTimeMillis() > maxLagMillis;
+                // The count includes every entry of the snapshot that the postings do not hold yet.
+                if (!required || !canScanQueue(workspace, context)) {
+                    freshness = indexed.getVersion() < freshness.getVersion() ? indexed : freshness;
+                    return;
+                }
+                entries = KeywordTable.readQueue(
+                        snapshot, workspace.key, workspace.progress.indexedVersion(), Long.MAX_VALUE);
             }
-            Freshness indexed = remaining.getFirst().previousFreshness();
-            boolean required = indexed.getVersion() < request.getTarget().getMinVersion()
-                    || freshness.getLogTimeMillis() - indexed.getLogTimeMillis() > maxLagMillis;
-            if (queuedCost <= cheapScanCost || (required && canScanQueue(workspace, context))) {
-                List<KeywordTable.Entry> entries = KeywordTable.readQueue(
-                        snapshot, workspace.key, indexedVersion, (long) MAX_QUEUE_SCAN_FACTOR * context.scanThreshold);
-                entries.forEach(entry -> queuedKeys.add(entry.documentKey()));
-                DocumentReader reader = new DocumentReader(snapshot, this::scanDocument);
-                reader.addDocuments(queuedKeys, _ -> {});
-                reader.readBatch();
-                remaining = KeywordTable.readQueue(
-                        snapshot, workspace.key, entries.getLast().version(), 1);
-            }
-            if (!remaining.isEmpty()
-                    && remaining.getFirst().previousFreshness().getVersion() < freshness.getVersion()) {
-                freshness = remaining.getFirst().previousFreshness();
-            }
+            entries.forEach(entry -> queuedKeys.add(entry.documentKey()));
+            DocumentReader reader = new DocumentReader(snapshot, this::scanDocument);
+            reader.addDocuments(queuedKeys, _ -> {});
+            reader.readBatch();
         }
     }
 

@@ -75,6 +75,10 @@ final class KeywordTable {
         return entries;
     }
 
+    static long sumCost(List<Entry> entries) {
+        return entries.stream().mapToLong(Entry::cost).sum();
+    }
+
     static void putEntry(WriteBatch mutations, ByteString workspaceKey, Entry entry) {
         ByteBuffer value = ByteBuffer.allocate(ENTRY_HEADER_BYTES + entry.documentKey.size())
                 .putInt(entry.cost)
