@@ -45,7 +45,7 @@ public final class StoreSettings {
             1,
             16_384,
             "Chunks plus documents of a workspace in one text shard from which it has a keyword index, and of its"
-                    + " changes from which they are indexed. Keyword searches lower both to a sixteenth or less.");
+                    + " changes from which they are indexed. Keyword searches lower both to an eighth or less.");
 
     public static final List<Setting<?>> ALL = List.of(
             FEED_LINGER,

@@ -67,7 +67,8 @@ final class IndexingBatch {
     /** Call it after the refresh of the index. */
     void publishProgress() {
         workspace.progress = progress;
-        workspace.queuedCost.addAndGet(-KeywordTable.sumCost(entries));
+        workspace.queuedCost.addAndGet(
+                -entries.stream().mapToLong(KeywordTable.Entry::cost).sum());
     }
 
     long getCost() {
@@ -84,13 +85,14 @@ final class IndexingBatch {
     }
 
     private void readQueue(DatabaseReader snapshot, DocumentReader reader) {
-        entries.addAll(KeywordTable.readQueue(snapshot, workspace.key, progress.indexedVersion(), maxCost));
         Set<ByteString> keys = new TreeSet<>(Keys::compareKeys);
-        for (KeywordTable.Entry entry : entries) {
+        KeywordTable.visitQueue(snapshot, workspace.key, progress.indexedVersion(), entry -> {
+            entries.add(entry);
             keys.add(entry.documentKey());
             cost += entry.cost();
             progress = new IndexedWorkspace.Progress(entry.version(), null);
-        }
+            return cost < maxCost;
+        });
         keys.stream().gather(Gatherers.windowFixed(PREFETCH_DOCUMENT_COUNT)).forEach(window -> {
             index.prefetchDocuments(workspace.number, window);
             reader.addDocuments(window, deletedKey -> index.deleteDocument(workspace.number, deletedKey));

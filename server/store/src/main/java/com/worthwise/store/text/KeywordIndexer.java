@@ -99,7 +99,7 @@ final class KeywordIndexer {
 
     /** Finishes the build of {@code workspace}, or indexes its queue, soon. */
     void requestIndexing(IndexedWorkspace workspace) {
-        if (workspace.due.compareAndSet(false, true)) {
+        if (workspace.markDue(replica.getFreshness().getLogTimeMillis())) {
             dueWorkspaces.add(workspace);
             requestStep();
         }
@@ -233,7 +233,7 @@ final class KeywordIndexer {
         if (batch.lacksMetadata()) {
             backfill.backfillRange(Keys.getPrefixRange(workspace.key));
         }
-        workspace.due.set(false);
+        workspace.markIndexed(replica.getFreshness().getLogTimeMillis());
         if (batch.hasRemainder() || workspace.queuedCost.get() >= context.scanThreshold) {
             requestIndexing(workspace);
         }

@@ -30,13 +30,11 @@ final class KeywordSearch {
 
     private static final int MAX_QUEUE_SCAN_FACTOR = 2;
     /** A scan of the threshold divided by this costs about as much as a search of postings. */
-    private static final int CHEAP_SCAN_DIVISOR = 16;
+    private static final int CHEAP_SCAN_DIVISOR = 8;
+    /** A queue up to the threshold divided by this is scanned whole, and is not worth indexing. */
+    private static final int SHORT_QUEUE_DIVISOR = 64;
     /** Building postings costs about this many scans, so a small workspace gets them after that many on average. */
     private static final int SCANS_PER_BUILD = 11;
-    /** Younger changes are reported as lag if they are too many for a cheap scan. */
-    private static final long MAX_LAG_MILLIS = 1000;
-    /** The same while they wait for the indexer, because scans would add to its overload. */
-    private static final long MAX_OVERLOAD_LAG_MILLIS = 4000;
 
     private final KeywordIndex index;
     private final KeywordContext context;
@@ -44,7 +42,6 @@ final class KeywordSearch {
     private final long deadlineMillis;
     private final QueryTerms terms;
     private final TextScan scan;
-    private final int cheapScanCost;
     private final Set<ByteString> queuedKeys = new TreeSet<>(Keys::compareKeys);
     private Freshness freshness;
 
@@ -56,7 +53,6 @@ final class KeywordSearch {
         context = index.context;
         terms = new QueryTerms(request.getTermsList());
         scan = new TextScan(terms, request.getFilter());
-        cheapScanCost = context.scanThreshold / CHEAP_SCAN_DIVISOR;
     }
 
     static boolean canScanQueue(IndexedWorkspace workspace, KeywordContext context) {
@@ -88,7 +84,8 @@ final class KeywordSearch {
             long maxCost = (long) MAX_WORKSPACE_SCAN_FACTOR * context.scanThreshold;
             long cost = DocumentReader.measureWorkspace(snapshot, workspaceKey, maxCost);
             if (cost >= context.scanThreshold
-                    || (cost > cheapScanCost && context.scanCount.incrementAndGet() % SCANS_PER_BUILD == 0)) {
+                    || (cost > context.scanThreshold / CHEAP_SCAN_DIVISOR
+                            && context.scanCount.incrementAndGet() % SCANS_PER_BUILD == 0)) {
                 index.requestPostings(workspaceKey);
             }
             if (cost >= maxCost) {
@@ -110,28 +107,30 @@ final class KeywordSearch {
         }
     }
 
+    /**
+     * Scans a short queue, and of a longer one the deferred entries and those that {@code min_version} needs. The others are
+     * reported as lag: if every search scanned them, a late indexer would make the searches take its CPU.
+     */
     private void scanQueue(IndexedWorkspace workspace) {
+        long queuedCost = workspace.queuedCost.get();
         long indexedVersion = workspace.progress.indexedVersion();
-        long maxLagMillis = workspace.due.get() ? MAX_OVERLOAD_LAG_MILLIS : MAX_LAG_MILLIS;
-        if (workspace.queuedCost.get() > cheapScanCost / 2) {
+        boolean isShort = queuedCost <= context.scanThreshold / SHORT_QUEUE_DIVISOR;
+        if (!isShort) {
             index.indexer.requestIndexing(workspace);
         }
+        boolean scannable = canScanQueue(workspace, context);
+        long minVersion = isShort ? freshness.getVersion() : request.getTarget().getMinVersion();
+        long minLogTimeMillis = workspace.getDeferredLogTimeMillis();
         try (Database.Snapshot snapshot = createSnapshot()) {
-            List<KeywordTable.Entry> entries =
-                    KeywordTable.readQueue(snapshot, workspace.key, indexedVersion, cheapScanCost + 1L);
-            if (KeywordTable.sumCost(entries) > cheapScanCost) {
-                Freshness indexed = entries.getFirst().previousFreshness();
-                boolean required = indexed.getVersion() < request.getTarget().getMinVersion()
-                        || freshness.getLogTimeMillis() - indexed.getLogTimeMillis() > maxLagMillis;
-                // The count includes every entry of the snapshot that the postings do not hold yet.
-                if (!required || !canScanQueue(workspace, context)) {
-                    freshness = indexed.getVersion() < freshness.getVersion() ? indexed : freshness;
-                    return;
+            KeywordTable.visitQueue(snapshot, workspace.key, indexedVersion, entry -> {
+                Freshness before = entry.previousFreshness();
+                if (scannable && (before.getVersion() < minVersion || before.getLogTimeMillis() < minLogTimeMillis)) {
+                    queuedKeys.add(entry.documentKey());
+                    return true;
                 }
-                entries = KeywordTable.readQueue(
-                        snapshot, workspace.key, workspace.progress.indexedVersion(), Long.MAX_VALUE);
-            }
-            entries.forEach(entry -> queuedKeys.add(entry.documentKey()));
+                freshness = before.getVersion() < freshness.getVersion() ? before : freshness;
+                return false;
+            });
             DocumentReader reader = new DocumentReader(snapshot, this::scanDocument);
             reader.addDocuments(queuedKeys, _ -> {});
             reader.readBatch();

@@ -10,12 +10,11 @@ import com.worthwise.runtime.disk.Table;
 import com.worthwise.runtime.disk.WriteBatch;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,14 +54,14 @@ final class KeywordTable {
         }
     }
 
-    /** Returns the first entries above {@code version}, until their cost reaches {@code maxCost}. */
-    static List<Entry> readQueue(DatabaseReader snapshot, ByteString workspaceKey, long version, long maxCost) {
-        List<Entry> entries = new ArrayList<>();
+    /** Visits the entries above {@code version} in order, until {@code visitor} returns false. */
+    static void visitQueue(DatabaseReader snapshot, ByteString workspaceKey, long version, Predicate<Entry> visitor) {
         try (DatabaseReader.Cursor cursor = snapshot.openCursor(
                 TABLE, createEntryKey(workspaceKey, version + 1), createEntryKey(workspaceKey, Long.MAX_VALUE))) {
-            for (long cost = 0; cost < maxCost && cursor.advance(); cost += entries.getLast().cost) {
+            boolean continuing = true;
+            while (continuing && cursor.advance()) {
                 ByteBuffer value = ByteBuffer.wrap(cursor.getValue());
-                entries.add(new Entry(
+                continuing = visitor.test(new Entry(
                         ByteBuffer.wrap(cursor.getKey()).getLong(workspaceKey.size()),
                         value.getInt(),
                         Freshness.newBuilder()
@@ -72,11 +71,6 @@ final class KeywordTable {
                         ByteString.copyFrom(value)));
             }
         }
-        return entries;
-    }
-
-    static long sumCost(List<Entry> entries) {
-        return entries.stream().mapToLong(Entry::cost).sum();
     }
 
     static void putEntry(WriteBatch mutations, ByteString workspaceKey, Entry entry) {
