@@ -132,6 +132,7 @@ public final class VectorStoreFactory implements StoreFactory {
                                 - (cacheBytes > 0 ? 0 : cache.getUsedNativeBytes())
                                 - governor.getWithheldBytes()),
                 environment.getMemoryPlan().getBytes(HeapBudget.VECTOR_BUFFERS),
+                settings.get(VectorSettings.CACHE_THRESHOLD),
                 metrics);
         governor.addListener(extents::evictExcessSections);
         openStores = new OpenStores(settings.get(VectorSettings.MAX_RESIDENT_CHUNKS));

@@ -69,7 +69,8 @@ public final class SearchBenchmark {
         codec = new VectorCodec(DIMENSIONS, bitCount);
         Disk disk = new LocalDisk(directory, 256 << 20);
         database = new ExtentDatabase(
-                new ExtentContext(disk, loop, loop, codec, () -> sectionCacheBytes, 64 << 20, metrics),
+                new ExtentContext(
+                        disk, loop, loop, codec, () -> sectionCacheBytes, 64 << 20, Integer.MAX_VALUE, metrics),
                 new RowFormat(StoredFormat.VECTOR_ROWS, Map.of(1, new ExtentMigration(codec, 1))),
                 "replica",
                 List.of(VectorTables.DOCUMENTS, VectorTables.SAMPLES));

@@ -1,15 +1,11 @@
 package com.worthwise.vector.extent;
 
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
-import org.jspecify.annotations.Nullable;
-
 /**
  * The location of consecutive documents of one workspace in a segment file.
  *
  * <pre>
  * extent = document section | sign plane | second plane | record...
- * record = value of VectorRows, padded with zeros to the longest of the extent | CRC-32C
+ * record = value of VectorRows, padded with zeros to valueBytes, in the layout, padded with zeros | CRC-32C
  * </pre>
  *
  * The first three end with a CRC-32C each. An extent that is cheaper to read whole has no planes.
@@ -27,11 +23,24 @@ record Extent(
         int documentBytes,
         int signPlaneBytes,
         int secondPlaneBytes,
-        int recordBytes) {
+        int recordBytes,
+        int valueBytes,
+        Layout layout) {
+    private static final int MAX_HEAD_PLANE_BYTES = 2 * SectionCache.READ_COST_BYTES;
+
+    /** How a record holds its code. */
+    enum Layout {
+        /** Unchanged, for the codes of another model. */
+        RAW,
+        /** As {@link CodePacker} shortens it. */
+        PACKED,
+        /** The same without the bits that the extent's planes have. */
+        SPLIT
+    }
 
     /** The parts that are read and cached as a unit. */
     enum Section {
-        /** The {@link StoredDocuments}, followed by the records if the extent has no planes. */
+        /** What every scan needs: the {@link StoredDocuments}, followed by the records if there are no planes, or by planes that are small or split. */
         HEAD,
         DOCUMENTS,
         SIGN_PLANE,
@@ -41,6 +50,10 @@ record Extent(
 
     boolean hasPlanes() {
         return signPlaneBytes > 0;
+    }
+
+    boolean hasPlanesInHead() {
+        return layout == Layout.SPLIT || (hasPlanes() && secondPlaneBytes < MAX_HEAD_PLANE_BYTES);
     }
 
     long getOffset(Section section) {
@@ -54,7 +67,11 @@ record Extent(
 
     int getSizeBytes(Section section) {
         return switch (section) {
-            case HEAD -> documentBytes + (hasPlanes() ? 0 : vectorCount * recordBytes);
+            case HEAD ->
+                documentBytes
+                        + (hasPlanesInHead()
+                                ? signPlaneBytes + secondPlaneBytes
+                                : hasPlanes() ? 0 : vectorCount * recordBytes);
             case DOCUMENTS -> documentBytes;
             case SIGN_PLANE -> signPlaneBytes;
             case SECOND_PLANE -> secondPlaneBytes;
@@ -78,13 +95,5 @@ record Extent(
             }
             start += blockBytes;
         }
-    }
-
-    /** Returns the value of {@link VectorRows} at {@code index} of {@code records}, in {@code reusable} if that has its size. */
-    byte[] copyVector(MemorySegment records, int index, byte @Nullable [] reusable) {
-        int sizeBytes = recordBytes - Checksums.BYTES;
-        byte[] vector = reusable != null && reusable.length == sizeBytes ? reusable : new byte[sizeBytes];
-        MemorySegment.copy(records, ValueLayout.JAVA_BYTE, (long) index * recordBytes, vector, 0, sizeBytes);
-        return vector;
     }
 }

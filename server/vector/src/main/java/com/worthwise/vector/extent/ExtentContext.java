@@ -36,6 +36,9 @@ public final class ExtentContext {
     final long maxBufferBytes;
     final Queue<ByteBuffer> idleLogBlocks;
 
+    /** The vector count from which a workspace gets an index. */
+    final int indexThreshold;
+
     /** The heap bytes of all {@link EntryBuffer}s. */
     final AtomicLong bufferBytes = new AtomicLong();
 
@@ -60,6 +63,7 @@ public final class ExtentContext {
             VectorCodec codec,
             LongSupplier cacheBytes,
             long maxBufferBytes,
+            int indexThreshold,
             VectorMetrics metrics) {
         this.disk = disk;
         this.codec = codec;
@@ -68,6 +72,7 @@ public final class ExtentContext {
         this.backgroundExecutor = backgroundExecutor;
         this.loadExecutor = loadExecutor;
         this.maxBufferBytes = maxBufferBytes;
+        this.indexThreshold = indexThreshold;
         idleLogBlocks = EntryLog.createBlockPool(maxBufferBytes);
     }
 
@@ -120,6 +125,7 @@ public final class ExtentContext {
     /** Reads records in parts, because an array for all of them would be a humongous object for the collector. */
     private void loadSection(Extent extent, Extent.Section section, MemorySegment target) {
         int sizeBytes = extent.getSizeBytes(section);
+        metrics.cacheLoadBytes.increment(sizeBytes);
         int partBytes = section == Extent.Section.RECORDS
                 ? LOAD_PART_BYTES / extent.recordBytes() * extent.recordBytes()
                 : sizeBytes;
@@ -184,12 +190,6 @@ public final class ExtentContext {
 
         MemorySegment getBytes() {
             return MemorySegment.ofArray(array).asSlice(arrayOffset, sizeBytes);
-        }
-
-        /** The read must consist of records. */
-        VectorBytes getVector(int recordIndex) {
-            int start = arrayOffset + recordIndex * extent.recordBytes();
-            return new VectorBytes(array, start, start + extent.recordBytes() - Checksums.BYTES);
         }
     }
 }

@@ -18,13 +18,15 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * part  = extent count N (4 bytes) | N workspace hashes (8) | N entries
  * entry = flags (1) | first document hash (8, if it is not 0) | workspace ID length - 1 (1) | workspace ID
- *         | varints: offset, vector count, document bytes, record bytes, and with planes the bytes of each
+ *         | varints: offset, vector count, document bytes, record bytes, value bytes, and with planes the bytes of each
  * </pre>
  */
 final class ExtentDirectory {
     private static final int DELETES_WORKSPACE = 1;
     private static final int HAS_FIRST_HASH = 2;
     private static final int HAS_PLANES = 4;
+    private static final int IS_RAW = 8;
+    private static final int IS_SPLIT = 16;
 
     private final ByteBuffer workspaceHashes;
     private final ByteBuffer entries;
@@ -42,7 +44,9 @@ final class ExtentDirectory {
                 workspaceKey.substring(0, Long.BYTES).writeTo(workspaceHashes);
                 output.writeRawByte((extent.deletesWorkspace() ? DELETES_WORKSPACE : 0)
                         | (extent.firstDocumentHash() != 0 ? HAS_FIRST_HASH : 0)
-                        | (extent.hasPlanes() ? HAS_PLANES : 0));
+                        | (extent.hasPlanes() ? HAS_PLANES : 0)
+                        | (extent.layout() == Extent.Layout.RAW ? IS_RAW : 0)
+                        | (extent.layout() == Extent.Layout.SPLIT ? IS_SPLIT : 0));
                 if (extent.firstDocumentHash() != 0) {
                     output.writeFixed64NoTag(Long.reverseBytes(extent.firstDocumentHash()));
                 }
@@ -51,6 +55,7 @@ final class ExtentDirectory {
                 output.writeUInt32NoTag(extent.vectorCount());
                 output.writeUInt32NoTag(extent.documentBytes());
                 output.writeUInt32NoTag(extent.recordBytes());
+                output.writeUInt32NoTag(extent.valueBytes());
                 if (extent.hasPlanes()) {
                     output.writeUInt32NoTag(extent.signPlaneBytes());
                     output.writeUInt32NoTag(extent.secondPlaneBytes());
@@ -85,7 +90,7 @@ final class ExtentDirectory {
         entryOffsets = ByteBuffer.allocateDirect(extentCount * Integer.BYTES);
         for (int index = 1; index < extentCount; index++) {
             int offset = getIdEnd(index - 1);
-            for (int varintCount = hasFlag(index - 1, HAS_PLANES) ? 6 : 4; varintCount > 0; offset++) {
+            for (int varintCount = hasFlag(index - 1, HAS_PLANES) ? 7 : 5; varintCount > 0; offset++) {
                 varintCount -= entries.get(offset) < 0 ? 0 : 1;
             }
             entryOffsets.putInt(index * Integer.BYTES, offset);
@@ -108,6 +113,7 @@ final class ExtentDirectory {
             int vectorCount = input.readUInt32();
             int documentBytes = input.readUInt32();
             int recordBytes = input.readUInt32();
+            int valueBytes = input.readUInt32();
             int signPlaneBytes = hasFlag(index, HAS_PLANES) ? input.readUInt32() : 0;
             int secondPlaneBytes = hasFlag(index, HAS_PLANES) ? input.readUInt32() : 0;
             return new Extent(
@@ -119,7 +125,11 @@ final class ExtentDirectory {
                     documentBytes,
                     signPlaneBytes,
                     secondPlaneBytes,
-                    recordBytes);
+                    recordBytes,
+                    valueBytes,
+                    hasFlag(index, IS_RAW)
+                            ? Extent.Layout.RAW
+                            : hasFlag(index, IS_SPLIT) ? Extent.Layout.SPLIT : Extent.Layout.PACKED);
         } catch (IOException e) {
             throw new DiskException(
                     DiskException.Kind.CORRUPT, "a directory entry cannot be parsed: path=" + file.path, e);

@@ -38,7 +38,7 @@ public final class ExtentMigration implements RowMigration {
                 manifest.getSegmentsCount() == 0 ? 0 : manifest.getSegments(0).getSizeBytes();
         SegmentFile file = new SegmentFile(target.disk(), target.path(), FILE_ID);
         try {
-            SegmentWriter writer = new SegmentWriter(codec, file, sizeBytes);
+            SegmentWriter writer = new SegmentWriter(codec, file, sizeBytes, List.of(), Integer.MAX_VALUE);
             if (position.length == 0) {
                 batch.deleteRange(VectorTables.SAMPLES, new byte[0], new byte[0]);
             }

@@ -2,7 +2,6 @@ package com.worthwise.vector.extent;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import com.worthwise.runtime.disk.Disk;
 import com.worthwise.runtime.disk.FileRead;
 import com.worthwise.runtime.format.StoredFormat;
 import com.worthwise.vector.message.SegmentDescriptor;
@@ -28,7 +27,7 @@ final class Segment implements Layer {
     final SegmentDescriptor descriptor;
     final ExtentDirectory directory;
 
-    private final Disk disk;
+    private final ExtentContext context;
     private final long vectorCount;
 
     /** The extents of one workspace: those from {@code startIndex} up to {@code endIndex}. */
@@ -69,8 +68,8 @@ final class Segment implements Layer {
     }
 
     /** Reads the directory of {@code file}, except for the parts that {@code prefix}, a shorter segment of it, has. */
-    Segment(Disk disk, SegmentFile file, SegmentDescriptor descriptor, @Nullable Segment prefix) {
-        this.disk = disk;
+    Segment(ExtentContext context, SegmentFile file, SegmentDescriptor descriptor, @Nullable Segment prefix) {
+        this.context = context;
         this.file = file;
         this.descriptor = descriptor;
         if (file.diskFile.getSizeBytes() < getSizeBytes()) {
@@ -119,7 +118,7 @@ final class Segment implements Layer {
 
     void readBytes(long offset, byte[] target, int sizeBytes) {
         ByteBuffer buffer = ByteBuffer.wrap(target, 0, sizeBytes);
-        disk.readBatch(List.of(new FileRead(file.diskFile, offset, buffer)));
+        context.disk.readBatch(List.of(new FileRead(file.diskFile, offset, buffer)));
         if (buffer.hasRemaining()) {
             throw file.createCorruption("a segment file is truncated", offset);
         }
@@ -127,7 +126,7 @@ final class Segment implements Layer {
 
     @Override
     public EntryCursor openCursor() {
-        return new SegmentCursor(this);
+        return new SegmentCursor(this, context.codec);
     }
 
     @Override

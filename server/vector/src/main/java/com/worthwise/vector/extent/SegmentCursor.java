@@ -2,7 +2,9 @@ package com.worthwise.vector.extent;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import com.worthwise.index.VectorCodec;
 import com.worthwise.protocol.Keys;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,6 +18,9 @@ final class SegmentCursor implements EntryCursor {
     private static final int MAX_READ_AHEAD_BYTES = 448 << 10;
 
     private final Segment segment;
+    private final RecordCodec recordCodec;
+    private @Nullable MemorySegment signPlane;
+    private @Nullable MemorySegment secondPlane;
     private byte[] window = {};
     private long windowOffset;
     private int windowBytes;
@@ -26,7 +31,8 @@ final class SegmentCursor implements EntryCursor {
     private int documentIndex;
     private byte @Nullable [] key;
 
-    SegmentCursor(Segment segment) {
+    SegmentCursor(Segment segment, VectorCodec codec) {
+        recordCodec = new RecordCodec(codec);
         this.segment = segment;
     }
 
@@ -61,9 +67,9 @@ final class SegmentCursor implements EntryCursor {
     private DocumentEntry readDocument() {
         Extent extent = Objects.requireNonNull(currentExtent);
         StoredDocuments loaded = loadDocuments(extentIndex);
-        if (documentIndex == 0) {
-            readBlocks(extent, extent.getOffset(Extent.Section.SIGN_PLANE), new byte[extent.signPlaneBytes()]);
-            readBlocks(extent, extent.getOffset(Extent.Section.SECOND_PLANE), new byte[extent.secondPlaneBytes()]);
+        if (signPlane == null && extent.hasPlanes() && (documentIndex == 0 || extent.layout() == Extent.Layout.SPLIT)) {
+            signPlane = readSection(extent, Extent.Section.SIGN_PLANE);
+            secondPlane = readSection(extent, Extent.Section.SECOND_PLANE);
         }
         int firstIndex = loaded.getFirstVectorIndex(documentIndex);
         int count = loaded.getFirstVectorIndex(documentIndex + 1) - firstIndex;
@@ -71,9 +77,16 @@ final class SegmentCursor implements EntryCursor {
         List<byte[]> vectors = new ArrayList<>(count);
         for (int index = 0; index < count; index++) {
             readBlocks(extent, extent.getRecordOffset(firstIndex + index), record);
-            vectors.add(Arrays.copyOf(record, record.length - Checksums.BYTES));
+            vectors.add(recordCodec
+                    .decodeRecord(extent, record, firstIndex + index, signPlane, secondPlane)
+                    .clone());
         }
         return loaded.decodeEntry(documentIndex, vectors);
+    }
+
+    private MemorySegment readSection(Extent extent, Extent.Section section) {
+        return MemorySegment.ofArray(
+                readBlocks(extent, extent.getOffset(section), new byte[extent.getSizeBytes(section)]));
     }
 
     private void enterExtent(int index) {
@@ -104,6 +117,8 @@ final class SegmentCursor implements EntryCursor {
                     ByteBuffer.wrap(readBlocks(extent, extent.offset(), new byte[extent.documentBytes()])));
             extentIndex = index;
             currentExtent = extent;
+            signPlane = null;
+            secondPlane = null;
         }
         return documents;
     }

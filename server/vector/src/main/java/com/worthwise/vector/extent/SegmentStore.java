@@ -60,7 +60,7 @@ final class SegmentStore {
         for (SegmentDescriptor descriptor : readManifest(rows).getSegmentsList()) {
             lastFileId.accumulateAndGet(descriptor.getFileId(), Math::max);
             unnamedFiles.remove(Long.toString(descriptor.getFileId()));
-            segments.add(openFile(descriptor.getFileId(), file -> new Segment(context.disk, file, descriptor, null)));
+            segments.add(openFile(descriptor.getFileId(), file -> new Segment(context, file, descriptor, null)));
             layers.replaceSegments(segments, false);
             DiskFile file = segments.getLast().file.diskFile;
             if (file.getSizeBytes() > descriptor.getSizeBytes()) {
@@ -146,7 +146,8 @@ final class SegmentStore {
             boolean oldest,
             LongUnaryOperator countRemovals) {
         long previousSizeBytes = prefix == null ? 0 : prefix.getSizeBytes();
-        SegmentWriter writer = new SegmentWriter(context.codec, file, previousSizeBytes);
+        SegmentWriter writer =
+                new SegmentWriter(context.codec, file, previousSizeBytes, layers.getSegments(), context.indexThreshold);
         long vectorCount = 0;
         for (source.seek(new byte[0]); source.getKey() != null; ) {
             scope.checkUsable();
@@ -162,7 +163,7 @@ final class SegmentStore {
                 .setRemovedCount(oldest ? 0 : Math.max(0, countRemovals.applyAsLong(vectorCount)))
                 .build();
         context.metrics.segmentWrittenBytes.increment((double) (descriptor.getSizeBytes() - previousSizeBytes));
-        return new Segment(context.disk, file, descriptor, prefix);
+        return new Segment(context, file, descriptor, prefix);
     }
 
     private synchronized void installSegment(

@@ -11,7 +11,6 @@ import com.worthwise.vector.rows.VectorRows;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +18,13 @@ import org.jspecify.annotations.Nullable;
 final class SegmentWriter {
     /** Below this many vectors, reading planes and then single records costs as much as reading all records. */
     private static final int MIN_PLANE_VECTOR_COUNT = 1024;
+
+    // A search of a large workspace needs few records of any extent, so small extents of it get planes too.
+    private static final int MIN_WORKSPACE_VECTOR_COUNT = 2048;
+    private static final int MIN_PARTIAL_VECTOR_COUNT = 32;
+
+    /** A scan of a larger workspace is cheaper without the second plane, and an index reads records without any. */
+    private static final int MAX_SPLIT_WORKSPACE_VECTOR_COUNT = 12_000;
 
     private static final int MAX_EXTENT_VECTOR_BYTES = 2 << 20;
     private static final int MAX_EXTENT_DOCUMENT_BYTES = 256 << 10;
@@ -31,8 +37,11 @@ final class SegmentWriter {
     private static final int SYNC_INTERVAL_BYTES = 8 << 20;
 
     private final VectorCodec codec;
+    private final RecordCodec records;
     private final SegmentFile file;
     private final long previousSizeBytes;
+    private final int maxSplitWorkspaceSize;
+    private final List<Segment> segments;
 
     private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
     private final ExtentDirectory.Builder directory = new ExtentDirectory.Builder();
@@ -46,12 +55,17 @@ final class SegmentWriter {
     private final List<DocumentEntry> entries = new ArrayList<>();
     private ByteString workspaceKey = ByteString.EMPTY;
     private boolean deletesWorkspace;
+    private long workspaceVectorCount;
     private long vectorBytes;
     private long documentBytes;
 
-    /** Appends to the first {@code previousSizeBytes} of {@code file}. */
-    SegmentWriter(VectorCodec codec, SegmentFile file, long previousSizeBytes) {
+    /** Appends to the first {@code previousSizeBytes} of {@code file}. The replica's {@code segments} tell the size of a workspace. */
+    SegmentWriter(
+            VectorCodec codec, SegmentFile file, long previousSizeBytes, List<Segment> segments, int indexThreshold) {
+        maxSplitWorkspaceSize = Math.min(MAX_SPLIT_WORKSPACE_VECTOR_COUNT, indexThreshold);
+        this.segments = segments;
         this.codec = codec;
+        records = new RecordCodec(codec);
         this.file = file;
         this.previousSizeBytes = previousSizeBytes;
         bufferOffset = Math.ceilDiv(previousSizeBytes, PART_ALIGNMENT_BYTES) * PART_ALIGNMENT_BYTES;
@@ -64,6 +78,7 @@ final class SegmentWriter {
         if (!entryWorkspaceKey.equals(workspaceKey)
                 || (full && !haveEqualHashes(entry.getKey(), entries.getLast().getKey()))) {
             writeExtent();
+            workspaceVectorCount = entryWorkspaceKey.equals(workspaceKey) ? workspaceVectorCount : 0;
             workspaceKey = entryWorkspaceKey;
         }
         if (entry.isWorkspaceDeletion()) {
@@ -71,6 +86,7 @@ final class SegmentWriter {
             return;
         }
         entries.add(entry);
+        workspaceVectorCount += entry.vectors.size();
         vectorBytes += (long) entry.vectors.size() * codec.getCodeBytes();
         documentBytes += entry.key.length + entry.access.size() + (long) entry.inheritedHashes.size() * ChunkHash.BYTES;
     }
@@ -106,14 +122,20 @@ final class SegmentWriter {
         }
         List<byte[]> vectors = new ArrayList<>();
         entries.forEach(entry -> vectors.addAll(entry.vectors));
-        int recordBytes = 0;
+        int valueBytes = 0;
         for (byte[] vector : vectors) {
-            recordBytes = Math.max(recordBytes, vector.length + Checksums.BYTES);
+            valueBytes = Math.max(valueBytes, vector.length);
         }
         byte[] documents = StoredDocuments.encodeSection(workspaceKey.size(), entries);
         // A copy can bring the codes of another model, which the store refuses only when it opens.
-        boolean hasPlanes = vectors.size() >= MIN_PLANE_VECTOR_COUNT
-                && codec.isCodeSize(recordBytes - Checksums.BYTES - VectorRows.CODE_OFFSET);
+        boolean raw = vectors.isEmpty()
+                || vectors.stream().anyMatch(vector -> !codec.isCodeSize(vector.length - VectorRows.CODE_OFFSET));
+        long workspaceSize = raw || vectors.size() < MIN_PARTIAL_VECTOR_COUNT ? 0 : estimateWorkspaceSize();
+        boolean hasPlanes =
+                !raw && (vectors.size() >= MIN_PLANE_VECTOR_COUNT || workspaceSize >= MIN_WORKSPACE_VECTOR_COUNT);
+        Extent.Layout layout = raw
+                ? Extent.Layout.RAW
+                : hasPlanes && workspaceSize <= maxSplitWorkspaceSize ? Extent.Layout.SPLIT : Extent.Layout.PACKED;
         Extent extent = new Extent(
                 file,
                 bufferOffset + buffer.position(),
@@ -125,23 +147,29 @@ final class SegmentWriter {
                 documents.length,
                 hasPlanes ? PlaneEstimator.getSignPlaneBytes(codec, vectors.size()) + Checksums.BYTES : 0,
                 hasPlanes ? PlaneEstimator.getSecondPlaneBytes(codec, vectors.size()) + Checksums.BYTES : 0,
-                recordBytes);
+                records.computeRecordBytes(layout, valueBytes, vectors),
+                valueBytes,
+                layout);
         writeBlock(documents);
         if (hasPlanes) {
             writePlanes(extent, vectors);
         }
-        byte[] record = new byte[recordBytes];
-        for (byte[] vector : vectors) {
-            System.arraycopy(vector, 0, record, 0, vector.length);
-            Arrays.fill(record, vector.length, recordBytes, (byte) 0);
-            writeBlock(record);
-        }
+        vectors.forEach(vector -> writeBlock(records.encodeRecord(extent, vector)));
         directory.addExtent(workspaceKey, extent);
         lastWrittenWorkspaceKey = workspaceKey;
         entries.clear();
         deletesWorkspace = false;
         vectorBytes = 0;
         documentBytes = 0;
+    }
+
+    private long estimateWorkspaceSize() {
+        byte[] key = workspaceKey.toByteArray();
+        return Math.max(
+                workspaceVectorCount,
+                segments.stream()
+                        .mapToLong(segment -> segment.findWorkspace(key).countVectors())
+                        .sum());
     }
 
     private void writePlanes(Extent extent, List<byte[]> vectors) {

@@ -2,6 +2,7 @@ package com.worthwise.vector.extent;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -39,7 +40,9 @@ final class Slice implements AutoCloseable {
     private int finishedReadCount;
 
     /** Reused, so a vector that this slice provides is valid until the next one. */
-    private byte @Nullable [] lastVector;
+    private final RecordCodec recordCodec;
+
+    private byte[] record = {};
 
     private long[] firstDocumentHashes = {};
     private long recordReadCost;
@@ -49,6 +52,7 @@ final class Slice implements AutoCloseable {
     Slice(WorkspaceView view) {
         this.view = view;
         context = view.context;
+        recordCodec = new RecordCodec(context.codec);
         sectionBuffers = context.createAllocator();
     }
 
@@ -58,7 +62,7 @@ final class Slice implements AutoCloseable {
         for (List<Extent> extents : extentsBySegment) {
             for (Extent extent : extents) {
                 sections.add(requestSection(extent, selectFirstSection(extent)));
-                if (withSignPlanes && extent.hasPlanes()) {
+                if (withSignPlanes && extent.hasPlanes() && !extent.hasPlanesInHead()) {
                     sections.add(requestSection(extent, Extent.Section.SIGN_PLANE));
                 }
                 scannedCount += withSignPlanes ? extent.vectorCount() : 0;
@@ -75,7 +79,12 @@ final class Slice implements AutoCloseable {
                 VectorSource source = new VectorSource(
                         layerEnds.size(), new StoredDocuments(view.workspaceKey, head.asByteBuffer()), extent);
                 MemorySegment tail = head.asSlice(extent.documentBytes());
-                source.signPlane = withSignPlanes && extent.hasPlanes() ? sections.remove() : null;
+                if (extent.hasPlanesInHead() && tail.byteSize() > 0) {
+                    source.signPlane = tail;
+                    source.secondPlane = tail.asSlice(extent.signPlaneBytes());
+                } else if (withSignPlanes && extent.hasPlanes()) {
+                    source.signPlane = sections.remove();
+                }
                 source.records = !extent.hasPlanes() && tail.byteSize() == extent.getSizeBytes(Extent.Section.RECORDS)
                         ? tail
                         : findCachedSection(extent, Extent.Section.RECORDS);
@@ -95,7 +104,9 @@ final class Slice implements AutoCloseable {
      */
     void requestSecondPlane(VectorSource source, double savedCost) {
         Extent extent = source.getExtent();
-
+        if (source.secondPlane != null) {
+            return;
+        }
         if (savedCost > SectionCache.READ_COST_BYTES + extent.secondPlaneBytes()) {
             source.secondPlane = requestSection(extent, Extent.Section.SECOND_PLANE);
             return;
@@ -150,8 +161,23 @@ final class Slice implements AutoCloseable {
         if (source.records == null) {
             return ((BufferedDocuments) source.documents).getVector(vectorIndex);
         }
-        lastVector = source.getExtent().copyVector(source.records, vectorIndex, lastVector);
-        return new VectorBytes(lastVector, 0, lastVector.length);
+        return decodeVector(source, vectorIndex, source.records, 0);
+    }
+
+    /** {@code records} starts with that of the vector at {@code firstIndex}. */
+    private VectorBytes decodeVector(VectorSource source, int vectorIndex, MemorySegment records, int firstIndex) {
+        int recordBytes = source.getExtent().recordBytes();
+        record = record.length < recordBytes ? new byte[recordBytes] : record;
+        MemorySegment.copy(
+                records,
+                ValueLayout.JAVA_BYTE,
+                (long) (vectorIndex - firstIndex) * recordBytes,
+                record,
+                0,
+                recordBytes);
+        byte[] value =
+                recordCodec.decodeRecord(source.getExtent(), record, vectorIndex, source.signPlane, source.secondPlane);
+        return new VectorBytes(value, 0, value.length);
     }
 
     /** Reads the vectors at {@code locations} from disk, and passes them to {@code consumer}. */
@@ -180,7 +206,13 @@ final class Slice implements AutoCloseable {
                 for (int index = 0; index < reads.size(); index++) {
                     int firstIndex = groups.get(index).getFirst().vectorIndex;
                     for (Location location : groups.get(index)) {
-                        consumer.accept(location, reads.get(index).getVector(location.vectorIndex - firstIndex));
+                        consumer.accept(
+                                location,
+                                decodeVector(
+                                        location.source,
+                                        location.vectorIndex,
+                                        reads.get(index).getBytes(),
+                                        firstIndex));
                     }
                 }
             }
@@ -222,6 +254,7 @@ final class Slice implements AutoCloseable {
     /** A lookup of a few documents reads the records of an extent only if they are few. */
     private Extent.Section selectFirstSection(Extent extent) {
         return view.coversWorkspace
+                        || extent.layout() == Extent.Layout.SPLIT
                         || (!extent.hasPlanes()
                                 && extent.getSizeBytes(Extent.Section.RECORDS) <= SectionCache.READ_COST_BYTES)
                         || context.cache.containsSection(new SectionCache.Key(extent, Extent.Section.HEAD))

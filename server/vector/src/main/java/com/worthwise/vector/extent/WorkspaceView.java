@@ -112,8 +112,9 @@ public final class WorkspaceView implements AutoCloseable {
 
     void loadAllSections() {
         for (Extent extent : listExtents()) {
-            for (Extent.Section section :
-                    extent.hasPlanes() ? EnumSet.allOf(Extent.Section.class) : EnumSet.of(Extent.Section.HEAD)) {
+            for (Extent.Section section : extent.hasPlanesInHead()
+                    ? EnumSet.of(Extent.Section.HEAD, Extent.Section.RECORDS)
+                    : extent.hasPlanes() ? EnumSet.allOf(Extent.Section.class) : EnumSet.of(Extent.Section.HEAD)) {
                 if (!context.cache.containsSection(new SectionCache.Key(extent, section))
                         && context.cache.hasSpareMemory(extent.getSizeBytes(section))) {
                     context.proposeLoad(extent, section, extent.getSizeBytes(section), logRate);

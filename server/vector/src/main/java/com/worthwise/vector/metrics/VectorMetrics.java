@@ -27,6 +27,7 @@ public final class VectorMetrics {
     public final Counter extentReadBytes;
     public final Counter segmentWrittenBytes;
     public final Counter journalWrittenBytes;
+    public final Counter cacheLoadBytes;
     public final Counter cacheEvictions;
     public final Counter indexLoads;
     public final Counter residualPlaneLoads;
@@ -65,6 +66,7 @@ public final class VectorMetrics {
         segmentWrittenBytes =
                 registerCounter("extents.written_bytes", "Bytes written to segment files, merges included");
         journalWrittenBytes = registerCounter("journal.written_bytes", "Bytes written to journal files");
+        cacheLoadBytes = registerCounter("cache.load_bytes", "Bytes that the cache read in the background");
         cacheEvictions = registerCounter("cache.evictions", "Sections of extents evicted for more useful ones");
         registerGauge(
                 "extents.directory_bytes",

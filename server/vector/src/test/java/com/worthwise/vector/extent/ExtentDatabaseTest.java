@@ -141,11 +141,7 @@ class ExtentDatabaseTest {
         replica.putDocument(createKey("deleted", 777), "*", IntStream.of(5000));
         replica.storeVectors(createKey("deleted", 777));
         settleAndMeasureBytes();
-        List<String> secrets = List.of(
-                "page777.",
-                "page3.",
-                decodeBytes(ModeledDatabase.createValue(5000)),
-                decodeBytes(ModeledDatabase.createValue(0)));
+        List<String> secrets = List.of("page777.", "page3.", readLastPlanes(5000), readLastPlanes(0));
         assertThat(readAllFiles()).contains(secrets);
         WorkspaceView reader = replica.database.openWorkspace(Keys.createWorkspaceKey("w"));
         replica.deleteWorkspace("deleted");
@@ -379,6 +375,38 @@ class ExtentDatabaseTest {
                 .isBetween(45_000L, 50_000L);
     }
 
+    /** The sizes give whole, split and self-contained records, and the edits give small extents with planes. */
+    @ParameterizedTest
+    @CsvSource({"100, 0", "400, 0", "400, 4000000", "2000, 0", "2000, 4000000"})
+    void everyLayoutKeepsItsVectorsAndItsRecall(int documentCount, long cacheBytes) {
+        startReplica(cacheBytes, 8 << 20);
+        replica.importDocuments("w", documentCount);
+        long sizeBytes = settleAndMeasureBytes();
+        for (int index = 0; index < 80; index++) {
+            replica.putDocument(
+                    createKey("w", index),
+                    "*",
+                    IntStream.concat(IntStream.range(8 * index, 8 * index + 8), IntStream.of(100_000 + index)));
+            replica.storeVectors(createKey("w", index));
+            if (index == 40) {
+                measureReadCost("w");
+                settleAndMeasureBytes();
+            }
+        }
+        measureReadCost("w");
+
+        replica.assertWorkspace("w", "*");
+        for (int seed : IntStream.concat(IntStream.range(0, 20), IntStream.range(100_000, 100_080))
+                .toArray()) {
+            assertThat(replica.searchWorkspace("w", "*", seed, 1, false)
+                            .getFirst()
+                            .chunkSeed())
+                    .isEqualTo(seed);
+        }
+        // A vector takes about 165 bytes, and a second copy of two planes adds 32.
+        assertThat(sizeBytes / (8L * documentCount)).isLessThan(documentCount <= 400 ? 175 : 205);
+    }
+
     @Test
     void rareWorkspacesDoNotFillTheSpaceOfAnEvictedSection() {
         startReplica(1_000_000, 8 << 20);
@@ -564,6 +592,12 @@ class ExtentDatabaseTest {
         return disk.listPaths().stream()
                 .map(path -> decodeBytes(disk.readPath(path)))
                 .collect(Collectors.joining());
+    }
+
+    /** Returns the part of a vector that every layout stores unchanged. */
+    private static String readLastPlanes(int seed) {
+        return decodeBytes(ModeledDatabase.createValue(seed))
+                .substring(VectorRows.CODE_OFFSET + 3 * ModeledDatabase.CODEC.getDimensions() / Byte.SIZE);
     }
 
     private static String decodeBytes(byte[] bytes) {

@@ -69,6 +69,7 @@ final class ModeledDatabase {
                         CODEC,
                         () -> cacheBytes,
                         bufferBytes,
+                        Integer.MAX_VALUE,
                         new VectorMetrics(new SimpleMeterRegistry())),
                 PATH);
     }

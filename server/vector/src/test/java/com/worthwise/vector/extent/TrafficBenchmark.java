@@ -61,6 +61,7 @@ public final class TrafficBenchmark {
                 codec,
                 () -> chunkCount * cacheBytesPerChunk,
                 (long) (BUFFER_BYTES_PER_CHUNK * (double) chunkCount),
+                Integer.MAX_VALUE,
                 metrics);
         databases = IntStream.range(0, REPLICA_COUNT)
                 .mapToObj(index -> new ModeledDatabase(context, "replica" + index).database)
