@@ -63,7 +63,7 @@ public final class ControlSettings {
             0,
             0,
             Long.MAX_VALUE,
-            "Number of chunks above which a store shard is split. 0: a third of the mean node's chunks (1.5 times them for a part of a workspace), at least 4 million,"
+            "Number of chunks above which a store shard is split. 0: a third of the mean node's chunks (twice them for a part of a workspace), at least 4 million,"
                     + " and at most 32 million for text and metadata, 16 million for the vectors of a divided workspace and 4 million for other vectors."
                     + " A shard that grows much faster than the others is split earlier.");
     public static final Setting<Integer> MAX_SHARD_BUSY_PERCENT = Setting.ofInteger(

@@ -23,7 +23,7 @@ public record PlannerLimits(
     private static final long SIBLING_SHARD_CHUNKS = 16_000_000;
 
     /** The largest shard of a divided workspace, relative to the mean node's chunks. Above 1, so that a node can have just one. */
-    private static final double MAX_SIBLING_NODE_SHARE = 1.5;
+    private static final double MAX_SIBLING_NODE_SHARE = 2;
 
     /** Text and metadata are read by key, at a cost that does not depend on the shard's size. */
     private static final long KEYED_SHARD_CHUNKS = 32_000_000;
