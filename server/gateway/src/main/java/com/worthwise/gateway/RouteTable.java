@@ -6,6 +6,7 @@ import com.worthwise.gateway.admin.KeyApi;
 import com.worthwise.gateway.auth.Authenticator;
 import com.worthwise.gateway.document.BatchApi;
 import com.worthwise.gateway.document.ListingApi;
+import com.worthwise.gateway.document.LogReader;
 import com.worthwise.gateway.document.LogWriter;
 import com.worthwise.gateway.document.ReadApi;
 import com.worthwise.gateway.document.WriteApi;
@@ -67,10 +68,11 @@ final class RouteTable {
                 metrics,
                 settings.get(GatewaySettings.QUERY_LINGER),
                 settings.get(GatewaySettings.HEDGE_DELAY));
+        LogReader logReader = new LogReader(context);
         addReadRoutes(
                 search,
-                new ReadApi(context, search.createFreshnessReader(), bodyExecutor),
-                new ListingApi(context, bodyExecutor));
+                new ReadApi(context, logReader, search.createFreshnessReader(), bodyExecutor),
+                new ListingApi(context, logReader, bodyExecutor));
         addAdminRoutes(new ClusterApi(context), new KeyApi(context, authenticator));
     }
 

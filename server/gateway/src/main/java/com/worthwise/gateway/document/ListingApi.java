@@ -41,13 +41,17 @@ public final class ListingApi {
     /** The log returns 1 MiB of records and one more, of any size. */
     private static final long MAX_RECORDS_BYTES = 7 << 20;
 
+    private static final long EXPECTED_LISTING_BYTES = 2 << 20;
+
     private static final ByteString WORKSPACE_CURSOR_PREFIX = ByteString.copyFromUtf8("ws:");
 
     private final PartitionReader reader;
+    private final LogReader logReader;
     private final Executor workerExecutor;
 
-    public ListingApi(NodeContext context, Executor workerExecutor) {
+    public ListingApi(NodeContext context, LogReader logReader, Executor workerExecutor) {
         reader = new PartitionReader(context);
+        this.logReader = logReader;
         this.workerExecutor = workerExecutor;
     }
 
@@ -154,10 +158,10 @@ public final class ListingApi {
 
     private <R extends MessageLite> CompletableFuture<R> readListing(
             RpcMethod<ListDocumentsRequest, R> method, ListDocumentsRequest request) {
-        return reader.readFromLeader(
+        return logReader.readFromLeader(
                 request.getWorkspaceKey(),
                 method,
-                PartitionReader.DEFAULT_TIMEOUT_MILLIS,
+                EXPECTED_LISTING_BYTES,
                 route -> request.toBuilder()
                         .setPartitionId(route.getPartitionId())
                         .build());

@@ -31,12 +31,14 @@ public final class ReadApi {
     private static final int MAX_INLINE_RESPONSE_BYTES = 128 << 10;
 
     private final PartitionReader reader;
+    private final LogReader logReader;
     private final FreshnessReader freshnessReader;
     private final Executor workerExecutor;
 
-    public ReadApi(NodeContext context, FreshnessReader freshnessReader, Executor workerExecutor) {
+    public ReadApi(NodeContext context, LogReader logReader, FreshnessReader freshnessReader, Executor workerExecutor) {
         this.freshnessReader = freshnessReader;
         reader = new PartitionReader(context);
+        this.logReader = logReader;
         this.workerExecutor = workerExecutor;
     }
 
@@ -85,10 +87,11 @@ public final class ReadApi {
     /** Reserves the memory before the document arrives, and asks again if the document is larger. */
     private CompletableFuture<GetDocumentResponse> readDocument(ByteString key, Admission admission, long maxBytes) {
         admission.reserveBytes(maxBytes);
-        return reader.readFromLeader(
+        return logReader
+                .readFromLeader(
                         key,
                         LogMethods.GET_DOCUMENT,
-                        PartitionReader.DEFAULT_TIMEOUT_MILLIS,
+                        maxBytes,
                         route -> GetDocumentRequest.newBuilder()
                                 .setPartitionId(route.getPartitionId())
                                 .setDocumentKey(key)

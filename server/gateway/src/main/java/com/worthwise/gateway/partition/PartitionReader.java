@@ -76,7 +76,19 @@ public final class PartitionReader {
     public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> readFromLeader(
             ByteString key, RpcMethod<Q, R> method, long timeoutMillis, Function<PartitionRoute, Q> createRequest) {
         return readUntilDeadline(
-                key, method, createRequest, environment.getClock().getMonotonicMillis() + timeoutMillis, 1);
+                key,
+                method,
+                createRequest,
+                environment.getClock().getMonotonicMillis() + timeoutMillis,
+                ATTEMPT_TIMEOUT_MILLIS,
+                1);
+    }
+
+    /** The same with the default timeout, for a request that is too costly to send again just because it is slow. */
+    public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> readLargeResponse(
+            ByteString key, RpcMethod<Q, R> method, Function<PartitionRoute, Q> createRequest) {
+        long deadlineMillis = environment.getClock().getMonotonicMillis() + DEFAULT_TIMEOUT_MILLIS;
+        return readUntilDeadline(key, method, createRequest, deadlineMillis, DEFAULT_TIMEOUT_MILLIS, 1);
     }
 
     private <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> readUntilDeadline(
@@ -84,9 +96,10 @@ public final class PartitionReader {
             RpcMethod<Q, R> method,
             Function<PartitionRoute, Q> createRequest,
             long deadlineMillis,
+            long attemptTimeoutMillis,
             int attemptNumber) {
         return router.callWithRoute(key, route -> {
-                    long timeoutMillis = Math.min(ATTEMPT_TIMEOUT_MILLIS, getRemainingMillis(deadlineMillis));
+                    long timeoutMillis = Math.min(attemptTimeoutMillis, getRemainingMillis(deadlineMillis));
                     return route.getClient()
                             .readFromLeader(method, createRequest.apply(route), Duration.ofMillis(timeoutMillis));
                 })
@@ -97,8 +110,13 @@ public final class PartitionReader {
                         return CompletableFuture.failedFuture(failure);
                     }
                     return Futures.createDelay(environment.getTimer(), delay)
-                            .thenCompose(_ ->
-                                    readUntilDeadline(key, method, createRequest, deadlineMillis, attemptNumber + 1));
+                            .thenCompose(_ -> readUntilDeadline(
+                                    key,
+                                    method,
+                                    createRequest,
+                                    deadlineMillis,
+                                    attemptTimeoutMillis,
+                                    attemptNumber + 1));
                 });
     }
 

@@ -209,7 +209,12 @@ final class ShardRead<Q extends MessageLite, R extends MessageLite> {
         synchronized (this) {
             attempts.running = false;
             attempts.overloaded = failure.getStatus() == RpcStatus.OVERLOADED;
-            lastFailure = failure;
+            // A timeout after a refusal for overload has the same cause.
+            if (failure.getStatus() != RpcStatus.TIMEOUT
+                    || lastFailure == null
+                    || lastFailure.getStatus() != RpcStatus.OVERLOADED) {
+                lastFailure = failure;
+            }
             allOverloaded = replicas.stream().allMatch(other -> other.overloaded);
         }
         if (allOverloaded) {

@@ -2,7 +2,9 @@ package com.worthwise.system.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.MessageLite;
 import com.worthwise.protocol.message.FetchChangesResponse;
+import com.worthwise.protocol.message.GetDocumentRequest;
 import com.worthwise.protocol.message.WriteRequest;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -53,7 +55,7 @@ class OverloadSimulationTest {
     @Test
     void slowLogLimitsPutsToItsRate() {
         workspace.putText("first", "apple");
-        limitLog(request -> request.getOperationsCount() * OPERATION_NANOS);
+        limitLog(WriteRequest.class, request -> request.getOperationsCount() * OPERATION_NANOS);
         sendTraffic(3 * CAPACITY_PER_SECOND, 20);
         Traffic overload = sendTraffic(3 * CAPACITY_PER_SECOND, 5);
 
@@ -131,7 +133,7 @@ class OverloadSimulationTest {
     void importYieldsASaturatedLogToSingleWrites() {
         TestWorkspace other = new TestWorkspace(api.client, "other");
         other.putText("page", "apple");
-        limitLog(request -> request.getSerializedSize() * BYTE_NANOS);
+        limitLog(WriteRequest.class, request -> request.getSerializedSize() * BYTE_NANOS);
 
         List<CompletableFuture<Reply>> batches = startImport();
         LongSummaryStatistics ackMillis = new LongSummaryStatistics();
@@ -144,6 +146,25 @@ class OverloadSimulationTest {
 
         assertThat(ackMillis.getMax()).isLessThan(1200);
         batches.forEach(this::assertAcknowledged);
+    }
+
+    @Test
+    void floodOfReadsIsRefusedAndDelaysNoOtherWorkspace() {
+        TestWorkspace other = new TestWorkspace(api.client, "other");
+        other.putText("page", "apple");
+        workspace.putText("page", "apple");
+        limitLog(GetDocumentRequest.class, _ -> Duration.ofMillis(100).toNanos());
+
+        List<CompletableFuture<Reply>> reads = Stream.generate(
+                        () -> api.client.startRequest("GET", workspace.getDocumentPath("page"), ""))
+                .limit(200)
+                .toList();
+        api.simulation.runFor(Duration.ofMillis(200));
+        long startMillis = api.getNowMillis();
+        other.getDocument("page").requireSuccess();
+
+        assertThat(api.getNowMillis() - startMillis).isLessThan(1000);
+        assertThat(countAcknowledged(reads)).isBetween(10, 40);
     }
 
     @Test
@@ -180,9 +201,10 @@ class OverloadSimulationTest {
         limitFeed("text", batch -> batch.getChangesCount() * OPERATION_NANOS);
     }
 
-    private void limitLog(ToLongFunction<WriteRequest> computeNanos) {
+    private <T extends MessageLite> void limitLog(Class<T> requestClass, ToLongFunction<T> computeNanos) {
         api.simulation.getNetwork().setInterceptor((message, deliver) -> {
-            if (message.payload() instanceof WriteRequest request) {
+            if (requestClass.isInstance(message.payload())) {
+                T request = requestClass.cast(message.payload());
                 long nowNanos = api.simulation.getNowNanos();
                 logBusyUntilNanos = Math.max(logBusyUntilNanos, nowNanos) + computeNanos.applyAsLong(request);
                 api.simulation.schedule(Duration.ofNanos(logBusyUntilNanos - nowNanos), () -> deliver.accept(request));
