@@ -1,5 +1,6 @@
 package com.worthwise.realembedder;
 
+import com.worthwise.testkit.check.Vectors;
 import static com.worthwise.realembedder.ModelCluster.TIMEOUT;
 import static com.worthwise.realembedder.KernelDocumentation.readQuestions;
 import com.worthwise.realembedder.KernelDocumentation.Question;
@@ -129,7 +130,7 @@ final class RealEmbedderTest {
                     return IntStream.range(0, vectors.size())
                             .boxed()
                             .sorted(Comparator.comparingDouble(
-                                    index -> -BruteForceSearch.computeDotProduct(query, vectors.get(index))))
+                                    index -> -Vectors.computeDotProduct(query, vectors.get(index))))
                             .limit(10)
                             .anyMatch(index -> chunkDocumentIds.get(index).equals(question.documentId()));
                 })
@@ -199,12 +200,12 @@ final class RealEmbedderTest {
     private static double measureRecall(String query, int topK) {
         float[] queryVector = server.embedText(query);
         double[] scores = chunkTexts.stream()
-                .mapToDouble(text -> BruteForceSearch.computeDotProduct(queryVector, server.embedText(text)))
+                .mapToDouble(text -> Vectors.computeDotProduct(queryVector, server.embedText(text)))
                 .sorted()
                 .toArray();
         int foundCount = 0;
         for (SearchResponse.Hit hit : searchCorpus(query, topK)) {
-            float score = BruteForceSearch.computeDotProduct(queryVector, server.embedText(hit.text()));
+            float score = Vectors.computeDotProduct(queryVector, server.embedText(hit.text()));
             assertThat(Math.abs(hit.score() - score)).as("error of the score").isLessThanOrEqualTo(0.01);
             foundCount += score >= scores[scores.length - topK] ? 1 : 0;
         }

@@ -1,5 +1,6 @@
 package com.worthwise.testkit.check;
 
+import com.worthwise.embedder.fake.FakeEmbedding;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.HashMap;
@@ -42,7 +43,10 @@ public final class SearchRules {
         highestHitVersion = Math.max(highestHitVersion, version);
     }
 
-    public void checkScore(double score, double cosineSimilarity) {
+    /** Checks the {@code score} of a vector search's hit with the UTF-8 {@code text}. */
+    public void checkScore(double score, float[] queryVector, byte[] text) {
+        float cosineSimilarity = Vectors.computeDotProduct(
+                queryVector, FakeEmbedding.embedText(text, 0, text.length, queryVector.length));
         if (!(Math.abs(score - cosineSimilarity) <= SCORE_TOLERANCE)) {
             listener.accept(Promise.SCORES_ARE_CORRECT, "score=" + score + " cosineSimilarity=" + cosineSimilarity);
         }

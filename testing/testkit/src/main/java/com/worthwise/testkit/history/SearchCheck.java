@@ -10,7 +10,6 @@ import com.worthwise.testkit.check.Promise;
 import com.worthwise.testkit.check.SearchRules;
 import com.worthwise.testkit.history.HistoryChecker.Origin;
 import com.worthwise.testkit.history.HistoryChecker.ReadStart;
-import com.worthwise.testkit.workload.BruteForceSearch;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -92,8 +91,7 @@ final class SearchCheck {
     private void checkScores(int dimensions) {
         float[] query = FakeEmbedding.embedText(probe.query(), dimensions);
         for (Hit hit : response.hits()) {
-            double cosine = BruteForceSearch.computeDotProduct(query, FakeEmbedding.embedText(hit.text(), dimensions));
-            rules.checkScore(hit.score(), cosine);
+            rules.checkScore(hit.score(), query, hit.text().getBytes(StandardCharsets.UTF_8));
         }
     }
 

@@ -57,6 +57,15 @@ final class BulkPages {
         return chunkCount.sum();
     }
 
+    /** Returns the number of chunks that the cluster reports for the workspace. */
+    long readStoredChunkCount() {
+        return run.operator
+                .sendRequest("GET", "/v1/workspaces/" + workspaceId, null)
+                .parseTree()
+                .path("chunk_count")
+                .asLong();
+    }
+
     /** Returns the number of operations that had to be sent again. */
     long getRefusedCount() {
         return refusedCount.sum();

@@ -2,9 +2,9 @@ package com.worthwise.testkit.scenario;
 
 import com.worthwise.client.model.SearchResponse;
 import com.worthwise.embedder.fake.FakeEmbedding;
+import com.worthwise.testkit.check.Vectors;
 import com.worthwise.testkit.fault.ClusterOperator;
 import com.worthwise.testkit.history.HistoryChecker;
-import com.worthwise.testkit.workload.BruteForceSearch;
 import it.unimi.dsi.fastutil.doubles.DoubleHeapPriorityQueue;
 import java.util.List;
 import java.util.Map;
@@ -68,7 +68,7 @@ final class BulkRecall {
                 double threshold = scores[Math.max(0, scores.length - bulkTopK)];
                 float[] query = queryVectors.get(index);
                 foundCount += bulkHits.stream()
-                        .filter(hit -> BruteForceSearch.computeDotProduct(query, embedText(hit.text())) >= threshold)
+                        .filter(hit -> Vectors.computeDotProduct(query, embedText(hit.text())) >= threshold)
                         .count();
                 expectedCount += bulkTopK;
             }
@@ -80,7 +80,7 @@ final class BulkRecall {
         for (String chunk : pages.splitPage(number, revision)) {
             float[] vector = embedText(chunk);
             for (int index = 0; index < queries.size(); index++) {
-                offerScore(heaps.get(index), BruteForceSearch.computeDotProduct(queryVectors.get(index), vector));
+                offerScore(heaps.get(index), Vectors.computeDotProduct(queryVectors.get(index), vector));
             }
         }
     }

@@ -55,13 +55,7 @@ final class DeleteDuringBacklog implements Scenario {
         pages.putPages(1, editedPageCount, 1).join();
         pages.patchTitles(0, editedPageCount, PATCHED_TITLE).join();
         pages.putPages(pageCount / 2, pageCount, 0).join();
-        run.recordFigure(
-                "chunk_count",
-                run.operator
-                        .sendRequest("GET", "/v1/workspaces/" + workspaceId, null)
-                        .parseTree()
-                        .path("chunk_count")
-                        .asLong());
+        run.recordFigure("chunk_count", pages.readStoredChunkCount());
         do {
             probeEditedPage(run, pages, run.random.nextInt(editedPageCount), stallStart, firstAck);
             run.cluster.waitFor(PROBE_INTERVAL);

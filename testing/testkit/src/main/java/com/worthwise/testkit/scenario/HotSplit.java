@@ -92,13 +92,7 @@ final class HotSplit implements Scenario {
         compareReferenceHits(run, pages, referenceHits);
 
         run.recordFigure("exact_comparison_count", comparisonCount + 1);
-        run.recordFigure(
-                "chunk_count",
-                run.operator
-                        .sendRequest("GET", "/v1/workspaces/" + workspaceId, null)
-                        .parseTree()
-                        .path("chunk_count")
-                        .asLong());
+        run.recordFigure("chunk_count", pages.readStoredChunkCount());
         run.recordFigure(
                 "shard_counts",
                 run.getStatus(workspaceId).shards().stream()

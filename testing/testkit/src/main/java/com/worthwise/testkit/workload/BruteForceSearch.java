@@ -3,6 +3,7 @@ package com.worthwise.testkit.workload;
 import com.worthwise.embedder.fake.FakeEmbedding;
 import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.Chunker;
+import com.worthwise.testkit.check.Vectors;
 import com.worthwise.testkit.workload.SearchResult.Hit;
 import it.unimi.dsi.fastutil.doubles.DoubleHeapPriorityQueue;
 import java.util.ArrayList;
@@ -10,16 +11,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import jdk.incubator.vector.FloatVector;
-import jdk.incubator.vector.VectorOperators;
-import jdk.incubator.vector.VectorSpecies;
 
 /**
  * Measures recall against float32 brute force over the acked writes. It regenerates and embeds each page of a workspace
  * once for all of that workspace's searches, in parallel, and stores no vectors. No edit may be in flight.
  */
 public final class BruteForceSearch {
-    private static final VectorSpecies<Float> SPECIES = FloatVector.SPECIES_PREFERRED;
 
     private final PageStates pages;
     private final int dimensions;
@@ -42,19 +39,6 @@ public final class BruteForceSearch {
                 .flatMap(entry -> measureWorkspace(entry.getKey(), entry.getValue()).stream())
                 .filter(recall -> recall.expectedCount() > 0)
                 .toList();
-    }
-
-    public static float computeDotProduct(float[] left, float[] right) {
-        FloatVector sums = FloatVector.zero(SPECIES);
-        int i = 0;
-        for (; i < SPECIES.loopBound(left.length); i += SPECIES.length()) {
-            sums = sums.add(FloatVector.fromArray(SPECIES, left, i).mul(FloatVector.fromArray(SPECIES, right, i)));
-        }
-        float sum = sums.reduceLanes(VectorOperators.ADD);
-        for (; i < left.length; i++) {
-            sum += left[i] * right[i];
-        }
-        return sum;
     }
 
     private List<Recall> measureWorkspace(int workspace, List<Sample> samples) {
@@ -102,7 +86,7 @@ public final class BruteForceSearch {
         void offerChunks(Page page, List<float[]> vectors) {
             if (capacity > 0 && search.admitsPage(page)) {
                 for (float[] vector : vectors) {
-                    float score = computeDotProduct(query, vector);
+                    float score = Vectors.computeDotProduct(query, vector);
                     if (score > threshold) {
                         addScore(score);
                     }
@@ -113,7 +97,7 @@ public final class BruteForceSearch {
         synchronized Recall computeRecall() {
             long foundCount = hits.stream()
                     .map(hit -> FakeEmbedding.embedText(hit.text(), 0, hit.text().length, dimensions))
-                    .filter(vector -> computeDotProduct(query, vector) >= threshold - ROUNDING_TOLERANCE)
+                    .filter(vector -> Vectors.computeDotProduct(query, vector) >= threshold - ROUNDING_TOLERANCE)
                     .count();
             return new Recall((int) Math.min(foundCount, bestScores.size()), bestScores.size());
         }

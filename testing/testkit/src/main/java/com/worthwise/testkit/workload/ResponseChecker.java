@@ -52,10 +52,7 @@ final class ResponseChecker {
 
     /** Embedding is the costly part of a check, so one hit of each response has its score checked. */
     private void checkScore(SearchRules rules, Search search, Hit hit) {
-        float expected = BruteForceSearch.computeDotProduct(
-                FakeEmbedding.embedText(search.getQuery(), dimensions),
-                FakeEmbedding.embedText(hit.text(), 0, hit.text().length, dimensions));
-        rules.checkScore(hit.score(), expected);
+        rules.checkScore(hit.score(), FakeEmbedding.embedText(search.getQuery(), dimensions), hit.text());
     }
 
     /** A response with too few hits must hold every chunk of each readable page that did not change meanwhile. */
