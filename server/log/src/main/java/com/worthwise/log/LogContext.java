@@ -2,7 +2,6 @@ package com.worthwise.log;
 
 import com.worthwise.log.state.VersionMap;
 import com.worthwise.log.state.VersionMapLoader;
-import com.worthwise.log.write.BatchingExecutor;
 import com.worthwise.log.write.LogClock;
 import com.worthwise.log.write.WriteContext;
 import com.worthwise.log.write.WriteMemory;
@@ -61,11 +60,6 @@ final class LogContext {
         writeContext = new WriteContext(
                 environment.getClock(),
                 environment.getWorkerExecutor(),
-                new BatchingExecutor(
-                        environment.getWorkerExecutor(),
-                        environment.getTimer(),
-                        environment.getClock(),
-                        environment.getSettings().get(LogSettings.LINGER)),
                 LogSettings.readWriteLimits(settings),
                 new WriteMemory(environment.getMemoryPlan().getBytes(HeapBudget.LOG_WRITES)),
                 () -> diskNearlyFull,

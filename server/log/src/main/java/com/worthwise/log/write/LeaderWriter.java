@@ -28,7 +28,6 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,8 +39,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LeaderWriter {
     private static final int MAX_UNAPPLIED_ENTRY_COUNT = 8;
-    private static final int MAX_SMALL_OPERATION_COUNT = 3;
-    private static final int MAX_SMALL_REQUEST_BYTES = 64 << 10;
     /** A store replica repeats an unchanged report once a second. */
     private static final Duration REPORT_TIMEOUT = Duration.ofMillis(1300);
 
@@ -97,11 +94,7 @@ public final class LeaderWriter {
             queue.releaseReservation(response);
             throw refusal;
         }
-        Executor workers =
-                request.getOperationsCount() <= MAX_SMALL_OPERATION_COUNT && requestBytes <= MAX_SMALL_REQUEST_BYTES
-                        ? context.smallWriteWorkers()
-                        : context.workers();
-        workers.execute(() -> prepareAndQueueWrite(request, response));
+        context.workers().execute(() -> prepareAndQueueWrite(request, response));
         return response;
     }
 

@@ -9,7 +9,6 @@ import java.util.function.BooleanSupplier;
 public record WriteContext(
         Clock clock,
         Executor workers,
-        Executor smallWriteWorkers,
         WriteLimits limits,
         WriteMemory memory,
         BooleanSupplier diskNearlyFull,

@@ -13,18 +13,11 @@ public final class LingerPolicy {
     private final EventLoop loop;
     private final Clock clock;
     private final long lingerNanos;
-    private final long offsetNanos;
     private final Runnable flush;
     private long nextFlushNanos;
     private boolean scheduled;
 
     public LingerPolicy(EventLoop loop, Clock clock, Duration linger, Runnable flush) {
-        this(loop, clock, linger, Duration.ZERO, flush);
-    }
-
-    /** Its intervals start {@code offset} after the multiples of {@code linger}. */
-    public LingerPolicy(EventLoop loop, Clock clock, Duration linger, Duration offset, Runnable flush) {
-        offsetNanos = offset.toNanos();
         this.loop = loop;
         this.clock = clock;
         this.lingerNanos = Math.max(1, linger.toNanos());
@@ -59,7 +52,7 @@ public final class LingerPolicy {
             loop.schedule(Duration.ofNanos(delayNanos), this::runFlush);
             return false;
         }
-        nextFlushNanos = nowNanos - Math.floorMod(nowNanos - offsetNanos, lingerNanos) + lingerNanos;
+        nextFlushNanos = nowNanos - Math.floorMod(nowNanos, lingerNanos) + lingerNanos;
         return true;
     }
 
