@@ -52,5 +52,7 @@ A second replay ran a third of one machine's rows in a cgroup, with all tables a
 - Memtables decide the written bytes. RocksDB flushes whichever database writes when their budget is full, however small its memtables are.
 - Two-level indexes for all tables took 1.7% of a cluster's CPU, of which 0.7 allocated their iterators. Only tables that are seldom read keep them.
 - Reads of rows remain about 12% of the CPU, a third of it in the kernel. No option of RocksDB halves that.
+- A lone read of a log row costs about five times as much as one of a search's ten rows. We blamed cold code, and prepared writes in batches of up to ten
+  (`5b70c48e`). Relative to applying entries, row reads went from 1.02 to 0.96, but so did the unchanged metadata reads, and compression from 0.35 to 0.37. It was removed.
 
 Not tried: universal compaction, and reading the blocks of one request concurrently. A search reads about three.

@@ -5,7 +5,18 @@
 An edit wrote 44 KB in the scale model, against a target of 20, and nothing said what wrote them. The engine now counts its
 [I/O by source](../docs/internals/storage.md#metrics). KB for an edit, from one run each:
 
-RESULTS
+| | Before | After: first 5 minutes | After: next 5 minutes |
+|---|---|---|---|
+| Write-ahead logs | 4.3 | 4.3 | 4.6 |
+| Appended text | 4.7 | 4.3 | 4.6 |
+| Collection of text | 16.4 | 7.3 | 12.2 |
+| Flushes of rows | 2.3 | 2.1 | 2.2 |
+| Compactions of rows | 8.4 | 4.6 | 4.8 |
+| Vector segments and journal | 15.3 | 8.4 | 13.2 |
+| Smaller tables, and the file system | Not separable | 1.4 | 1.3 |
+
+*Before* is three local nodes with a ninth of the scale model's data, rate and caches for each, after earlier edits. *After* is three machines of the
+scale model, after an import. It includes [the changes to compaction](storage-block-cache.md#with-the-page-cache).
 
 ## Options for collection
 
@@ -30,7 +41,7 @@ The figures are means from the 4th to the 24th edit for each page. The size is r
 - Only the mean garbage matters, and not how often it is collected. A long interval needs a third of the scans and forced flushes.
   Its fault was the peak, because after an import all replicas reach theirs together.
 - **So the budget is now the node's**: 15%, from which the database with the largest share is collected, down to 7.5%. The total stays
-  constant. Counting garbage without a scan was not built, because scans were then 0.5% of the CPU.
+  constant. Counting garbage without a scan was not built, and scans take 0.5 to 2% of the CPU in profiles of 30 s.
 - A node with little data allows 40%, up to 256 MiB. In [the cached case](cached-regression.md), collection had taken 8.8% of the CPU.
 
 ## Why 20 KB is out of reach

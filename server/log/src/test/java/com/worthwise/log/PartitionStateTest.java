@@ -162,13 +162,15 @@ final class PartitionStateTest {
 
         Change text = replica.fetch(createFetch(PARTITION_ID, LOWER_RANGE, 1).setStore(Role.TEXT))
                 .getChanges(0);
-        Change vector = replica.fetch(createFetch(PARTITION_ID, LOWER_RANGE, 0)
+        Change vector = replica.fetch(createFetch(PARTITION_ID, LOWER_RANGE, 1)
                         .setStore(Role.VECTOR)
                         .setIncludeText(false))
                 .getChanges(0);
 
-        assertThat(List.of(text.getHeader(), vector.getHeader())).containsOnly(chunksOnly);
-        assertThat(text.getReadersList()).isEmpty();
+        assertThat(text.getHeader())
+                .isEqualTo(chunksOnly.toBuilder().setTitle("title").build());
+        assertThat(text.getReadersList()).containsExactly("*");
+        assertThat(vector.getHeader()).isEqualTo(chunksOnly);
         assertThat(vector.getReadersList()).containsExactly("*");
         assertThat(vector.hasPageText()).isFalse();
     }
