@@ -30,6 +30,9 @@ public final class CodeIndex implements AutoCloseable {
     private static final int DOCUMENT_HEAP_BYTES = 22;
     private static final double MAX_OUTLIER_SHARE = 3 * CodebookTrainer.OUTLIER_SHARE;
 
+    /** A filter avoids the query's topic if it passes less than this times its usual share in the nearest lists. */
+    private static final double MIN_NEAR_MATCH_RATIO = 0.2;
+
     /** A filter that passes at most this many entries gets a scan of all of them. */
     private static final int MAX_EXHAUSTIVE_COUNT = 1024;
 
@@ -196,36 +199,38 @@ public final class CodeIndex implements AutoCloseable {
     private Shortlist searchFiles(QueryVector query, int resultCount, DocumentSet documents, double workspaceShare) {
         CandidateCollector collector =
                 new CandidateCollector(documents, resultCount, StopRule.computeSampleCount(workspaceShare));
-        int matchCount = documents.countDocuments();
-        Selectivity selectivity = Selectivity.classifyFilter(matchCount, documentCount);
+        boolean exhaustive = getEntryCount() < probingThreshold * workspaceShare;
         for (int fileGeneration = 0; fileGeneration < files.length; fileGeneration++) {
-            InvertedFile file = files[fileGeneration];
-            if (file == null) {
-                continue;
-            }
-            short[] centroidIds = null;
-            int entryCount = file.getEntryCount();
-            if (selectivity == Selectivity.SELECTIVE && matchCount < file.codebook.centroids.getCount()) {
-                BitSet primaryIds = new BitSet();
-                entryCount = collectPrimaryIds(documents, fileGeneration, primaryIds);
-                centroidIds = listIds(primaryIds);
-            }
-            if (entryCount > 0) {
-                ResidualScorer scorer = new ResidualScorer(
-                        file,
-                        CenteredVector.centerVector(query.getPlanes(), file.codebook.meanDirection),
-                        (documentId, chunkTag) ->
-                                (int) getEntries(documentId)[findEntry(getEntries(documentId), chunkTag)]);
-                InvertedFileSearch search =
-                        new InvertedFileSearch(file, centroidIds, scorer, documents, selectivity, collector);
-                if (entryCount <= MAX_EXHAUSTIVE_COUNT || getEntryCount() < probingThreshold * workspaceShare) {
-                    search.scanAllLists();
-                } else {
-                    search.scanNearestLists();
-                }
+            if (files[fileGeneration] != null && getFile(fileGeneration).getEntryCount() > 0) {
+                searchFile(fileGeneration, query, documents, exhaustive, collector);
             }
         }
         return collector.createShortlist(getFile(generation).getResidualPlaneCount() > 0);
+    }
+
+    private void searchFile(
+            int fileGeneration, QueryVector query, DocumentSet documents, boolean exhaustive, CandidateCollector collector) {
+        InvertedFile file = getFile(fileGeneration);
+        ResidualScorer scorer = new ResidualScorer(
+                file,
+                CenteredVector.centerVector(query.getPlanes(), file.codebook.meanDirection),
+                (documentId, chunkTag) -> (int) getEntries(documentId)[findEntry(getEntries(documentId), chunkTag)]);
+        int matchCount = documents.countDocuments();
+        Selectivity selectivity = Selectivity.classifyFilter(matchCount, documentCount);
+        if (selectivity != Selectivity.SELECTIVE || matchCount >= file.codebook.centroids.getCount()) {
+            InvertedFileSearch search = new InvertedFileSearch(file, null, scorer, documents, selectivity, collector);
+            if (selectivity == Selectivity.BROAD
+                    || search.measureNearMatchShare() >= MIN_NEAR_MATCH_RATIO * matchCount / documentCount) {
+                search.scanLists(exhaustive || file.getEntryCount() <= MAX_EXHAUSTIVE_COUNT);
+                return;
+            }
+        }
+        BitSet primaryIds = new BitSet();
+        int entryCount = collectPrimaryIds(documents, fileGeneration, primaryIds);
+        if (entryCount > 0) {
+            new InvertedFileSearch(file, listIds(primaryIds), scorer, documents, Selectivity.LOCALIZED, collector)
+                    .scanLists(exhaustive || entryCount <= MAX_EXHAUSTIVE_COUNT);
+        }
     }
 
     private static short[] listIds(BitSet centroidIds) {

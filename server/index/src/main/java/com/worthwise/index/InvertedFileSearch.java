@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 /** One search of one {@link InvertedFile}: it ranks the centroids and scans the bands that {@link StopRule} selects. */
 final class InvertedFileSearch {
     private static final int PREFETCH_COUNT = 32;
+    private static final int SAMPLED_LIST_COUNT = 16;
 
     /** The yield of the first round is that of the codes after this share of it. */
     private static final float EARLY_SHARE = 0.6f;
@@ -12,6 +13,7 @@ final class InvertedFileSearch {
     private final InvertedFile file;
     private final CandidateCollector collector;
     private final CenteredVector query;
+    private final DocumentSet documents;
     private final Selectivity selectivity;
     private final ListScanner scanner;
     private final CentroidRanking ranking;
@@ -26,6 +28,7 @@ final class InvertedFileSearch {
             Selectivity selectivity,
             CandidateCollector collector) {
         this.file = file;
+        this.documents = documents;
         this.selectivity = selectivity;
         this.collector = collector;
         query = scorer.query;
@@ -34,7 +37,31 @@ final class InvertedFileSearch {
         ranking = new CentroidRanking(file.codebook.centroids, planes, scorer.centroidScorer, centroidIds);
     }
 
-    void scanAllLists() {
+    /** Returns the share of the postings in the nearest lists that pass the filter. */
+    double measureNearMatchShare() {
+        int listCount = Math.min(SAMPLED_LIST_COUNT, ranking.getCount());
+        ranking.rankCentroids(listCount);
+        int matchCount = 0;
+        int postingCount = 1;
+        for (int rank = 0; rank < listCount; rank++) {
+            CodeList list = file.getList(ranking.getId(rank), false);
+            for (int position = 0; position < list.getSize(); position++) {
+                matchCount += documents.containsDocument(list.getDocumentId(position)) ? 1 : 0;
+            }
+            postingCount += list.getSize();
+        }
+        return (double) matchCount / postingCount;
+    }
+
+    void scanLists(boolean exhaustive) {
+        if (exhaustive) {
+            scanAllLists();
+        } else {
+            scanNearestLists();
+        }
+    }
+
+    private void scanAllLists() {
         ranking.rankCentroids(ranking.getCount());
         for (int rank = 0; rank < ranking.getCount(); rank++) {
             CodeList list = file.getList(ranking.getId(rank), false);
@@ -44,7 +71,7 @@ final class InvertedFileSearch {
     }
 
     /** Data without cluster structure keeps adding results as the budget doubles, and so gets a longer scan. */
-    void scanNearestLists() {
+    private void scanNearestLists() {
         QueryDifficulty difficulty = file.getDifficulty(selectivity);
         int listCount = ranking.getCount();
         prefetchLists(0);
@@ -67,7 +94,7 @@ final class InvertedFileSearch {
                     break;
                 }
                 bandCount += scanBands(rule, rank, false, primaryBandCounts);
-                if (primaryBandCounts[rank] > 0) {
+                if (primaryBandCounts[rank] > 0 && selectivity != Selectivity.LOCALIZED) {
                     scanBands(rule, rank, true, secondaryBandCounts);
                 }
             }

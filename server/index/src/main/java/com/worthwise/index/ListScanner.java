@@ -82,7 +82,7 @@ final class ListScanner {
         if (start >= end) {
             return;
         }
-        if (selectivity != Selectivity.SELECTIVE) {
+        if (selectivity == Selectivity.BROAD || selectivity == Selectivity.NARROW) {
             queueCodes(list, start, end, centroidScore);
             return;
         }

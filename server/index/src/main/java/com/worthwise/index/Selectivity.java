@@ -9,7 +9,10 @@ enum Selectivity {
     NARROW(1.3f),
 
     /** Most groups of sign codes have no match, so it tests the filter before it reads them. */
-    SELECTIVE(2);
+    SELECTIVE(2),
+
+    /** Also, the matches are in few lists or far from the query, so it ranks only the lists that hold one. */
+    LOCALIZED(2);
 
     private static final double MAX_NARROW_SHARE = 0.3;
     private static final double MAX_SELECTIVE_SHARE = 0.08;
