@@ -209,7 +209,11 @@ public final class CodeIndex implements AutoCloseable {
     }
 
     private void searchFile(
-            int fileGeneration, QueryVector query, DocumentSet documents, boolean exhaustive, CandidateCollector collector) {
+            int fileGeneration,
+            QueryVector query,
+            DocumentSet documents,
+            boolean exhaustive,
+            CandidateCollector collector) {
         InvertedFile file = getFile(fileGeneration);
         ResidualScorer scorer = new ResidualScorer(
                 file,

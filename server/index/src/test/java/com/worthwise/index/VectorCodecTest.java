@@ -55,7 +55,7 @@ class VectorCodecTest {
 
     @ParameterizedTest
     @CsvSource({"0, 580", "0.5, 580", "1.5, 776"})
-    void onlyVectorsWithALargeCommonComponentAreRefined(float commonWeight, int expectedCodeBytes) {
+    void topicalVectorsAreRefinedOnlyWithALargeCommonComponent(float commonWeight, int expectedCodeBytes) {
         AdaptiveEncoder encoder = new AdaptiveEncoder(new VectorCodec(768));
         TestVectors generator = new TestVectors(1, 768);
         float[] common = generator.createIsotropic();
@@ -66,6 +66,19 @@ class VectorCodecTest {
                         .toList()
                         .subList(100, 2000))
                 .containsOnly(expectedCodeBytes);
+    }
+
+    @Test
+    void randomVectorsAreRefined() {
+        VectorCodec codec = new VectorCodec(768);
+        AdaptiveEncoder encoder = new AdaptiveEncoder(codec);
+
+        assertThat(Stream.generate(new TestVectors(1, 768)::createIsotropic)
+                        .limit(6000)
+                        .map(vector -> encoder.encodeVector(vector).length)
+                        .toList()
+                        .subList(1100, 6000))
+                .containsOnly(codec.getRefinedCodeBytes());
     }
 
     @Test

@@ -255,14 +255,14 @@ class SearchTest {
                 initialEvictionCount = replica.getMeter("cache.evictions");
             }
             for (String workspaceId : workspaceIds) {
-                cluster.searchReplica(2, createSearch(workspaceId, "document" + round, 1000));
+                cluster.searchReplica(2, createSearch(workspaceId, "document" + round, 1500));
             }
             cluster.runFor(20);
         }
         assertThat(replica.getMeter("searches.read_vectors")).isGreaterThan(2 * 64_000);
         assertThat(replica.getMeter("searches.cached_vectors")).isGreaterThan(2 * 64_000);
         assertThat(replica.getMeter("cache.evictions") - initialEvictionCount).isLessThan(20);
-        assertThat(replica.getMeter("index.plane_loads")).isBetween(2.0, 4.0);
+        assertThat(replica.getMeter("index.plane_loads")).isLessThanOrEqualTo(4);
         assertThat(replica.getMeter("index.evictions")).isZero();
     }
 
@@ -286,6 +286,28 @@ class SearchTest {
         cluster.log.deleteWorkspace("w");
         cluster.assertConverged();
         assertThat(replica.getMeter("cache.bytes")).isLessThan(cacheBytes - 16_000 * 20);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void largeIndexIsLoadedWithResidualPlanesAndKeepsThemOnlyIfSearched(boolean searched) {
+        cluster.importDocuments("w", 8000, 8);
+        cluster.assertConverged();
+        cluster.runFor(1000);
+        TestReplica replica = cluster.getReplica(2);
+        int planeBytes = 2 * 64_000 * 20;
+        assertThat(replica.getMeter("cache.bytes")).isGreaterThan(planeBytes);
+        double initialCount = countScoredVectors(searched ? 5 : 0);
+
+        cluster.runFor(61_000);
+
+        if (searched) {
+            assertThat(countScoredVectors(5)).isLessThan(1.5 * initialCount).isLessThan(5 * 200);
+        } else {
+            assertThat(replica.getMeter("cache.bytes")).isZero();
+            assertThat(countScoredVectors(5)).isGreaterThan(5 * 1000);
+        }
+        assertThat(replica.getMeter("index.plane_loads")).isZero();
     }
 
     private double countScoredVectors(int searchCount) {

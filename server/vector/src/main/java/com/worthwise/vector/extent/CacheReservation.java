@@ -15,6 +15,8 @@ public final class CacheReservation implements AutoCloseable {
     // Guarded by cache.
     private SectionCache.@Nullable Entry entry;
     private double logRate = Double.NEGATIVE_INFINITY;
+    private double savedCost = 1;
+    private long provisionalBytes;
     private boolean closed;
 
     CacheReservation(SectionCache cache, Runnable releaseListener) {
@@ -30,21 +32,39 @@ public final class CacheReservation implements AutoCloseable {
         }
     }
 
+    /** Requests memory ahead of any search. If granted, it outranks every section until {@link #requestMemory}. */
+    public void requestProvisionalMemory(long sizeBytes) {
+        synchronized (cache) {
+            if (entry == null && !closed && cache.addProvisionalBytes(sizeBytes)) {
+                provisionalBytes = sizeBytes;
+                entry = new ReservedEntry();
+                cache.putEntry(entry, sizeBytes, savedCost, Double.POSITIVE_INFINITY);
+            }
+        }
+    }
+
     /** Requests or resizes the memory, which spares each search {@code savedReadCount} disk reads. */
     public void requestMemory(long sizeBytes, double savedReadCount) {
         synchronized (cache) {
-            double savedCost = savedReadCount * SectionCache.READ_COST_BYTES;
+            endProvisionalUse();
+            savedCost = savedReadCount * SectionCache.READ_COST_BYTES;
             if (entry == null && !closed && cache.isAdmissible(sizeBytes, savedCost, logRate - ADMISSION_MARGIN)) {
-                entry = new SectionCache.Entry() {
-                    @Override
-                    void handleRemoval() {
-                        entry = null;
-                        releaseListener.run();
-                    }
-                };
+                entry = new ReservedEntry();
             }
             if (entry != null) {
                 cache.putEntry(entry, sizeBytes, savedCost, logRate);
+            }
+        }
+    }
+
+    /** Changes the size of granted memory at an equal saving. It may lose the memory. */
+    public void resizeMemory(long sizeBytes) {
+        synchronized (cache) {
+            if (provisionalBytes > 0 && !cache.addProvisionalBytes(sizeBytes - provisionalBytes)) {
+                releaseMemory();
+            } else if (entry != null) {
+                provisionalBytes = provisionalBytes > 0 ? sizeBytes : 0;
+                cache.putEntry(entry, sizeBytes, savedCost, provisionalBytes > 0 ? Double.POSITIVE_INFINITY : logRate);
             }
         }
     }
@@ -69,6 +89,20 @@ public final class CacheReservation implements AutoCloseable {
         synchronized (cache) {
             closed = true;
             releaseMemory();
+        }
+    }
+
+    private void endProvisionalUse() {
+        cache.addProvisionalBytes(-provisionalBytes);
+        provisionalBytes = 0;
+    }
+
+    private final class ReservedEntry extends SectionCache.Entry {
+        @Override
+        void handleRemoval() {
+            endProvisionalUse();
+            entry = null;
+            releaseListener.run();
         }
     }
 }

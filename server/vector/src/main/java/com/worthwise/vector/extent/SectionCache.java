@@ -35,6 +35,7 @@ final class SectionCache {
     private static final double REPLACEMENT_MARGIN = 0.5;
 
     private static final double MIN_FULL_SHARE = 0.9;
+    private static final int PROVISIONAL_DIVISOR = 3;
     private static final double PRIORITY_RESOLUTION = 0.2;
     private static final int CACHE_BYTES_PER_RATE_COUNTER = 4096;
     private static final Cleaner CLEANER = Cleaner.create();
@@ -91,6 +92,7 @@ final class SectionCache {
             new TreeSet<>(Comparator.<Entry>comparingDouble(entry -> entry.priority)
                     .thenComparingLong(entry -> entry.sequenceNumber));
     private long usedBytes;
+    private long provisionalBytes;
     private long insertionCount;
 
     /**
@@ -182,6 +184,15 @@ final class SectionCache {
             }
             putEntry(section, sizeBytes, savedCost, logRate);
         }
+    }
+
+    /** Adds to the bytes that are held without a measured benefit, unless they would exceed their share of the capacity. */
+    synchronized boolean addProvisionalBytes(long sizeBytes) {
+        if (sizeBytes > 0 && provisionalBytes + sizeBytes > capacityBytes.getAsLong() / PROVISIONAL_DIVISOR) {
+            return false;
+        }
+        provisionalBytes += sizeBytes;
+        return true;
     }
 
     /** Returns a new key for {@link #recordSearch}. */

@@ -193,9 +193,13 @@ final class CachedWorkspace {
             planeLoader = new ResidualPlaneLoader(context, replica, workspaceKey, index);
         }
         WorkspaceIndex created = Objects.requireNonNull(index);
+        if (isEssential()) {
+            Objects.requireNonNull(planeLoader).prepareLoad(reservedChunkCount);
+        }
         builder.loadIndex(
                 created, source, () -> growReservation(created.getStatistics().size()), () -> {
                     context.metrics().indexLoads.increment();
+                    Objects.requireNonNull(planeLoader).finishLoad();
                     finishBuild(created);
                 });
     }
@@ -226,6 +230,7 @@ final class CachedWorkspace {
                 || Math.abs(statistics.size().getTotalBytes() - reservedSize.getTotalBytes())
                         > 2048 + reservedSize.getTotalBytes() / 64) {
             reserveMemory(statistics.entryCount(), statistics.size());
+            Objects.requireNonNull(planeLoader).resizeReservations();
         }
         if (current.getQueuedCount() > 0 && !queueScheduled) {
             queueScheduled = true;

@@ -9,6 +9,7 @@ import com.worthwise.store.ReplicaHandle;
 import com.worthwise.vector.extent.CacheReservation;
 import com.worthwise.vector.extent.ExtentDatabase;
 import com.worthwise.vector.rows.VectorTables;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,9 @@ import java.util.stream.Stream;
 final class ResidualPlaneLoader {
     private static final int SEARCHES_PER_REQUEST = 16;
     private static final int VECTORS_PER_STEP = 2048;
+
+    /** A replica that replaces another gets its searches within this time after its load. */
+    private static final Duration PROVISIONAL_DURATION = Duration.ofSeconds(60);
 
     /** The reads that each plane saves a typical search, until searches of this index have been measured. */
     private static final double[] TYPICAL_SAVED_READ_COUNTS = {200, 30};
@@ -43,6 +47,7 @@ final class ResidualPlaneLoader {
     private volatile int planeCount;
     private int filledPlaneCount;
     private int passNumber;
+    private int provisionalPlaneCount;
 
     ResidualPlaneLoader(SearchContext context, ReplicaHandle replica, ByteString workspaceKey, WorkspaceIndex index) {
         this.context = context;
@@ -54,6 +59,27 @@ final class ResidualPlaneLoader {
         reservations = Stream.generate(() -> database.createCacheReservation(releaseListener))
                 .limit(CodeIndex.MAX_RESIDUAL_PLANE_COUNT)
                 .toList();
+    }
+
+    /**
+     * Call it on the loop before about {@code chunkCount} entries are loaded. A moved or split shard may get all its searches
+     * at once, which would saturate the disk until a pass has added the planes. So it is loaded with them.
+     */
+    void prepareLoad(long chunkCount) {
+        for (int plane = 0; plane < reservations.size() && plane <= countGrantedPlanes(); plane++) {
+            reservations.get(plane).requestProvisionalMemory(computePlaneBytes(chunkCount));
+        }
+        planeCount = countGrantedPlanes();
+        filledPlaneCount = planeCount;
+        provisionalPlaneCount = planeCount;
+        index.setResidualPlaneCount(() -> planeCount);
+    }
+
+    /** Call it on the loop. */
+    void finishLoad() {
+        if (provisionalPlaneCount > 0) {
+            replica.getLoop().schedule(PROVISIONAL_DURATION, this::endProvisionalUse);
+        }
     }
 
     synchronized void recordSearch(Shortlist shortlist, int resultCount) {
@@ -74,16 +100,34 @@ final class ResidualPlaneLoader {
         }
     }
 
+    /** Call it on the loop when the index has grown or shrunk. */
+    void resizeReservations() {
+        long planeBytes = computePlaneBytes(index.getStatistics().entryCount());
+        reservations.forEach(reservation -> reservation.resizeMemory(planeBytes));
+    }
+
     /** Returns the memory to the cache. The caller closes the index, which frees it. */
     void close() {
         closed = true;
         reservations.forEach(CacheReservation::close);
     }
 
+    private synchronized void endProvisionalUse() {
+        provisionalPlaneCount = 0;
+        if (searchCount == 0) {
+            reservations.forEach(CacheReservation::releaseMemory);
+        } else {
+            requestMemory(savedReadCounts);
+        }
+    }
+
+    private long computePlaneBytes(long chunkCount) {
+        return chunkCount * CodeIndex.estimateResidualPlaneBytes(context.codec());
+    }
+
     private void requestMemory(double[] savedCounts) {
-        long planeBytes =
-                (long) index.getStatistics().entryCount() * CodeIndex.estimateResidualPlaneBytes(context.codec());
-        for (int plane = 0; plane < reservations.size() && plane <= countGrantedPlanes(); plane++) {
+        long planeBytes = computePlaneBytes(index.getStatistics().entryCount());
+        for (int plane = provisionalPlaneCount; plane < reservations.size() && plane <= countGrantedPlanes(); plane++) {
             reservations.get(plane).requestMemory(planeBytes, savedCounts[plane]);
         }
         applyReservations();
@@ -101,6 +145,7 @@ final class ResidualPlaneLoader {
             return;
         }
         planeCount = grantedCount;
+        provisionalPlaneCount = Math.min(provisionalPlaneCount, grantedCount);
         filledPlaneCount = Math.min(filledPlaneCount, grantedCount);
         int pass = ++passNumber;
         replica.runOnExecutor(context.loadQueue().getExecutor(), () -> {
