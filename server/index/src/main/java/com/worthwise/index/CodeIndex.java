@@ -199,10 +199,9 @@ public final class CodeIndex implements AutoCloseable {
     private Shortlist searchFiles(QueryVector query, int resultCount, DocumentSet documents, double workspaceShare) {
         CandidateCollector collector =
                 new CandidateCollector(documents, resultCount, StopRule.computeSampleCount(workspaceShare));
-        boolean exhaustive = getEntryCount() < probingThreshold * workspaceShare;
         for (int fileGeneration = 0; fileGeneration < files.length; fileGeneration++) {
             if (files[fileGeneration] != null && getFile(fileGeneration).getEntryCount() > 0) {
-                searchFile(fileGeneration, query, documents, exhaustive, collector);
+                searchFile(fileGeneration, query, documents, workspaceShare, collector);
             }
         }
         return collector.createShortlist(getFile(generation).getResidualPlaneCount() > 0);
@@ -212,20 +211,21 @@ public final class CodeIndex implements AutoCloseable {
             int fileGeneration,
             QueryVector query,
             DocumentSet documents,
-            boolean exhaustive,
+            double workspaceShare,
             CandidateCollector collector) {
         InvertedFile file = getFile(fileGeneration);
         ResidualScorer scorer = new ResidualScorer(
                 file,
                 CenteredVector.centerVector(query.getPlanes(), file.codebook.meanDirection),
                 (documentId, chunkTag) -> (int) getEntries(documentId)[findEntry(getEntries(documentId), chunkTag)]);
+        boolean exhaustive = getEntryCount() < probingThreshold * workspaceShare;
         int matchCount = documents.countDocuments();
         Selectivity selectivity = Selectivity.classifyFilter(matchCount, documentCount);
         if (selectivity != Selectivity.SELECTIVE || matchCount >= file.codebook.centroids.getCount()) {
             InvertedFileSearch search = new InvertedFileSearch(file, null, scorer, documents, selectivity, collector);
             if (selectivity == Selectivity.BROAD
                     || search.measureNearMatchShare() >= MIN_NEAR_MATCH_RATIO * matchCount / documentCount) {
-                search.scanLists(exhaustive || file.getEntryCount() <= MAX_EXHAUSTIVE_COUNT);
+                search.scanLists(exhaustive || file.getEntryCount() <= MAX_EXHAUSTIVE_COUNT, workspaceShare);
                 return;
             }
         }
@@ -233,7 +233,7 @@ public final class CodeIndex implements AutoCloseable {
         int entryCount = collectPrimaryIds(documents, fileGeneration, primaryIds);
         if (entryCount > 0) {
             new InvertedFileSearch(file, listIds(primaryIds), scorer, documents, Selectivity.LOCALIZED, collector)
-                    .scanLists(exhaustive || entryCount <= MAX_EXHAUSTIVE_COUNT);
+                    .scanLists(exhaustive || entryCount <= MAX_EXHAUSTIVE_COUNT, workspaceShare);
         }
     }
 

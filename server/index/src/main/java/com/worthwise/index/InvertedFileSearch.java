@@ -53,11 +53,11 @@ final class InvertedFileSearch {
         return (double) matchCount / postingCount;
     }
 
-    void scanLists(boolean exhaustive) {
+    void scanLists(boolean exhaustive, double workspaceShare) {
         if (exhaustive) {
             scanAllLists();
         } else {
-            scanNearestLists();
+            scanNearestLists(workspaceShare);
         }
     }
 
@@ -71,11 +71,11 @@ final class InvertedFileSearch {
     }
 
     /** Data without cluster structure keeps adding results as the budget doubles, and so gets a longer scan. */
-    private void scanNearestLists() {
+    private void scanNearestLists(double workspaceShare) {
         QueryDifficulty difficulty = file.getDifficulty(selectivity);
         int listCount = ranking.getCount();
         prefetchLists(0);
-        StopRule rule = new StopRule(ranking.getScore(0), file.codebook, selectivity, difficulty.getMeanYield());
+        StopRule rule = new StopRule(ranking.getScore(0), file.codebook, selectivity, difficulty.getMeanYield(), workspaceShare);
         byte[] primaryBandCounts = new byte[listCount];
         byte[] secondaryBandCounts = new byte[listCount];
         float meanProjection = file.codebook.calibration.meanProjection();
@@ -108,7 +108,7 @@ final class InvertedFileSearch {
                 if (checkedCount == 0) {
                     difficulty.recordYield(yield);
                 }
-                if (rule.hasConverged(yield)) {
+                if (rule.hasConverged(yield, count)) {
                     return;
                 }
                 checkedCount = count;

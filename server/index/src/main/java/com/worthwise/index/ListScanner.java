@@ -1,7 +1,5 @@
 package com.worthwise.index;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-
 /**
  * Estimates the scores of one query for the postings that pass a filter, and offers them to a collector. Most ranges are
  * short and none is in the CPU's cache. So it queues them, and reads their cache lines in a loop whose misses overlap.
@@ -32,7 +30,6 @@ final class ListScanner {
     private final long[] estimates = new long[BLOCK_SIZE];
     private final RangeQueue unfilteredRanges = new RangeQueue();
     private final RangeQueue ranges = new RangeQueue();
-    private final LongArrayList groupAddresses = new LongArrayList();
     private final Prefetcher prefetcher = new Prefetcher();
 
     private static final class RangeQueue {
@@ -126,17 +123,12 @@ final class ListScanner {
     }
 
     private void scanRanges() {
-        int groupBytes = (query.words.length / Kernels.COARSE_PLANE_COUNT + 1) * (int) CodeList.WORD_STRIDE;
-        groupAddresses.clear();
         for (int index = 0; index < ranges.size; index++) {
             CodeList list = ranges.lists[index];
-            long start = list.getWordAddress(ranges.starts[index], 0);
-            long end = list.getWordAddress(Kernels.roundUpToGroup(ranges.ends[index]), 0);
-            for (long address = start; address < end; address += groupBytes) {
-                groupAddresses.add(address);
-            }
+            prefetcher.prefetchBytes(
+                    list.getWordAddress(ranges.starts[index], 0),
+                    list.getWordAddress(Kernels.roundUpToGroup(ranges.ends[index]), 0));
         }
-        prefetcher.prefetchBlocks(groupAddresses.elements(), groupAddresses.size(), groupBytes);
         for (int index = 0; index < ranges.size; index++) {
             scanRange(ranges.lists[index], ranges.starts[index], ranges.ends[index], ranges.centroidScores[index]);
         }

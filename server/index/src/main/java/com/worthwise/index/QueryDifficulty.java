@@ -5,7 +5,7 @@ package com.worthwise.index;
  * its queries. Thread-safe.
  */
 final class QueryDifficulty {
-    private static final int AVERAGED_COUNT = 128;
+    private static final int AVERAGED_COUNT = 512;
 
     /** Until searches have shown otherwise, the data counts as difficult. */
     private volatile float meanYield = 0.5f;

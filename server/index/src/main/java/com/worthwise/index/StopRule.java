@@ -11,24 +11,27 @@ final class StopRule {
 
     private static final int WORKSPACE_SAMPLE_COUNT = 50;
 
-    /** A search stops at {@link #MAX_FINAL_YIELD} while the mean yield of first rounds is at most this. */
-    private static final float EASY_MEAN_YIELD = 0.08f;
-
+    /** The yield at which a search stops, up to a mean of {@link Selectivity#easyYield}. */
     private static final float MAX_FINAL_YIELD = 0.45f;
 
     /** The yield at which a search of difficult data stops. */
     private static final float MIN_FINAL_YIELD = 0.07f;
 
-    /** Refined full codes lose about 0.013 less recall than plain ones, which the scan may lose instead. */
-    private static final float REFINEMENT_DISCOUNT = 0.3f;
+    private static final double EASE_EXPONENT = 5;
+
+    /**
+     * The codes of a whole workspace from which a search of easy data starts no further round. Otherwise the few queries that
+     * relate to no list would cost a third of the CPU of a very large workspace.
+     */
+    private static final double MAX_EASY_CODE_COUNT = 3_000_000;
 
     /** The first budget for {@link #REFERENCE_LIST_COUNT} lists. More lists divide a topic further, and get more. */
-    private static final float REFERENCE_BUDGET = 320;
+    private static final float REFERENCE_BUDGET = 330;
 
-    private static final float MIN_BUDGET = 170;
+    private static final float MIN_BUDGET = 185;
 
     private static final double REFERENCE_LIST_COUNT = 2000;
-    private static final double LIST_COUNT_EXPONENT = 0.4;
+    private static final double LIST_COUNT_EXPONENT = 0.5;
 
     private static final float SECONDARY_COST = 4;
     private static final float REFERENCE_GAP = 0.2f;
@@ -44,20 +47,19 @@ final class StopRule {
 
     private final float bestCentroidScore;
     private final float maxYield;
+    private final double maxCodeCount;
     private float budget;
     private float requiredScore = Float.NEGATIVE_INFINITY;
     private float scoreFactor = Float.POSITIVE_INFINITY;
 
-    StopRule(float bestCentroidScore, Codebook codebook, Selectivity selectivity, float meanYield) {
-        Codebook.Calibration calibration = codebook.calibration;
-        // A model with a common component needs its refinement to reach the recall of other models.
-        boolean hasCommonComponent =
-                calibration.meanProjection() * calibration.meanProjection() > AdaptiveEncoder.MIN_MEAN_SIMILARITY;
-        float discount = hasCommonComponent ? 1 : 1 - REFINEMENT_DISCOUNT * calibration.refinedShare();
+    StopRule(float bestCentroidScore, Codebook codebook, Selectivity selectivity, float meanYield, double workspaceShare) {
         double sizeFactor = StrictMath.pow(codebook.centroids.getCount() / REFERENCE_LIST_COUNT, LIST_COUNT_EXPONENT);
-        budget = Math.max(MIN_BUDGET, REFERENCE_BUDGET * (float) sizeFactor) * discount * selectivity.budgetFactor;
-        float ease = EASY_MEAN_YIELD / Math.max(EASY_MEAN_YIELD, meanYield);
-        maxYield = Math.max(MIN_FINAL_YIELD, MAX_FINAL_YIELD * ease * ease * ease);
+        budget = Math.max(MIN_BUDGET, REFERENCE_BUDGET * (float) sizeFactor)  * selectivity.budgetFactor;
+        float ease = Math.min(1, selectivity.easyYield / meanYield);
+        maxYield = Math.max(MIN_FINAL_YIELD, MAX_FINAL_YIELD * (float) StrictMath.pow(ease, EASE_EXPONENT));
+        maxCodeCount = selectivity == Selectivity.LOCALIZED
+                ? Double.POSITIVE_INFINITY
+                : MAX_EASY_CODE_COUNT * workspaceShare / StrictMath.pow(ease, 2 * EASE_EXPONENT);
         this.bestCentroidScore = bestCentroidScore;
     }
 
@@ -66,8 +68,8 @@ final class StopRule {
     }
 
     /** {@code yield} is the share of the sample that the scan found last, for each factor of e by which it grew. */
-    boolean hasConverged(float yield) {
-        return yield <= maxYield;
+    boolean hasConverged(float yield, int codeCount) {
+        return yield <= maxYield || codeCount >= maxCodeCount;
     }
 
     void doubleBudget() {
