@@ -96,6 +96,16 @@ record BitPlanes(long[] words, int planeCount, float scale) {
                 scale * (float) (1 << (planeCount - keptCount)));
     }
 
+    /** Returns the coordinates from word {@code startIndex} up to word {@code endIndex}, with the same scale. */
+    BitPlanes sliceWords(int startIndex, int endIndex) {
+        int count = endIndex - startIndex;
+        long[] slice = new long[planeCount * count];
+        for (int plane = 0; plane < planeCount; plane++) {
+            System.arraycopy(words, plane * getWordsPerPlane() + startIndex, slice, plane * count, count);
+        }
+        return new BitPlanes(slice, planeCount, scale);
+    }
+
     int getWordsPerPlane() {
         return words.length / planeCount;
     }

@@ -15,7 +15,7 @@ final class CentroidRanking {
 
     private final CentroidTable centroids;
     private final VectorCodec.CodeScorer scorer;
-    private final Prefetcher prefetcher = new Prefetcher();
+    private final Prefetcher prefetcher;
     private final short[] idsBySignRank;
 
     /** The negated scores and the IDs of the first {@link #scoredCount} of {@link #idsBySignRank}. */
@@ -27,9 +27,10 @@ final class CentroidRanking {
     private int finalCount;
 
     /** Ranks the centroids of {@code ids}, or all if that is null. {@code query} has four planes. */
-    CentroidRanking(CentroidTable centroids, BitPlanes query, VectorCodec.CodeScorer scorer, short @Nullable [] ids) {
+    CentroidRanking(CentroidTable centroids, BitPlanes query, ResidualScorer residualScorer, short @Nullable [] ids) {
         this.centroids = centroids;
-        this.scorer = scorer;
+        scorer = residualScorer.centroidScorer;
+        prefetcher = residualScorer.prefetcher;
         idsBySignRank = ids == null ? centroids.sortBySigns(query, BUCKET_COUNT) : ids;
         if (ids != null) {
             rankCentroids(ids.length);
@@ -62,9 +63,7 @@ final class CentroidRanking {
         ranked = LongArrays.grow(ranked, count);
         while (scoredCount < count) {
             int end = Math.min(count, scoredCount + PREFETCH_COUNT);
-            for (int index = scoredCount; index < end; index++) {
-                centroids.prefetchCentroid(idsBySignRank[index], prefetcher);
-            }
+            centroids.prefetchCentroids(idsBySignRank, scoredCount, end, prefetcher);
             for (; scoredCount < end; scoredCount++) {
                 int id = idsBySignRank[scoredCount];
                 ranked[scoredCount] = Ranking.packRanked(-centroids.scoreCentroid(scorer, id), id);

@@ -75,8 +75,15 @@ final class CentroidTable {
         return codes;
     }
 
-    void prefetchCentroid(int id, Prefetcher prefetcher) {
-        prefetcher.prefetchBytes(codes, id * codeBytes, (id + 1) * codeBytes);
+    void prefetchCentroids(short[] ids, int start, int end, Prefetcher prefetcher) {
+        int sum = 0;
+        for (int line = 0; line < codeBytes + Prefetcher.LINE_BYTES; line += Prefetcher.LINE_BYTES) {
+            int offset = Math.min(line, codeBytes - 1);
+            for (int index = start; index < end; index++) {
+                sum += codes[ids[index] * codeBytes + offset];
+            }
+        }
+        prefetcher.consumeValue(sum);
     }
 
     /** Returns the planes of a centroid, with the scale that makes it a unit vector. */

@@ -10,8 +10,9 @@ import org.jspecify.annotations.Nullable;
  * outliers last. Later additions follow unsorted, and a removal leaves a tombstone, until the next reallocation.
  *
  * <pre>
- * memory = groups | document IDs (4 bytes each) | chunk tags (4 bytes each)
- * group  = word 0 of the signs of 8 postings | ... | their last words | their weights
+ * memory = groups | tails | document IDs (4 bytes each) | chunk tags (4 bytes each)
+ * group  = word 0 of the signs of 8 postings | ... | the last word of their heads | their weights
+ * tail   = the remaining words of the signs of one posting
  * </pre>
  */
 final class CodeList {
@@ -23,6 +24,7 @@ final class CodeList {
     /** The distance in bytes between the words of one posting, which is one cache line. */
     static final long WORD_STRIDE = Kernels.GROUP_SIZE * Long.BYTES;
 
+    private static final int MIN_HEAD_WORD_COUNT = 4;
     private static final int GROWTH_DIVISOR = 12;
     private static final int MAX_TOMBSTONE_DIVISOR = 8;
     private static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED;
@@ -32,6 +34,7 @@ final class CodeList {
     final int centroidId;
 
     private final int wordCount;
+    private final int headWordCount;
 
     /** One signed byte for each band. */
     private long bandCosines;
@@ -49,6 +52,12 @@ final class CodeList {
     CodeList(int wordCount, int centroidId) {
         this.centroidId = centroidId;
         this.wordCount = wordCount;
+        headWordCount = getHeadWordCount(wordCount);
+    }
+
+    /** A search reads the head of each sign code, and the tail only if the head leaves the posting a chance. */
+    static int getHeadWordCount(int wordCount) {
+        return wordCount < 2 * MIN_HEAD_WORD_COUNT ? wordCount : wordCount / 2;
     }
 
     static int getPostingBytes(int wordCount) {
@@ -94,7 +103,8 @@ final class CodeList {
 
     void prefetchPosting(int position, Prefetcher prefetcher) {
         if (residualPlanes != null) {
-            prefetcher.prefetchBytes(getWordAddress(position, 0), getWordAddress(position, wordCount) + Long.BYTES);
+            prefetcher.queueBytes(getHeadAddress(position, 0), getHeadAddress(position, headWordCount) + Long.BYTES);
+            prefetcher.queueBytes(getTailAddress(position), getTailAddress(position + 1));
             residualPlanes.prefetchPosition(position, prefetcher);
         }
     }
@@ -133,7 +143,7 @@ final class CodeList {
         for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
             NativeMemory.ALL.set(LONG, getWordAddress(size, wordIndex), signs[wordIndex]);
         }
-        NativeMemory.ALL.set(LONG, getWordAddress(size, wordCount), weights);
+        NativeMemory.ALL.set(LONG, getHeadAddress(size, headWordCount), weights);
         NativeMemory.ALL.set(INT, getDocumentAddress(size), documentId);
         NativeMemory.ALL.set(INT, getDocumentAddress(capacity + size), chunkTag);
         size++;
@@ -218,16 +228,26 @@ final class CodeList {
     }
 
     long getWeights(int position) {
-        return NativeMemory.readLong(getWordAddress(position, wordCount));
+        return NativeMemory.readLong(getHeadAddress(position, headWordCount));
     }
 
-    long getWordAddress(int position, int wordIndex) {
+    long getTailAddress(int position) {
+        return getHeadAddress(capacity, 0) + (long) position * (wordCount - headWordCount) * Long.BYTES;
+    }
+
+    private long getWordAddress(int position, int wordIndex) {
+        return wordIndex < headWordCount
+                ? getHeadAddress(position, wordIndex)
+                : getTailAddress(position) + (long) (wordIndex - headWordCount) * Long.BYTES;
+    }
+
+    long getHeadAddress(int position, int wordIndex) {
         return address
-                + ((long) (position / Kernels.GROUP_SIZE) * (wordCount + 1) + wordIndex) * WORD_STRIDE
+                + ((long) (position / Kernels.GROUP_SIZE) * (headWordCount + 1) + wordIndex) * WORD_STRIDE
                 + (long) (position % Kernels.GROUP_SIZE) * Long.BYTES;
     }
 
     long getDocumentAddress(int position) {
-        return getWordAddress(capacity, 0) + (long) position * Integer.BYTES;
+        return getTailAddress(capacity) + (long) position * Integer.BYTES;
     }
 }

@@ -17,7 +17,7 @@ final class InvertedFileSearch {
     private final Selectivity selectivity;
     private final ListScanner scanner;
     private final CentroidRanking ranking;
-    private final Prefetcher prefetcher = new Prefetcher();
+    private final Prefetcher prefetcher;
 
     /** Searches the lists of {@code centroidIds}, which must not be empty, or all lists if that is null. */
     InvertedFileSearch(
@@ -32,9 +32,10 @@ final class InvertedFileSearch {
         this.selectivity = selectivity;
         this.collector = collector;
         query = scorer.query;
+        prefetcher = scorer.prefetcher;
         BitPlanes planes = BitPlanes.quantizeVector(query.remainder(), Kernels.COARSE_PLANE_COUNT);
         scanner = new ListScanner(scorer, planes, documents, selectivity, collector);
-        ranking = new CentroidRanking(file.codebook.centroids, planes, scorer.centroidScorer, centroidIds);
+        ranking = new CentroidRanking(file.codebook.centroids, planes, scorer, centroidIds);
     }
 
     /** Returns the share of the postings in the nearest lists that pass the filter. */
@@ -75,7 +76,8 @@ final class InvertedFileSearch {
         QueryDifficulty difficulty = file.getDifficulty(selectivity);
         int listCount = ranking.getCount();
         prefetchLists(0);
-        StopRule rule = new StopRule(ranking.getScore(0), file.codebook, selectivity, difficulty.getMeanYield(), workspaceShare);
+        StopRule rule = new StopRule(
+                ranking.getScore(0), file.codebook, selectivity, difficulty.getMeanYield(), workspaceShare);
         byte[] primaryBandCounts = new byte[listCount];
         byte[] secondaryBandCounts = new byte[listCount];
         float meanProjection = file.codebook.calibration.meanProjection();

@@ -4,6 +4,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.LongSupplier;
@@ -55,11 +56,14 @@ public final class KernelSelection {
         long[] codes = random.longs((long) MAX_CODE_COUNT * wordCount).toArray();
         long[] coarseQuery =
                 random.longs((long) Kernels.COARSE_PLANE_COUNT * wordCount).toArray();
+        int tailWordCount = Math.max(1, wordCount - CodeList.getHeadWordCount(wordCount));
+        long[] tailQuery = Arrays.copyOf(coarseQuery, Kernels.COARSE_PLANE_COUNT * tailWordCount);
         long[] signCode = random.longs(wordCount).toArray();
         long[] distances = new long[MAX_CODE_COUNT];
         float[] values = new float[wordCount * Long.SIZE];
         int segmentLength = Rotation.computeSegmentLength(values.length);
-        PostingQuery postingQuery = new PostingQuery(coarseQuery);
+        PostingQuery postingQuery = new PostingQuery(
+                Arrays.copyOf(coarseQuery, Kernels.COARSE_PLANE_COUNT * CodeList.getHeadWordCount(wordCount)));
         MemorySegment groups = Arena.ofAuto()
                 .allocateFrom(
                         ValueLayout.JAVA_LONG,
@@ -76,7 +80,8 @@ public final class KernelSelection {
                 new Comparison(
                         "query",
                         () -> queryKernels = SIMD,
-                        (kernels, call) -> kernels.computeQueryDistances(codes, 2 * call, coarseQuery, distances)),
+                        (kernels, call) -> kernels.computeQueryDistances(
+                                codes, 2 * call, call % 4 == 1 ? tailQuery : coarseQuery, distances)),
                 new Comparison(
                         "hamming",
                         () -> hammingKernels = SIMD,

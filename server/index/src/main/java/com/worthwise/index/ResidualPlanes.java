@@ -72,7 +72,7 @@ final class ResidualPlanes {
 
     void prefetchPosition(int position, Prefetcher prefetcher) {
         for (int plane = 0; plane < addresses.length; plane++) {
-            prefetcher.prefetchBytes(getAddress(plane, position), getAddress(plane, position + 1));
+            prefetcher.queueBytes(getAddress(plane, position), getAddress(plane, position + 1));
         }
     }
 

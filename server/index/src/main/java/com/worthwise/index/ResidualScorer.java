@@ -19,11 +19,11 @@ final class ResidualScorer {
 
     final CenteredVector query;
     final VectorCodec.CodeScorer centroidScorer;
+    final Prefetcher prefetcher = new Prefetcher();
 
     private final InvertedFile file;
     private final IntBinaryOperator assignmentLookup;
     private final VectorCodec.CodeScorer[] scorers = new VectorCodec.CodeScorer[CodeIndex.MAX_RESIDUAL_PLANE_COUNT];
-    private final Prefetcher prefetcher = new Prefetcher();
     private final float inverseDimensionRoot;
     private final byte[] code;
 
@@ -70,13 +70,13 @@ final class ResidualScorer {
     private void prefetchPosting(Candidate candidate) {
         CodeList list = candidate.list;
         if (candidate.position < 0) {
-            file.codebook.centroids.prefetchCentroid(list.centroidId, prefetcher);
             candidate.position = list.findPosting(candidate.getDocumentId(), candidate.getChunkTag());
         }
         list.prefetchPosting(candidate.position, prefetcher);
     }
 
     private void refineCandidate(Candidate candidate) {
+        prefetcher.readQueuedLines();
         CodeList list = candidate.list;
         ResidualPlanes planes = list.getResidualPlanes();
         int planeCount = planes == null ? 0 : planes.readPlanes(candidate.position, code);

@@ -52,9 +52,14 @@ final class StopRule {
     private float requiredScore = Float.NEGATIVE_INFINITY;
     private float scoreFactor = Float.POSITIVE_INFINITY;
 
-    StopRule(float bestCentroidScore, Codebook codebook, Selectivity selectivity, float meanYield, double workspaceShare) {
+    StopRule(
+            float bestCentroidScore,
+            Codebook codebook,
+            Selectivity selectivity,
+            float meanYield,
+            double workspaceShare) {
         double sizeFactor = StrictMath.pow(codebook.centroids.getCount() / REFERENCE_LIST_COUNT, LIST_COUNT_EXPONENT);
-        budget = Math.max(MIN_BUDGET, REFERENCE_BUDGET * (float) sizeFactor)  * selectivity.budgetFactor;
+        budget = Math.max(MIN_BUDGET, REFERENCE_BUDGET * (float) sizeFactor) * selectivity.budgetFactor;
         float ease = Math.min(1, selectivity.easyYield / meanYield);
         maxYield = Math.max(MIN_FINAL_YIELD, MAX_FINAL_YIELD * (float) StrictMath.pow(ease, EASE_EXPONENT));
         maxCodeCount = selectivity == Selectivity.LOCALIZED

@@ -23,7 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CodeIndexTest {
-    private static final int DIMENSIONS = 256;
+    private static final int DIMENSIONS = 512;
     private static final int ENTRY_COUNT = 40_000;
     private static final int QUERY_COUNT = 30;
 
@@ -144,6 +144,30 @@ class CodeIndexTest {
         Shortlist all = findCandidates(query, 50, filter);
         assertThat(all.complete()).isTrue();
         assertThat(all.documentIds()).hasSize(ENTRY_COUNT / 1000);
+    }
+
+    @Test
+    void filterThatExcludesTheTopicOfTheQueryKeepsRecallWithFewFullCodes() {
+        index.setResidualPlaneCount(CodeIndex.MAX_RESIDUAL_PLANE_COUNT);
+        int matchCount = ENTRY_COUNT / 10;
+        addEntries(matchCount, () -> generator.createTopical(100, 10));
+        addEntries(ENTRY_COUNT - matchCount, () -> generator.createTopical(0, 100));
+        finishMaintenance();
+
+        assertThat(measureRecall(10, () -> generator.createTopical(0, 100), entryId -> entryId <= matchCount))
+                .isGreaterThan(0.95);
+        assertThat(scoredCount / QUERY_COUNT).isLessThan(30);
+    }
+
+    @Test
+    void recallRecoversWhenEasyQueriesAreFollowedByUnrelatedOnes() {
+        addEntries(ENTRY_COUNT, () -> generator.createTopical(0, 100));
+        finishMaintenance();
+        for (int count = 0; count < 300; count++) {
+            findNearest(count < 200 ? generator.createTopical(0, 100) : generator.createIsotropic(), 10, _ -> true);
+        }
+
+        assertThat(measureRecall(50, generator::createIsotropic, _ -> true)).isGreaterThan(0.95);
     }
 
     @ParameterizedTest

@@ -1,0 +1,168 @@
+package com.worthwise.index;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Estimates the scores of one query from sign codes, and offers the best postings to a collector. Most postings score so far
+ * below the results that the head of the code proves it. The others are queued, so that the cache misses of their tails overlap.
+ */
+final class PostingEstimator {
+    private static final int BLOCK_SIZE = Long.SIZE;
+    private static final int QUEUE_CAPACITY = 2 * BLOCK_SIZE;
+
+    /** In standard errors. A tail is read if the estimate from the head is at most this far below the last result's. */
+    private static final float HEAD_MARGIN = 2.3f;
+
+    /** The value of a score of 1 in fixed-point arithmetic. */
+    private static final float SCORE_UNIT = 0x1p44f;
+
+    /** The variance of a normal variable beside what its sign explains. */
+    private static final float SIGN_VARIANCE = (float) (1 - 2 / Math.PI);
+
+    /** The relative variance that the truncation of the query to four planes adds. */
+    private static final float QUERY_VARIANCE = 0.016f;
+
+    private static final float MIN_HEAD_SHARE = 0.05f;
+
+    private final CandidateCollector collector;
+    private final ResidualScorer scorer;
+    private final @Nullable DocumentSet documents;
+    private final PostingQuery headQuery;
+    private final BitPlanes tailQuery;
+
+    /** The share of the query's squared length in the coordinates of a head. */
+    private final float headShare;
+
+    private final float lengthFactor;
+    private final float errorFactor;
+    private final long signFactor;
+    private final long maxTailProduct;
+    private final long[] headEstimates = new long[BLOCK_SIZE];
+    private final long[] tailWords;
+    private final long[] tailDistances = new long[QUEUE_CAPACITY];
+
+    // The queued postings. A partial estimate lacks the term of the tail.
+    private final CodeList[] lists = new CodeList[QUEUE_CAPACITY];
+    private final int[] positions = new int[QUEUE_CAPACITY];
+    private final long[] tailAddresses = new long[QUEUE_CAPACITY];
+    private final long[] partialEstimates = new long[QUEUE_CAPACITY];
+    private final short[] signWeights = new short[QUEUE_CAPACITY];
+    private final float[] centroidScores = new float[QUEUE_CAPACITY];
+    private final float[] errorsPerWeight = new float[QUEUE_CAPACITY];
+    private int queuedCount;
+
+    /** Unless {@code documents} is null, it tests that filter before it reads a tail. */
+    PostingEstimator(
+            ResidualScorer scorer, BitPlanes planes, @Nullable DocumentSet documents, CandidateCollector collector) {
+        this.scorer = scorer;
+        this.collector = collector;
+        this.documents = documents;
+        CenteredVector query = scorer.query;
+        int headWordCount = CodeList.getHeadWordCount(planes.getWordsPerPlane());
+        BitPlanes head = planes.sliceWords(0, headWordCount);
+        tailQuery = planes.sliceWords(headWordCount, planes.getWordsPerPlane());
+        tailWords = new long[QUEUE_CAPACITY * tailQuery.getWordsPerPlane()];
+        maxTailProduct = tailQuery.getMaxInnerProduct(1);
+        headShare = computeHeadShare(query.remainder(), headWordCount * Long.SIZE);
+        lengthFactor = query.length() * SCORE_UNIT / Posting.WEIGHT_UNIT;
+        errorFactor = lengthFactor / (float) Math.sqrt(query.remainder().length);
+        signFactor = (long) (errorFactor * planes.scale());
+        long headFactor = (long) ((float) signFactor / headShare);
+        headQuery = new PostingQuery(head.words());
+        headQuery.meanFactor = (long) (query.meanProjection() * SCORE_UNIT / Posting.WEIGHT_UNIT);
+        headQuery.signOffset = headFactor * head.getMaxInnerProduct(1);
+        headQuery.distanceFactor = -2 * headFactor;
+        double headError = errorFactor * Math.sqrt((1 + QUERY_VARIANCE) / headShare - 2 / Math.PI);
+        headQuery.marginFactor = (long)
+                Math.max(HEAD_MARGIN * headError, CandidateCollector.COLLECTION_MARGIN * computeErrorPerWeight(0));
+    }
+
+    /** {@code rangeStart} must be a multiple of the kernels' group size. */
+    void estimateRange(CodeList list, int rangeStart, int end, float centroidScore) {
+        headQuery.centroidFactor = (long) (lengthFactor * centroidScore);
+        float errorPerWeight = computeErrorPerWeight(centroidScore);
+        collector.countScannedCodes(end - rangeStart);
+        for (int start = rangeStart; start < end; start += BLOCK_SIZE) {
+            int count = Math.min(BLOCK_SIZE, end - start);
+            headQuery.minBound = convertThreshold(collector.getMinBound());
+            headQuery.minEstimate = convertThreshold(collector.getMinSampleEstimate());
+            long matches = KernelSelection.getPostingKernels()
+                    .estimatePostings(
+                            list.getHeadAddress(start, 0),
+                            Math.ceilDiv(count, Kernels.GROUP_SIZE),
+                            headQuery,
+                            headEstimates);
+            queueMatches(list, start, matches & (-1L >>> (BLOCK_SIZE - count)), centroidScore, errorPerWeight);
+            if (queuedCount > QUEUE_CAPACITY - BLOCK_SIZE) {
+                estimateQueuedTails();
+            }
+        }
+    }
+
+    void estimateQueuedTails() {
+        int wordCount = tailQuery.getWordsPerPlane();
+        // The inner loop reads one word of each tail, so that their cache misses overlap.
+        for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
+            for (int index = 0; index < queuedCount; index++) {
+                tailWords[Kernels.getWordOffset(index, wordCount) + wordIndex * Kernels.GROUP_SIZE] =
+                        NativeMemory.readLong(tailAddresses[index] + (long) wordIndex * Long.BYTES);
+            }
+        }
+        if (wordCount > 0) {
+            KernelSelection.getQueryKernels()
+                    .computeQueryDistances(tailWords, queuedCount, tailQuery.words(), tailDistances);
+        }
+        for (int index = 0; index < queuedCount; index++) {
+            long fixedEstimate = partialEstimates[index]
+                    + signWeights[index] * signFactor * (maxTailProduct - 2 * tailDistances[index]);
+            float estimate = (float) fixedEstimate / SCORE_UNIT;
+            float error = errorsPerWeight[index] * signWeights[index] / SCORE_UNIT;
+            if (estimate + CandidateCollector.COLLECTION_MARGIN * error >= collector.getMinBound()
+                    || estimate >= collector.getMinSampleEstimate()) {
+                collector.offerCandidate(new Candidate(
+                        scorer, lists[index], positions[index], centroidScores[index], fixedEstimate, estimate, error));
+            }
+        }
+        queuedCount = 0;
+        collector.updateThresholds();
+    }
+
+    private void queueMatches(CodeList list, int start, long matches, float centroidScore, float errorPerWeight) {
+        for (long remaining = matches; remaining != 0; remaining &= remaining - 1) {
+            int index = Long.numberOfTrailingZeros(remaining);
+            int position = start + index;
+            if (documents == null || documents.containsDocument(list.getDocumentId(position))) {
+                long weights = list.getWeights(position);
+                long centroidTerm = Posting.getMeanWeight(weights) * headQuery.meanFactor
+                        + Posting.getCentroidWeight(weights) * headQuery.centroidFactor;
+                lists[queuedCount] = list;
+                positions[queuedCount] = position;
+                tailAddresses[queuedCount] = list.getTailAddress(position);
+                partialEstimates[queuedCount] =
+                        centroidTerm + (long) ((double) (headEstimates[index] - centroidTerm) * headShare);
+                signWeights[queuedCount] = Posting.getSignWeight(weights);
+                errorsPerWeight[queuedCount] = errorPerWeight;
+                centroidScores[queuedCount++] = centroidScore;
+            }
+        }
+    }
+
+    private float computeErrorPerWeight(float centroidScore) {
+        return errorFactor
+                * (float) Math.sqrt(SIGN_VARIANCE * Math.abs(1 - centroidScore * centroidScore) + QUERY_VARIANCE);
+    }
+
+    private static float computeHeadShare(float[] query, int headLength) {
+        float[] head = Arrays.copyOf(query, headLength);
+        float squaredLength = BitPlanes.computeInnerProduct(query, query);
+        return squaredLength == 0
+                ? 1
+                : Math.max(MIN_HEAD_SHARE, BitPlanes.computeInnerProduct(head, head) / squaredLength);
+    }
+
+    private static long convertThreshold(float score) {
+        // The limit is below every estimate, and prevents an overflow.
+        return (long) (Math.max(score, -1024) * SCORE_UNIT);
+    }
+}
