@@ -13,6 +13,9 @@ public final class DocumentSet {
     private final long[] words;
     private int documentCount = UNCOUNTED;
 
+    @SuppressWarnings("UnusedVariable") // It keeps the compiler from removing the prefetches.
+    private int prefetchedSum;
+
     /** Creates an empty set for the IDs from 1 up to, but excluding, {@code idLimit}. */
     public DocumentSet(int idLimit) {
         words = new long[idLimit / Long.SIZE + 1];
@@ -28,6 +31,7 @@ public final class DocumentSet {
     }
 
     void addDocuments(RoaringBitmap documentIds) {
+        prefetchContainers(documentIds);
         long[] containerWords = null;
         for (ContainerPointer pointer = documentIds.getContainerPointer();
                 pointer.getContainer() != null;
@@ -44,6 +48,17 @@ public final class DocumentSet {
                 pointer.getContainer().forEach(pointer.key(), this::addDocument);
             }
         }
+    }
+
+    /** A sparse bitmap has many small containers, whose cache misses overlap here. */
+    private void prefetchContainers(RoaringBitmap documentIds) {
+        int sum = documentIds.getCardinality();
+        for (ContainerPointer pointer = documentIds.getContainerPointer();
+                pointer.getContainer() != null;
+                pointer.advance()) {
+            sum += pointer.isBitmapContainer() ? 0 : pointer.getContainer().first();
+        }
+        prefetchedSum += sum;
     }
 
     /** {@code other} must have at least the same ID limit. */

@@ -12,6 +12,7 @@ final class InvertedFileSearch {
 
     private final InvertedFile file;
     private final CandidateCollector collector;
+    private final ResidualScorer scorer;
     private final CenteredVector query;
     private final DocumentSet documents;
     private final Selectivity selectivity;
@@ -31,6 +32,7 @@ final class InvertedFileSearch {
         this.documents = documents;
         this.selectivity = selectivity;
         this.collector = collector;
+        this.scorer = scorer;
         query = scorer.query;
         prefetcher = scorer.prefetcher;
         BitPlanes planes = BitPlanes.quantizeVector(query.remainder(), Kernels.COARSE_PLANE_COUNT);
@@ -55,6 +57,9 @@ final class InvertedFileSearch {
     }
 
     void scanLists(boolean exhaustive, double workspaceShare) {
+        if (selectivity == Selectivity.LOCALIZED) {
+            scorer.widenMargins();
+        }
         if (exhaustive) {
             scanAllLists();
         } else {
@@ -78,6 +83,9 @@ final class InvertedFileSearch {
         prefetchLists(0);
         StopRule rule = new StopRule(
                 ranking.getScore(0), file.codebook, selectivity, difficulty.getMeanYield(), workspaceShare);
+        if (rule.isDifficult()) {
+            scorer.widenMargins();
+        }
         byte[] primaryBandCounts = new byte[listCount];
         byte[] secondaryBandCounts = new byte[listCount];
         float meanProjection = file.codebook.calibration.meanProjection();
@@ -116,6 +124,7 @@ final class InvertedFileSearch {
                 checkedCount = count;
             }
             rule.doubleBudget();
+            scorer.widenMargins();
         }
     }
 

@@ -36,6 +36,7 @@ final class PostingEstimator {
 
     private final float lengthFactor;
     private final float errorFactor;
+    private final float headMargin;
     private final long signFactor;
     private final long maxTailProduct;
     private final long[] headEstimates = new long[BLOCK_SIZE];
@@ -74,14 +75,15 @@ final class PostingEstimator {
         headQuery.signOffset = headFactor * head.getMaxInnerProduct(1);
         headQuery.distanceFactor = -2 * headFactor;
         double headError = errorFactor * Math.sqrt((1 + QUERY_VARIANCE) / headShare - 2 / Math.PI);
-        headQuery.marginFactor = (long)
+        headMargin = (float)
                 Math.max(HEAD_MARGIN * headError, CandidateCollector.COLLECTION_MARGIN * computeErrorPerWeight(0));
     }
 
     /** {@code rangeStart} must be a multiple of the kernels' group size. */
     void estimateRange(CodeList list, int rangeStart, int end, float centroidScore) {
         headQuery.centroidFactor = (long) (lengthFactor * centroidScore);
-        float errorPerWeight = computeErrorPerWeight(centroidScore);
+        float errorPerWeight = computeErrorPerWeight(centroidScore) * scorer.getMarginFactor();
+        headQuery.marginFactor = (long) (headMargin * scorer.getMarginFactor());
         collector.countScannedCodes(end - rangeStart);
         for (int start = rangeStart; start < end; start += BLOCK_SIZE) {
             int count = Math.min(BLOCK_SIZE, end - start);

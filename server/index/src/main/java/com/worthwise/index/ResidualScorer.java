@@ -8,6 +8,7 @@ final class ResidualScorer {
     /** {@link Candidate#SIGN_MARGIN} for these estimates, whose error is close to the gaps between results. */
     private static final float MARGIN = 1.25f;
 
+    private static final float WIDE_MARGIN_FACTOR = 1.3f;
     private static final int QUERY_PLANE_COUNT = 5;
     private static final int BATCH_SIZE = 16;
 
@@ -26,6 +27,7 @@ final class ResidualScorer {
     private final VectorCodec.CodeScorer[] scorers = new VectorCodec.CodeScorer[CodeIndex.MAX_RESIDUAL_PLANE_COUNT];
     private final float inverseDimensionRoot;
     private final byte[] code;
+    private float marginFactor = 1;
 
     /** {@code assignmentLookup} takes the document ID and the chunk tag of an entry of {@code file}. */
     ResidualScorer(InvertedFile file, CenteredVector query, IntBinaryOperator assignmentLookup) {
@@ -39,6 +41,16 @@ final class ResidualScorer {
         }
         inverseDimensionRoot = (float) (1 / Math.sqrt(query.remainder().length));
         code = new byte[ResidualCode.MAX_PLANE_COUNT * planes.getWordsPerPlane() * Long.BYTES];
+    }
+
+    /** Returns the factor of all margins of the search. */
+    float getMarginFactor() {
+        return marginFactor;
+    }
+
+    /** For a query that relates to no result. Most results then score just above the last one, where an error loses them. */
+    void widenMargins() {
+        marginFactor = WIDE_MARGIN_FACTOR;
     }
 
     /** Replaces the estimate and the bound of each candidate that has residual planes. Their handles must have been read. */
@@ -103,7 +115,7 @@ final class ResidualScorer {
                         * Math.max(0, 1 - centroidScore * centroidScore)
                 + BASE_VARIANCE;
         candidate.estimate = score / Posting.WEIGHT_UNIT;
-        candidate.upperBound =
-                candidate.estimate + MARGIN * query.length() * inverseDimensionRoot * (float) Math.sqrt(variance);
+        candidate.upperBound = candidate.estimate
+                + MARGIN * marginFactor * query.length() * inverseDimensionRoot * (float) Math.sqrt(variance);
     }
 }

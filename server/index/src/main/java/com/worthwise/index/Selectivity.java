@@ -6,10 +6,10 @@ enum Selectivity {
     BROAD(1, 0.095f),
 
     /** It tests the filter for each estimate that may be a result. */
-    NARROW(1.3f, 0.12f),
+    NARROW(1.15f, 0.12f),
 
     /** Most groups of sign codes have no match, so it tests the filter before it reads them. */
-    SELECTIVE(1.8f, 0.12f),
+    SELECTIVE(1.7f, 0.12f),
 
     /** Also, the matches are in few lists or far from the query, so it ranks only the lists that hold one. */
     LOCALIZED(2, 0.08f);

@@ -23,7 +23,7 @@ final class StopRule {
      * The codes of a whole workspace from which a search of easy data starts no further round. Otherwise the few queries that
      * relate to no list would cost a third of the CPU of a very large workspace.
      */
-    private static final double MAX_EASY_CODE_COUNT = 3_000_000;
+    private static final double MAX_EASY_CODE_COUNT = 5_000_000;
 
     /** The first budget for {@link #REFERENCE_LIST_COUNT} lists. More lists divide a topic further, and get more. */
     private static final float REFERENCE_BUDGET = 330;
@@ -75,6 +75,10 @@ final class StopRule {
     /** {@code yield} is the share of the sample that the scan found last, for each factor of e by which it grew. */
     boolean hasConverged(float yield, int codeCount) {
         return yield <= maxYield || codeCount >= maxCodeCount;
+    }
+
+    boolean isDifficult() {
+        return maxYield <= MIN_FINAL_YIELD;
     }
 
     void doubleBudget() {

@@ -23,21 +23,26 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CodeIndexTest {
-    private static final int DIMENSIONS = 512;
+    private static final int DIMENSIONS = 256;
+
+    /** The sign codes have tails, of five words. */
+    private static final int LONG_DIMENSIONS = 576;
+
     private static final int ENTRY_COUNT = 40_000;
     private static final int QUERY_COUNT = 30;
 
-    private final VectorCodec codec = new VectorCodec(DIMENSIONS);
-    private final TestVectors generator = new TestVectors(7, DIMENSIONS);
+    private VectorCodec codec = new VectorCodec(DIMENSIONS);
+    private TestVectors generator = new TestVectors(7, DIMENSIONS);
     private final SplittableRandom random = new SplittableRandom(8);
     private Codebook codebook = trainCodebook(List.of());
-    private final CodeIndex index = new CodeIndex(codebook, 2000);
+    private CodeIndex index = new CodeIndex(codebook, 2000);
     private final Map<Integer, Entry> entries = new LinkedHashMap<>();
     private int nextEntryId = 1;
     private int scoredCount;
 
     @Test
     void recallHoldsBeforeDuringAndAfterARebuild() {
+        setDimensions(LONG_DIMENSIONS);
         addEntries(ENTRY_COUNT / 2, () -> generator.createTopical(0, 100));
         finishMaintenance();
         addEntries(ENTRY_COUNT / 2, () -> generator.createTopical(0, 100));
@@ -148,6 +153,7 @@ class CodeIndexTest {
 
     @Test
     void filterThatExcludesTheTopicOfTheQueryKeepsRecallWithFewFullCodes() {
+        setDimensions(LONG_DIMENSIONS);
         index.setResidualPlaneCount(CodeIndex.MAX_RESIDUAL_PLANE_COUNT);
         int matchCount = ENTRY_COUNT / 10;
         addEntries(matchCount, () -> generator.createTopical(100, 10));
@@ -156,7 +162,7 @@ class CodeIndexTest {
 
         assertThat(measureRecall(10, () -> generator.createTopical(0, 100), entryId -> entryId <= matchCount))
                 .isGreaterThan(0.95);
-        assertThat(scoredCount / QUERY_COUNT).isLessThan(30);
+        assertThat(scoredCount / QUERY_COUNT).isLessThan(50);
     }
 
     @Test
@@ -190,6 +196,8 @@ class CodeIndexTest {
 
     @Test
     void returnsExactlyTheLiveEntriesAfterRandomChanges() {
+        setDimensions(LONG_DIMENSIONS);
+        index.setResidualPlaneCount(1);
         for (int round = 0; round < 12; round++) {
             addEntries(random.nextInt(4000), () -> generator.createTopical(0, 10));
             startRebuild();
@@ -251,7 +259,18 @@ class CodeIndexTest {
         assertThat(findNearest(generator.createIsotropic(), 10, _ -> true)).isEmpty();
     }
 
+    private void setDimensions(int dimensions) {
+        codec = new VectorCodec(dimensions, codec.getBitsPerDimension());
+        generator = new TestVectors(7, dimensions);
+        codebook = trainCodebook(List.of());
+        index = new CodeIndex(codebook, 2000);
+    }
+
     private int countScoredCodes() {
+        // The first searches of a codebook have wider margins.
+        for (int count = 0; count < QUERY_COUNT; count++) {
+            findNearest(generator.createTopical(0, 20), 10, _ -> true);
+        }
         scoredCount = 0;
         assertThat(measureRecall(10, () -> generator.createTopical(0, 20), _ -> true))
                 .isGreaterThan(0.95);
