@@ -1,8 +1,10 @@
 package com.worthwise.store.metadata;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.ExtensionRegistryLite;
+import com.google.protobuf.WireFormat;
 import com.worthwise.protocol.DocumentMatcher;
 import com.worthwise.protocol.HeapSizes;
 import com.worthwise.protocol.message.Change;
@@ -110,7 +112,7 @@ final class MetadataStore implements Store {
 
     private DocumentMetadata selectFields(byte[] storedRow, DocumentMatcher matcher) {
         recordRowSize(storedRow);
-        MetadataRow row = decodeRow(storedRow);
+        MetadataRow row = decodeRow(storedRow, matcher);
         DocumentHeader header = row.getHeader();
         DocumentMetadata.Builder metadata = DocumentMetadata.newBuilder().setVersion(row.getVersion());
         if (matcher.matchesDocument(row.getReadersList(), header.getAttributesList())) {
@@ -143,11 +145,30 @@ final class MetadataStore implements Store {
         return row;
     }
 
-    private static MetadataRow decodeRow(byte[] row) {
+    /** Keeps only the first reader that {@code matcher} accepts, and skips the later ones, which can take a megabyte. */
+    private static MetadataRow decodeRow(byte[] row, DocumentMatcher matcher) {
+        CodedInputStream input =
+                CodedInputStream.newInstance(row, DocumentRows.PREFIX_BYTES, row.length - DocumentRows.PREFIX_BYTES);
+        MetadataRow.Builder decoded = MetadataRow.newBuilder();
         try {
-            return MetadataRow.parser()
-                    .parseFrom(row, DocumentRows.PREFIX_BYTES, row.length - DocumentRows.PREFIX_BYTES);
-        } catch (InvalidProtocolBufferException e) {
+            for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
+                int fieldNumber = WireFormat.getTagFieldNumber(tag);
+                if (fieldNumber == MetadataRow.VERSION_FIELD_NUMBER) {
+                    decoded.setVersion(input.readUInt64());
+                } else if (fieldNumber == MetadataRow.HEADER_FIELD_NUMBER) {
+                    decoded.setHeader(
+                            input.readMessage(DocumentHeader.parser(), ExtensionRegistryLite.getEmptyRegistry()));
+                } else if (fieldNumber == MetadataRow.READERS_FIELD_NUMBER && decoded.getReadersCount() == 0) {
+                    String reader = input.readStringRequireUtf8();
+                    if (matcher.matchesReaders(List.of(reader))) {
+                        decoded.addReaders(reader);
+                    }
+                } else {
+                    input.skipField(tag);
+                }
+            }
+            return decoded.build();
+        } catch (IOException e) {
             throw new DiskException(DiskException.Kind.CORRUPT, "a metadata row cannot be parsed", e);
         }
     }
