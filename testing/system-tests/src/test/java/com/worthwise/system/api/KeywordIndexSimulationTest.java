@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -96,6 +97,51 @@ class KeywordIndexSimulationTest {
         assertThat(first.getFreshness("lag_ms")).isZero();
         api.simulation.runFor(Duration.ofSeconds(1));
         assertThat(sumCounter("indexed.chunks")).isEqualTo(builtCount + 20);
+    }
+
+    @Test
+    void freshnessIsTruthfulWhileThePostingsTrailTheRows() {
+        startCluster(1, 256);
+        Map<String, Long> versionsById = new TreeMap<>();
+        int laggingCount = 0;
+        for (int index = 0; index < 100; index++) {
+            versionsById.put("new" + index, workspace.putText("new" + index, "apollo"));
+            api.simulation.runFor(Duration.ofMillis(random.nextInt(60, 150)));
+            Reply reply = workspace.searchDocuments("{'mode': 'keyword', 'query': 'apollo', 'top_k': 100}");
+            long searchableVersion = reply.getFreshness("searchable_version");
+            assertThat(reply.listHitValues("document_id"))
+                    .containsAll(versionsById.keySet().stream()
+                            .filter(id -> versionsById.get(id) <= searchableVersion)
+                            .toList());
+            assertThat(reply.getFreshness("lag_ms")).isLessThan(2500);
+            laggingCount += reply.listHitValues("document_id").size() < index ? 1 : 0;
+        }
+        assertThat(laggingCount).isPositive();
+    }
+
+    @Test
+    void readersThatAreTooManyToIndexStillApply() {
+        startCluster(1, 64);
+        List<String> readers =
+                IntStream.range(0, 1000).mapToObj(index -> "reader" + index).toList();
+        workspace
+                .putDocument(
+                        "long",
+                        Map.of("title", "apollo", "text", TestWorkspace.createPage("a", 200), "readers", readers))
+                .requireSuccess();
+        workspace.putText("public", "apollo " + createParagraph());
+        api.waitUntilSettled();
+
+        assertThat(workspace
+                        .searchLatest("{'mode': 'keyword', 'query': 'apollo'}")
+                        .listHitValues("document_id"))
+                .containsExactly("public");
+        assertThat(api.readCounter("search.stale.candidates")).isEqualTo(200);
+        assertThat(workspace
+                        .searchLatest("{'mode': 'keyword', 'query': 'apollo', 'principals': ['reader7']}")
+                        .listHitValues("document_id"))
+                .hasSize(10)
+                .containsOnly("long");
     }
 
     @Test
