@@ -2,6 +2,7 @@ package com.worthwise.store;
 
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.ReportBacklogRequest;
+import com.worthwise.protocol.message.StoreReplicaStatus;
 import com.worthwise.runtime.disk.CheckpointSource;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DatabaseReader;
@@ -53,6 +54,9 @@ public interface Store {
     default boolean isReadyForCutOver() {
         return true;
     }
+
+    /** Adds the fields that are particular to the store. */
+    default void addToStatus(StoreReplicaStatus.Builder status) {}
 
     /** Returns the number of chunks that wait for a vector. */
     default long getPendingCount() {

@@ -220,6 +220,7 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
         FeedFollower follower = feed;
         long changeCount = 0;
         if (openStore != null && follower != null) {
+            openStore.addToStatus(next);
             long pendingCount = openStore.getPendingCount();
             long pendingAgeMillis =
                     pendingCount == 0 ? 0 : follower.estimateAgeMillis(openStore.getOldestPendingLogTimeMillis());

@@ -46,6 +46,8 @@ public final class SearchApi {
     private final SearchThrottle throttle = new SearchThrottle();
     private final int dimensions;
     private final String model;
+    /** The first query loads the classes of the analyzer, which must not block a network thread. */
+    private volatile boolean analyzerLoaded;
 
     public SearchApi(
             NodeContext node, Embedder embedder, GatewayMetrics metrics, Duration queryLinger, Duration hedgeDelay) {
@@ -179,11 +181,12 @@ public final class SearchApi {
     private CompletableFuture<Function<ShardPlan, ShardRanking>> prepareKeywordRanking(
             SearchQuery query, ByteString workspaceKey, long deadlineMillis) {
         ByteString text = Objects.requireNonNull(query.getText());
-        Executor executor = text.size() <= MAX_INLINE_QUERY_BYTES
+        Executor executor = analyzerLoaded && text.size() <= MAX_INLINE_QUERY_BYTES
                 ? Runnable::run
                 : context.environment().getWorkerExecutor();
         return CompletableFuture.supplyAsync(() -> QueryTerms.analyzeQuery(text), executor)
                 .thenApply(terms -> {
+                    analyzerLoaded = true;
                     SearchKeywordsRequest template = SearchKeywordsRequest.newBuilder()
                             .setWorkspaceKey(workspaceKey)
                             .setFilter(query.buildFilter())

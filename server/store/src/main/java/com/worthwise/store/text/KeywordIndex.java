@@ -22,16 +22,14 @@ import java.util.function.Function;
 
 /** Decides which workspaces of a text replica have postings, and queues their changes. It runs on the replica's loop unless a method says otherwise. */
 final class KeywordIndex implements CheckpointSource {
-    private static final long MAX_CUT_OVER_DELAY_MILLIS = 10_000;
-
     final ReplicaHandle replica;
     final KeywordContext context;
     final MetadataBackfill backfill;
     final KeywordTable table;
     final KeywordIndexer indexer;
+    volatile boolean postingsUsed;
 
     private final WorkspaceDiscovery discovery;
-    private long cutOverDeadlineMillis = Long.MAX_VALUE;
     private boolean closed;
 
     KeywordIndex(
@@ -103,22 +101,6 @@ final class KeywordIndex implements CheckpointSource {
             }
             dueWorkspaces.forEach(indexer::requestIndexing);
         };
-    }
-
-    /**
-     * Returns true once the large workspaces have their postings. It waits for their queues only for a limited time, because an
-     * import can outpace the indexer.
-     */
-    boolean isReadyForCutOver() {
-        if (!table.isDiscoveryFinished()
-                || !table.getWorkspaces().stream()
-                        .allMatch(workspace ->
-                                workspace.progress.isBuilt() || workspace.number > table.getLastDiscoveredNumber())) {
-            return false;
-        }
-        cutOverDeadlineMillis = Math.min(cutOverDeadlineMillis, context.getNowMillis() + MAX_CUT_OVER_DELAY_MILLIS);
-        return context.getNowMillis() >= cutOverDeadlineMillis
-                || table.getWorkspaces().stream().allMatch(workspace -> KeywordSearch.canScanQueue(workspace, context));
     }
 
     /** Returns false if the postings should hold the log's {@code document}, which has its text, and do not. Thread-safe. */

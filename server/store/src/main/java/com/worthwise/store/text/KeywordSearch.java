@@ -70,6 +70,7 @@ final class KeywordSearch {
         if (workspace.queuedCost.get() > 0) {
             scanQueue(workspace);
         }
+        index.postingsUsed = true;
         context.indexSearches.increment();
         return index.callIndex(
                 postings -> postings.searchWorkspace(workspace.number, terms, this::isExpired, search -> {

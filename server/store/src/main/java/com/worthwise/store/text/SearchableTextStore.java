@@ -2,6 +2,7 @@ package com.worthwise.store.text;
 
 import com.worthwise.keyword.PostingsException;
 import com.worthwise.protocol.message.Change;
+import com.worthwise.protocol.message.StoreReplicaStatus;
 import com.worthwise.runtime.disk.CheckpointSource;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DatabaseReader;
@@ -26,12 +27,14 @@ final class SearchableTextStore implements Store {
     private final KeywordContext context;
     private final TextStore rows;
     private final MetadataBackfill backfill;
+    private final CutOverCondition cutOverCondition;
     private volatile KeywordIndex keywordIndex;
 
     SearchableTextStore(ReplicaHandle replica, ValueCache chunkCache, KeywordContext context) {
         this.replica = replica;
         this.context = context;
         rows = new TextStore(replica.getDatabase(), chunkCache);
+        cutOverCondition = new CutOverCondition(context);
         backfill = new MetadataBackfill(replica);
         keywordIndex = new KeywordIndex(replica, context, backfill, this::discardPostings);
         keywordIndex.start();
@@ -70,7 +73,12 @@ final class SearchableTextStore implements Store {
 
     @Override
     public boolean isReadyForCutOver() {
-        return keywordIndex.isReadyForCutOver();
+        return cutOverCondition.isSatisfied(keywordIndex.table, replica.getSourceShard());
+    }
+
+    @Override
+    public void addToStatus(StoreReplicaStatus.Builder status) {
+        status.setPostingsUsed(keywordIndex.postingsUsed);
     }
 
     @Override

@@ -74,9 +74,10 @@ class KeywordIndexSimulationTest {
         startCluster(1, 64);
         assertThat(listScores()).hasSize(50).isEqualTo(scanned);
         assertThat(sumCounter("scanned.chunks")).isZero();
-        api.splitShard("text");
-        api.splitShard("text");
-        assertThat(listScores()).isEqualTo(scanned);
+        for (int count = 0; count < 2; count++) {
+            api.splitShard("text");
+            assertThat(listScores()).isEqualTo(scanned);
+        }
         assertThat(sumCounter("scanned.chunks")).isZero();
     }
 
