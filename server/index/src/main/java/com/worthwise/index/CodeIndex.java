@@ -145,12 +145,13 @@ public final class CodeIndex implements AutoCloseable {
                 : NO_ASSIGNMENT;
     }
 
-    /** Adds the residual planes of an existing entry. It has no effect unless the index holds exactly {@code entry}. */
-    public void addResidualPlanes(int documentId, int chunkTag, EncodedEntry entry) {
+    /** Adds the residual planes of {@code entry} if the index holds exactly that. Returns the bytes that it allocated. */
+    public long addResidualPlanes(int documentId, int chunkTag, EncodedEntry entry) {
         InvertedFile file = getFile(generation);
         if (entry.isEncodedBy(file.codebook) && findAssignment(documentId, chunkTag) == entry.getAssignment()) {
-            file.addResidualPlanes(documentId, chunkTag, entry);
+            return file.addResidualPlanes(documentId, chunkTag, entry);
         }
+        return 0;
     }
 
     public void startRebuild(Codebook codebook) {
@@ -260,8 +261,17 @@ public final class CodeIndex implements AutoCloseable {
     /** Sets the primary centroid of each entry of {@code documents} in one file, and returns the number of those entries. */
     private int collectPrimaryIds(DocumentSet documents, int fileGeneration, BitSet centroidIds) {
         int entryCount = 0;
-        for (int documentId : documents.streamDocumentIds().toArray()) {
-            for (long entry : getEntries(documentId)) {
+        int[] documentIds = documents.streamDocumentIds().toArray();
+        // This short loop lets the cache misses of many documents overlap.
+        long[][] entriesByMatch = new long[documentIds.length][];
+        int matchCount = 0;
+        for (int documentId : documentIds) {
+            long[] entries = getEntries(documentId);
+            entriesByMatch[matchCount] = entries;
+            matchCount += entries.length > 0 ? 1 : 0;
+        }
+        for (int match = 0; match < matchCount; match++) {
+            for (long entry : entriesByMatch[match]) {
                 if (getGeneration(entry) == fileGeneration) {
                     centroidIds.set(InvertedFile.getPrimaryId((int) entry));
                     entryCount++;

@@ -122,11 +122,14 @@ final class CodeList {
         return residualPlanes;
     }
 
-    void writeResidualPlanes(int position, ResidualCode code, int planeCount) {
+    /** Returns the bytes that it allocated. */
+    long writeResidualPlanes(int position, ResidualCode code, int planeCount) {
         if (residualPlanes == null) {
             residualPlanes = new ResidualPlanes(wordCount, capacity);
         }
+        long previousBytes = residualPlanes.getNativeBytes();
         residualPlanes.writePlanes(position, code, planeCount);
+        return residualPlanes.getNativeBytes() - previousBytes;
     }
 
     void truncateResidualPlanes(int planeCount) {

@@ -94,12 +94,13 @@ final class InvertedFile {
     }
 
     /** The primary list of {@code entry} must have the posting. One of another vector is left as it is. */
-    void addResidualPlanes(int documentId, int chunkTag, EncodedEntry entry) {
+    long addResidualPlanes(int documentId, int chunkTag, EncodedEntry entry) {
         CodeList list = getList(entry.primary.centroidId(), false);
         int position = list.findPosting(documentId, chunkTag);
         if (residualPlaneCount > 0 && list.getWeights(position) == entry.primary.weights()) {
-            list.writeResidualPlanes(position, entry.primary.code(), residualPlaneCount);
+            return list.writeResidualPlanes(position, entry.primary.code(), residualPlaneCount);
         }
+        return 0;
     }
 
     void addEntry(int documentId, int chunkTag, EncodedEntry entry) {

@@ -9,7 +9,7 @@ enum Selectivity {
     NARROW(1.15f, 0.12f),
 
     /** Most groups of sign codes have no match, so it tests the filter before it reads them. */
-    SELECTIVE(1.7f, 0.12f),
+    SELECTIVE(1.5f, 0.12f),
 
     /** Also, the matches are in few lists or far from the query, so it ranks only the lists that hold one. */
     LOCALIZED(2, 0.08f);

@@ -20,7 +20,7 @@ final class StopRule {
     private static final double EASE_EXPONENT = 5;
 
     /**
-     * The codes of a whole workspace from which a search of easy data starts no further round. Otherwise the few queries that
+     * The codes of an undivided workspace from which a search of easy data starts no further round. Otherwise the few queries that
      * relate to no list would cost a third of the CPU of a very large workspace.
      */
     private static final double MAX_EASY_CODE_COUNT = 5_000_000;
@@ -64,7 +64,7 @@ final class StopRule {
         maxYield = Math.max(MIN_FINAL_YIELD, MAX_FINAL_YIELD * (float) StrictMath.pow(ease, EASE_EXPONENT));
         maxCodeCount = selectivity == Selectivity.LOCALIZED
                 ? Double.POSITIVE_INFINITY
-                : MAX_EASY_CODE_COUNT * workspaceShare / StrictMath.pow(ease, 2 * EASE_EXPONENT);
+                : MAX_EASY_CODE_COUNT * Math.sqrt(workspaceShare) / StrictMath.pow(ease, 2 * EASE_EXPONENT);
         this.bestCentroidScore = bestCentroidScore;
     }
 

@@ -101,8 +101,8 @@ final class IndexedDocuments {
         return assignments;
     }
 
-    void addResidualPlanes(byte[] key, EncodedEntry entry) {
-        codes.addResidualPlanes(idsByDocumentHash.get(getDocumentHash(key)), getChunkTag(key), entry);
+    long addResidualPlanes(byte[] key, EncodedEntry entry) {
+        return codes.addResidualPlanes(idsByDocumentHash.get(getDocumentHash(key)), getChunkTag(key), entry);
     }
 
     Shortlist findCandidates(

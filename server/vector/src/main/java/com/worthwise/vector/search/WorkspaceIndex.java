@@ -14,7 +14,7 @@ import com.worthwise.protocol.message.DocumentFilter;
 import com.worthwise.store.AccessTerms;
 import com.worthwise.vector.pending.PendingAge;
 import com.worthwise.vector.rows.VectorRows;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -26,6 +26,7 @@ import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,7 @@ final class WorkspaceIndex {
     private static final long WRITE_LOCK_TIMEOUT_STEP_MILLIS = 25;
     private static final int MAX_INLINE_CHANGE_COUNT = 1024;
     private static final int MAX_UNAPPLIED_BYTES = 16 << 20;
+    private static final int ALLOCATED_BYTES_PER_LOCK = 2 << 20;
     private static final int MOVED_COUNT_PER_LOCK = 1024;
     private static final int MAX_LISTED_COUNT = 1 << 16;
 
@@ -162,7 +164,7 @@ final class WorkspaceIndex {
         } finally {
             lock.readLock().unlock();
         }
-        List<Runnable> additions = new ArrayList<>();
+        Queue<LongSupplier> additions = new ArrayDeque<>();
         for (int index = 0; index < assignments.length; index++) {
             if (assignments[index] != CodeIndex.NO_ASSIGNMENT) {
                 Map.Entry<byte[], byte[]> vector = vectors.get(index);
@@ -171,7 +173,15 @@ final class WorkspaceIndex {
                 additions.add(() -> documents.addResidualPlanes(vector.getKey(), entry));
             }
         }
-        runLocked(() -> additions.forEach(Runnable::run));
+        // The first additions allocate the planes of whole lists, and searches must not wait for all those page faults.
+        for (int previousCount = -1; !additions.isEmpty() && additions.size() != previousCount; ) {
+            previousCount = additions.size();
+            runLocked(() -> {
+                for (long sizeBytes = 0; sizeBytes < ALLOCATED_BYTES_PER_LOCK && !additions.isEmpty(); ) {
+                    sizeBytes += additions.remove().getAsLong();
+                }
+            });
+        }
     }
 
     /** Returns an assignment or {@link CodeIndex#NO_ASSIGNMENT} for each handle, or none unless the codebook is {@code assigner}. */

@@ -10,6 +10,7 @@ import com.worthwise.index.KernelSelection;
 import com.worthwise.index.NativeMemory;
 import com.worthwise.index.QueryVector;
 import com.worthwise.index.Shortlist;
+import com.worthwise.index.TermRange;
 import com.worthwise.index.VectorCodec;
 import com.worthwise.protocol.ChunkHash;
 import com.worthwise.protocol.ChunkList;
@@ -40,6 +41,7 @@ import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.VectorOperators;
@@ -75,6 +77,13 @@ public final class LargeWorkspaceBenchmark {
     private final MemorySegment codes;
 
     private record ScoredChunk(float score, int number) {}
+
+    private static final class SearchCosts {
+        long cpuNanos;
+        long signCodeCount;
+        long fullCodeCount;
+        long batchCount;
+    }
 
     private static final class TopChunks {
         private final PriorityQueue<ScoredChunk> chunks =
@@ -154,8 +163,8 @@ public final class LargeWorkspaceBenchmark {
         }
         for (int topK : new int[] {10, MAX_TOP_K}) {
             String result = "";
-            // The earlier passes warm up the compiler.
-            for (int pass = 0; pass < 3; pass++) {
+            // The first pass warms up the compiler.
+            for (int pass = 0; pass < 2; pass++) {
                 result = measureSearches(index, shape, topK);
             }
             System.out.printf("%s top_k=%d %s%n", label, topK, result);
@@ -259,41 +268,47 @@ public final class LargeWorkspaceBenchmark {
         return key;
     }
 
+    /** Each search alternates with one without a filter, because the speed of a shared host varies within seconds. */
     private String measureSearches(IndexedDocuments index, int shape, int topK) {
-        // As many as the gateway requests.
-        int candidateCount = topK + 4 + topK / 8;
-        long cpuNanos = 0;
-        long scannedCount = 0;
-        long rerankedCount = 0;
-        long batchCount = 0;
+        SearchCosts costs = new SearchCosts();
+        SearchCosts unfilteredCosts = new SearchCosts();
         long foundCount = 0;
         long expectedCount = 0;
         for (int query = 0; query < QUERY_COUNT; query++) {
+            searchIndex(index, (query + QUERY_COUNT / 2) % QUERY_COUNT, List::of, topK, unfilteredCosts);
             DocumentFilter filter = convertFilter(filters[shape][query]);
-            long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-            QueryVector vector = codec.prepareQuery(queries[query]);
-            Shortlist shortlist = index.findCandidates(vector, AccessTerms.listClauses(filter), candidateCount, 1);
-            TopChunks results = new TopChunks(candidateCount);
-            for (int rank = 0, end; (end = shortlist.findBatchEnd(rank, results.minScore)) > rank; batchCount++) {
-                for (; rank < end; rank++, rerankedCount++) {
-                    int number = shortlist.chunkTags()[rank];
-                    results.offerChunk(vector.scoreCode(readCode(number), 0, codec.getRefinedCodeBytes()), number);
-                }
-            }
-            cpuNanos += ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos;
-            scannedCount += shortlist.scannedCount();
+            List<Integer> results = searchIndex(index, query, () -> AccessTerms.listClauses(filter), topK, costs);
             List<Integer> expected = expectedResults[shape][query].listBest(topK);
             expectedCount += expected.size();
-            foundCount +=
-                    results.listBest(topK).stream().filter(expected::contains).count();
+            foundCount += results.stream().filter(expected::contains).count();
         }
-        return "recall=%.3f sign_codes=%d full_codes=%d batches=%.1f cpu_ms=%.2f"
+        return "recall=%.3f sign_codes=%d full_codes=%d batches=%.1f cpu_ms=%.2f cpu_ratio=%.2f"
                 .formatted(
                         (double) foundCount / expectedCount,
-                        scannedCount / QUERY_COUNT,
-                        rerankedCount / QUERY_COUNT,
-                        (double) batchCount / QUERY_COUNT,
-                        cpuNanos / 1e6 / QUERY_COUNT);
+                        costs.signCodeCount / QUERY_COUNT,
+                        costs.fullCodeCount / QUERY_COUNT,
+                        (double) costs.batchCount / QUERY_COUNT,
+                        costs.cpuNanos / 1e6 / QUERY_COUNT,
+                        (double) costs.cpuNanos / unfilteredCosts.cpuNanos);
+    }
+
+    private List<Integer> searchIndex(
+            IndexedDocuments index, int query, Supplier<List<List<TermRange>>> clauses, int topK, SearchCosts costs) {
+        // As many as the gateway requests.
+        int candidateCount = topK + 4 + topK / 8;
+        long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        QueryVector vector = codec.prepareQuery(queries[query]);
+        Shortlist shortlist = index.findCandidates(vector, clauses.get(), candidateCount, 1);
+        TopChunks results = new TopChunks(candidateCount);
+        for (int rank = 0, end; (end = shortlist.findBatchEnd(rank, results.minScore)) > rank; costs.batchCount++) {
+            for (; rank < end; rank++, costs.fullCodeCount++) {
+                int number = shortlist.chunkTags()[rank];
+                results.offerChunk(vector.scoreCode(readCode(number), 0, codec.getRefinedCodeBytes()), number);
+            }
+        }
+        costs.cpuNanos += ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos;
+        costs.signCodeCount += shortlist.scannedCount();
+        return results.listBest(topK);
     }
 
     private IntStream streamChunkNumbers(int page) {
