@@ -57,4 +57,4 @@ An import of 700,000 chunks with 48 batches in flight, on three such nodes. One 
 Larger regions were expected to help, because log entries of 1 MiB are humongous arrays. They did not, so the default stays.
 
 Both relaxations of `RequestLimitsTest`, `min_version` and accepting `partial` with lag, were undone. The strict test passed once on 32 idle cores.
-The lag that failed it on busy cores is not fixed.
+[import-pacing.md](import-pacing.md) has the fixes for busy cores.
