@@ -138,9 +138,9 @@ public final class TextDeltas {
 
     /**
      * Bounds the literals, and the obsolete text in the base page. Each delta repeats the edits since the base, so the
-     * square root minimizes the bytes that a series of edits writes. The third bounds the space.
+     * square root minimizes the bytes that a series of edits writes. The quarter bounds the space.
      */
     private static double getMaxChangedBytes(int textBytes) {
-        return Math.min(textBytes / 3.0, Math.sqrt(2.0 * TYPICAL_EDIT_BYTES * textBytes));
+        return Math.min(textBytes / 4.0, Math.sqrt(2.0 * TYPICAL_EDIT_BYTES * textBytes));
     }
 }
