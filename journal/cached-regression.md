@@ -55,6 +55,8 @@ The lower index threshold moves the cost to reranks (7.3%) and index maintenance
 
 ## What remains
 
+[A later entry](vector-write-buffer.md) addresses the buffer and the liveness checks.
+
 | Option | Estimated share that it addresses | Cost |
 |---|---|---|
 | Collect blobs after writes of 16% instead of 5%, as the release did | About 3% | [More disk space](storage-blob-files.md#less-garbage-for-the-disk-target) |

@@ -63,4 +63,4 @@ nodes of 1,700 MiB have in the scale model. Extents had planes from 640 vectors.
 - A workspace with an index does not use the second plane. At 1.3 million chunks its searches made about 250 reads each and saturated the
   disks of its two nodes. The indexes left 194 MB of cache on one of them, and both planes would need 263.
 - The journal still passes each vector through a RocksDB memtable once, which makes vector replicas flush often. Avoiding that needs a
-  file that every flush of the rows fsyncs first. Blob files do that, but their collector would copy the live journal rows. Not measured.
+  file that every flush of the rows fsyncs first. Blob files do that, but their collector would copy the live journal rows. [It is a file now](vector-write-buffer.md).

@@ -13,7 +13,7 @@ record EntryReference(VectorSource source, int documentIndex) {
     record Chunk(EntryReference header, ChunkHash hash) {
         @Override
         public boolean equals(@Nullable Object other) {
-            return other instanceof Chunk chunk && hash.equals(chunk.hash) && header.equals(chunk.header);
+            return other instanceof Chunk chunk && hash.equals(chunk.hash) && header.isSameEntry(chunk.header);
         }
 
         /** Avoids the identity hash of the source, whose first use is slow. */
@@ -28,11 +28,16 @@ record EntryReference(VectorSource source, int documentIndex) {
     EntryReference selectHeader(List<EntryReference> entries) {
         for (EntryReference entry : entries) {
             if (entry.getVersion() != DocumentEntry.NO_HEADER
-                    && (entry.equals(this) || entry.getKey().equals(getKey()))) {
+                    && (entry.isSameEntry(this) || entry.getKey().equals(getKey()))) {
                 return entry;
             }
         }
         return null;
+    }
+
+    /** The generated {@code equals} calls a method handle, which is not inlined this deep in a search. */
+    private boolean isSameEntry(EntryReference other) {
+        return documentIndex == other.documentIndex && source.equals(other.source);
     }
 
     ByteString getKey() {
