@@ -44,6 +44,8 @@ final class KeywordSearch {
     private final TextScan scan;
     private final Set<ByteString> queuedKeys = new TreeSet<>(Keys::compareKeys);
     private Freshness freshness;
+    /** True if a read of the statistics leaves a long queue to the search that follows it. */
+    private boolean queueSkipped;
 
     KeywordSearch(KeywordIndex index, SearchKeywordsRequest request, Freshness freshness, long deadlineMillis) {
         this.index = index;
@@ -118,6 +120,10 @@ final class KeywordSearch {
         boolean isShort = queuedCost <= context.scanThreshold / SHORT_QUEUE_DIVISOR;
         if (!isShort) {
             index.indexer.requestIndexing(workspace);
+            if (request.getCandidateCount() == 0) {
+                queueSkipped = true;
+                return;
+            }
         }
         boolean scannable = canScanQueue(workspace, context);
         long minVersion = isShort ? freshness.getVersion() : request.getTarget().getMinVersion();
@@ -152,6 +158,12 @@ final class KeywordSearch {
                     postings == null
                             ? scan.getStatistics()
                             : Bm25.addStatistics(scan.getStatistics(), postings.getStatistics()));
+        }
+        for (int termIndex = 0; queueSkipped && termIndex < request.getTermsCount(); termIndex++) {
+            // The highest possible score must include a term that occurs in the queue only.
+            response.getStatisticsBuilder()
+                    .setMatchCounts(
+                            termIndex, Math.max(1, response.getStatistics().getMatchCounts(termIndex)));
         }
         KeywordStatistics statistics = request.hasStatistics() ? request.getStatistics() : response.getStatistics();
         int count = request.getCandidateCount();
