@@ -188,8 +188,12 @@ class KeywordIndexSimulationTest {
     @Test
     void compactionErasesTermsFromThePostings() {
         startCluster(1, 1);
-        workspace.putDocument("a", "{'text': 'kept', 'title': '0zq1title9'}").requireSuccess();
-        workspace.putText("b", "1zq2text9");
+        // The live documents keep the segment from being dropped whole.
+        workspace.writeOperations(200, index -> switch (index) {
+            case 100 -> workspace.createOperation("put", "a", "text", "kept", "title", "0zq1title9");
+            case 101 -> workspace.createOperation("put", "b", "text", "1zq2text9");
+            default -> workspace.createOperation("put", "live" + index, "text", "kept");
+        });
         api.simulation.runFor(Duration.ofSeconds(20));
         assertThat(readPostings()).contains("zq1title9", "zq2text9");
 
