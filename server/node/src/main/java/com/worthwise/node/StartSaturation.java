@@ -10,7 +10,7 @@ import java.util.function.Supplier;
  */
 final class StartSaturation {
     private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(3);
-    private static final double SATURATED_SHARE = 0.7;
+    private static final double SATURATED_SHARE = 0.6;
 
     /** Opening the files waits for the disk, so an earlier idle sample does not count. */
     private static final int MIN_SAMPLE_COUNT = 4;

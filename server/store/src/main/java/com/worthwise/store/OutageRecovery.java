@@ -4,6 +4,7 @@ import com.worthwise.protocol.StoreMethods;
 import com.worthwise.protocol.message.FetchChangesResponse;
 import com.worthwise.protocol.message.Replica;
 import com.worthwise.protocol.message.ReplicaRequest;
+import com.worthwise.protocol.message.ShardDescriptor;
 import com.worthwise.protocol.message.StoreReplicaStatus;
 import com.worthwise.runtime.CatchUpProgress;
 import com.worthwise.runtime.Futures;
@@ -12,7 +13,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Throttles the feed of a replica that is behind after a restart, pause or partition, while a peer serves its shard.
+ * Throttles the feed of a replica that is behind after a restart, pause, partition or copy, while a peer serves its shard.
  * At full speed, all replicas of the node would replay at once, and slow the log leaders that they read from. Confined
  * to the replica's loop.
  */
@@ -111,9 +112,12 @@ final class OutageRecovery {
         Futures.collectResults(calls).thenAcceptAsync(this::recordStatuses, loop);
     }
 
-    /** Returns true if a cut-over or the shard's embedding waits for this replica. */
+    /** Returns true if a split or the shard's embedding waits for this replica. */
     private boolean isAwaited() {
-        return replica.isTransitionTarget() || replica.getShard().getOwnerReplicaId() == replica.getReplicaId();
+        ShardDescriptor source = replica.getSourceShard();
+        boolean splitting = replica.isTransitionTarget()
+                && (source == null || !source.getRange().equals(replica.getRange()));
+        return splitting || replica.getShard().getOwnerReplicaId() == replica.getReplicaId();
     }
 
     private CompletableFuture<StoreReplicaStatus> requestStatus(Replica peer) {

@@ -67,6 +67,28 @@ class OutageRecoveryTest {
         assertThat(version - cluster.getHandle(1).getAppliedVersion()).isLessThan(BACKLOG_COUNT);
     }
 
+    @Test
+    void targetOfAMoveCatchesUpWithinTheBudget() {
+        cluster.prepareTransition(1, createShard(Role.METADATA, createRangeFrom(ByteString.EMPTY), 1, 3));
+        cluster.waitForState(3, State.READY_FOR_CUT_OVER);
+        cluster.getNode(3).pause();
+        writeBacklog();
+        cluster.getNode(3).resume();
+        cluster.simulation.runFor(Duration.ofSeconds(3));
+
+        assertThat(cluster.getHandle(3).getAppliedVersion()).isBetween(10L, BACKLOG_COUNT / 2L);
+        cluster.waitForState(3, State.READY_FOR_CUT_OVER);
+        cluster.commitTransition();
+        cluster.assertConverged();
+    }
+
+    private void writeBacklog() {
+        for (int index = 0; index < BACKLOG_COUNT; index++) {
+            cluster.log.putDocument(createKey("document-" + index), "text");
+            cluster.simulation.runFor(Duration.ofMillis(20));
+        }
+    }
+
     private void runOutage(boolean restarted) {
         // A replica that has never flushed would copy from its peer after a crash.
         cluster.simulation.runFor(Duration.ofMinutes(1));
@@ -75,10 +97,7 @@ class OutageRecoveryTest {
         } else {
             cluster.getNode(1).pause();
         }
-        for (int index = 0; index < BACKLOG_COUNT; index++) {
-            cluster.log.putDocument(createKey("document-" + index), "text");
-            cluster.simulation.runFor(Duration.ofMillis(20));
-        }
+        writeBacklog();
         if (restarted) {
             cluster.startNode(1);
         } else {

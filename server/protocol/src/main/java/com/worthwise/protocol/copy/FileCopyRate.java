@@ -61,6 +61,11 @@ public final class FileCopyRate {
         minQueueingMillis = minQueueingMillis < 0 ? queueingMillis : Math.min(minQueueingMillis, queueingMillis);
     }
 
+    /** Returns true while delayed reads or packets keep the rate below its initial value. */
+    synchronized boolean isReduced() {
+        return speedup < INITIAL_SPEEDUP;
+    }
+
     /** Returns the delay after which {@code byteCount} may be sent. */
     Duration reserveSending(long byteCount) {
         return reserveBytes(sendThrottle, byteCount);

@@ -158,6 +158,8 @@ public final class FileImport implements AutoCloseable {
     private CompletableFuture<?> copyDatabase(String address) {
         Clock clock = environment.getClock();
         long startMillis = clock.getMonotonicMillis();
+        CompletableFuture<Boolean> nextMayStart = new CompletableFuture<>();
+        nextMayStart.thenRun(() -> transfers.downloading.set(false));
         return environment
                 .getTransport()
                 .call(
@@ -166,9 +168,12 @@ public final class FileImport implements AutoCloseable {
                         Objects.requireNonNull(selectorsByAddress.get(address)),
                         OPEN_TIMEOUT)
                 .thenCompose(export -> downloadExport(address, export))
-                .whenComplete((_, _) -> transfers.downloading.set(false))
                 .thenAcceptAsync(
                         finished -> {
+                            // A busy node does not receive one database while it verifies another.
+                            if (!transfers.getRate().isReduced()) {
+                                nextMayStart.complete(true);
+                            }
                             long receivedMillis = clock.getMonotonicMillis();
                             verifyFiles(finished.directory);
                             transfers.finishedImports.increment();
@@ -179,7 +184,8 @@ public final class FileImport implements AutoCloseable {
                                     receivedMillis - startMillis,
                                     clock.getMonotonicMillis() - receivedMillis);
                         },
-                        environment.getBackgroundExecutor());
+                        environment.getBackgroundExecutor())
+                .whenComplete((_, _) -> nextMayStart.complete(true));
     }
 
     private CompletableFuture<FileDownload> downloadExport(String address, FileExport export) {
