@@ -35,6 +35,24 @@ RocksDB flushes took 0.1%. If the other parts cost the same as before, searches,
 of about a quarter, not the 60% seen at 20,000 edits/s. That rate was not
 profiled, and the release was not rerun at it.
 
+## Both builds on idle machines
+
+Three separate machines of 8 cores, 1 million chunks and 12,000 edits/s, profiled for 25 s, once each. Figures are µs for an edit.
+
+| Part | `b9ccd7d` | `dc7c44bc` |
+|---|---|---|
+| Searches without an index | 8 | **152** |
+| Reranks, index scans and other vector work of searches | 71 | 100 |
+| Blob collection | 34 | **88** |
+| Preparing writes | 32 | 50 |
+| Compiler and collector | 38 | 82 |
+| Network threads and timer | 253 | 257 |
+| Event loops | 166 | 160 |
+| The rest | 122 | 147 |
+| **Sum** | **724** | **1,036** |
+
+Vector searches and blob collection are 73% of the increase. The network and the loops did not change.
+
 ## Changes tried
 
 Separate runs of 15 s, once each, on the same overloaded machine.
@@ -63,4 +81,3 @@ The lower index threshold moves the cost to reranks (7.3%) and index maintenance
 | Keep each workspace's buffered hashes and sign codes in contiguous arrays | 5 to 6% | A new `EntryBuffer` |
 | Cache the liveness of each extent's vectors | About 2% | Invalidation by every write |
 | Let an index hold full codes when memory is ample | 3 to 5% | A second rerank path |
-| Profile both builds at 20,000 edits/s on an idle machine | Unknown | Monitors, checkpoints and collections may cost more at that rate |
