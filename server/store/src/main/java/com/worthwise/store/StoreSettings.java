@@ -44,8 +44,15 @@ public final class StoreSettings {
             4096,
             1,
             16_384,
-            "Chunks plus documents of a workspace in one text shard from which it has a keyword index, and of its"
-                    + " changes from which they are indexed. Keyword searches lower both to an eighth or less.");
+            "Chunks plus documents of a workspace in one text shard from which its first keyword search builds an"
+                    + " index, and of its changes from which they are indexed without a search.");
+
+    /** Off, because it costs the default search mode over 5% of its CPU and disk reads: see journal/keyword-postings.md. */
+    public static final Setting<Boolean> KEYWORD_EAGER_INDEXING = Setting.ofBoolean(
+            "keyword.eager_indexing",
+            false,
+            "Whether large workspaces get a keyword index before their first keyword search, which then need not wait"
+                    + " for it. Turn it on if most workspaces use the modes keyword or hybrid.");
 
     public static final List<Setting<?>> ALL = List.of(
             FEED_LINGER,
@@ -54,7 +61,8 @@ public final class StoreSettings {
             SCRUB_INTERVAL,
             RETIREMENT_GRACE,
             MAX_QUEUED_READS,
-            KEYWORD_INDEX_THRESHOLD);
+            KEYWORD_INDEX_THRESHOLD,
+            KEYWORD_EAGER_INDEXING);
 
     private static final int MAX_BATCH_BYTES = 16 << 20;
 

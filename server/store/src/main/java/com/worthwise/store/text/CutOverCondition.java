@@ -22,7 +22,8 @@ final class CutOverCondition {
     private final KeywordContext context;
     private long nextStatusMillis = Long.MIN_VALUE;
     private long queueDeadlineMillis = Long.MAX_VALUE;
-    private volatile boolean sourceUsesPostings = true;
+    /** Null until the source has been asked. */
+    private volatile @Nullable Boolean sourceUsesPostings;
 
     CutOverCondition(KeywordContext context) {
         this.context = context;
@@ -39,7 +40,12 @@ final class CutOverCondition {
                             .toList())
                     .thenAccept(answers -> sourceUsesPostings = answers.contains(true));
         }
-        return !sourceUsesPostings;
+        return Boolean.FALSE.equals(sourceUsesPostings);
+    }
+
+    /** Returns true once {@link #isSatisfied} has learned that the replica needs postings. */
+    boolean needsPostings() {
+        return Boolean.TRUE.equals(sourceUsesPostings);
     }
 
     private boolean hasCurrentPostings(KeywordTable table) {

@@ -14,6 +14,8 @@ final class KeywordContext {
     /** The {@link DocumentReader#estimateCost cost} of the documents that a search is expected to scan, at most. */
     final int scanThreshold;
 
+    final boolean eagerIndexing;
+
     /** The scans of workspaces that postings would make cheaper. */
     final AtomicLong scanCount = new AtomicLong();
 
@@ -26,6 +28,7 @@ final class KeywordContext {
         this.environment = environment;
         resources = new PostingsResources(environment);
         scanThreshold = environment.getSettings().get(StoreSettings.KEYWORD_INDEX_THRESHOLD);
+        eagerIndexing = environment.getSettings().get(StoreSettings.KEYWORD_EAGER_INDEXING);
         MeterRegistry registry = environment.getMeterRegistry();
         scannedChunks = registerCounter(registry, "scanned.chunks", "Chunks whose text a search analyzed");
         indexSearches = registerCounter(registry, "index.searches", "Searches of postings");

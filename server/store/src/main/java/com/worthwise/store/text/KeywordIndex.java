@@ -29,7 +29,7 @@ final class KeywordIndex implements CheckpointSource {
     final KeywordIndexer indexer;
     volatile boolean postingsUsed;
 
-    private final WorkspaceDiscovery discovery;
+    final WorkspaceDiscovery discovery;
     private boolean closed;
 
     KeywordIndex(
@@ -46,7 +46,9 @@ final class KeywordIndex implements CheckpointSource {
     }
 
     void start() {
-        discovery.start();
+        if (context.eagerIndexing) {
+            discovery.start();
+        }
         if (table.mayHavePostings()) {
             indexer.requestCleanup();
         }

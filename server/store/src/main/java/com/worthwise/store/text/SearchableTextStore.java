@@ -73,6 +73,9 @@ final class SearchableTextStore implements Store {
 
     @Override
     public boolean isReadyForCutOver() {
+        if (cutOverCondition.needsPostings()) {
+            keywordIndex.discovery.start();
+        }
         return cutOverCondition.isSatisfied(keywordIndex.table, replica.getSourceShard());
     }
 

@@ -15,7 +15,7 @@ import java.util.function.Consumer;
 
 /**
  * Finds the workspaces of a text replica that are too large to scan, without state for the others: once by reading all document
- * rows, and then by measuring a sample of those that grow. It runs on the replica's loop, and reads in the background.
+ * rows, and with eager indexing then by measuring a sample of those that grow. It runs on the replica's loop, and reads in the background.
  */
 final class WorkspaceDiscovery {
     /** How often a workspace is measured, on average, while it grows by the threshold. */
@@ -31,6 +31,7 @@ final class WorkspaceDiscovery {
     private final MetadataBackfill backfill;
     private final Consumer<ByteString> onLargeWorkspace;
     private final Set<ByteString> sampledKeys = new LinkedHashSet<>();
+    private boolean started;
     private boolean measuring;
     private volatile boolean closed;
 
@@ -48,8 +49,10 @@ final class WorkspaceDiscovery {
         this.onLargeWorkspace = onLargeWorkspace;
     }
 
+    /** Starts the pass over all rows, unless it has been started or finished. */
     void start() {
-        if (!table.isDiscoveryFinished()) {
+        if (!started && !table.isDiscoveryFinished()) {
+            started = true;
             scheduleStep(ByteString.EMPTY, Duration.ZERO);
         }
     }
@@ -61,7 +64,8 @@ final class WorkspaceDiscovery {
     /** Records that the change with {@code version} raised the cost of a workspace without postings. */
     void recordGrowth(ByteString workspaceKey, long version, int addedCost) {
         int interval = Math.ceilDiv(context.scanThreshold, SAMPLES_PER_THRESHOLD);
-        if (Math.floorMod(HashCommon.murmurHash3(version), interval) < addedCost
+        if (context.eagerIndexing
+                && Math.floorMod(HashCommon.murmurHash3(version), interval) < addedCost
                 && sampledKeys.size() < MAX_SAMPLED_COUNT) {
             sampledKeys.add(ByteString.copyFrom(workspaceKey.toByteArray()));
             scheduleMeasurement();

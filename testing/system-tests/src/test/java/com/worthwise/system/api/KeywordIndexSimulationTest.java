@@ -35,7 +35,7 @@ class KeywordIndexSimulationTest {
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6})
     void findsExactlyTheMatchesThroughEditsCrashesAndSplits(long seed) {
-        startCluster(seed, 128);
+        startCluster(seed, 128, seed % 2 == 0);
         for (int round = 0; round < 40; round++) {
             for (int count = random.nextInt(30); count > 0; count--) {
                 editPage("d" + random.nextInt(DOCUMENT_COUNT));
@@ -146,6 +146,21 @@ class KeywordIndexSimulationTest {
     }
 
     @Test
+    void firstSearchBuildsThePostingsAndASplitKeepsThem() {
+        startCluster(1, 16, false);
+        api.waitUntilSettled();
+        api.splitShard("text");
+        assertThat(sumCounter("indexed.chunks")).isZero();
+
+        assertSearchMatchesPages();
+        api.splitShard("text");
+        long builtCount = sumCounter("indexed.chunks");
+        assertSearchMatchesPages();
+        assertThat(sumCounter("indexed.chunks")).isPositive().isEqualTo(builtCount);
+        assertThat(sumCounter("scanned.chunks")).isZero();
+    }
+
+    @Test
     void restartAndMoveKeepThePostings() {
         startCluster(1, 64);
         long builtCount = sumCounter("indexed.chunks");
@@ -235,11 +250,17 @@ class KeywordIndexSimulationTest {
     }
 
     private void startCluster(long seed, int threshold) {
+        startCluster(seed, threshold, true);
+    }
+
+    private void startCluster(long seed, int threshold, boolean eagerIndexing) {
         api = new SimulatedApi(
                 seed,
                 Map.of(
                         "keyword.index_threshold_chunks",
                         Integer.toString(threshold),
+                        "keyword.eager_indexing",
+                        Boolean.toString(eagerIndexing),
                         "copy.min_file_copy_size",
                         "0",
                         "store.flush_interval",
