@@ -1,0 +1,42 @@
+# Scans or postings for keyword search
+
+The mean workspace has 83 chunks, and edits outnumber searches four to one. Scoring stored text costs an edit nothing, but a large
+workspace needs postings. Two targets conflict: a first search within 200 ms at any size, and at most 5% for the default mode.
+
+Unless noted, the figures are single runs on three machines of 8 cores with 1,437 MiB for each node, and 6.5 million chunks, of which
+5 million are in one workspace.
+
+## Which workspaces have postings
+
+| Option | Default mode | First keyword search |
+|---|---|---|
+| All above 4,096 chunks, with changes indexed in batches of 4,096 (`0e47824a`, now `keyword.eager_indexing`) | In the scale model: 14% of the CPU (indexer 7.9, merges 5.1), 106 bytes a chunk, 1.0 disk reads an edit, imports 15% slower | 150 workspaces of over 1,500 chunks: median 54 ms, at most 128 ms, but 276 ms for the largest |
+| Only those that are searched by keyword (chosen) | A larger document row in the text store | Scans up to 32,768 chunks. A larger shard waits for its build |
+
+The estimate for the first option was 3.5%, and wrong. It assumed 1.6 chunks for an edit, but a patch of the title or the readers
+indexes the whole document. It also neglected how often merges rewrite the small segments of frequent batches.
+Building took about 46 µs and 150 bytes for a chunk in each replica.
+
+## Choices that were reasoned, not measured
+
+- The text store has the engine. A scan from the metadata store would fetch text from the log for every search.
+- A replica has one Lucene index, with a workspace number before each term. One index for each workspace would mean thousands of commits.
+- Files are read with `pread`. Under the memory limit, page faults of mapped files would delay safepoints.
+
+## What the runs changed
+
+All at 2,000 edits/s and 480 searches/s.
+
+| Version | Mode | Search p99: all, largest | Finding |
+|---|---|---|---|
+| First | hybrid | 1,531, 1,597 ms | Every first search built postings, which saturated the indexer. Scans took 34% of the CPU. The vector index did not fit either |
+| The same, once built | keyword | 201, 499 ms | |
+| Prefix filter in scans, a build for one scan in 11, parallel segments, more read-ahead; after a restart | keyword | 1,086, 1,547 ms | Every search scanned the whole queue of a late indexer (17% of the CPU), which kept it late |
+| Only deferred changes are scanned; after a restart, during a move | keyword | 228, 324 ms | Queue scans fell to 3%. The nodes were 60 to 80% busy |
+
+The gains of the changes in the third row were not measured separately. At half the rate, the last version had 86 and 163 ms.
+The statistics round of a workspace that spans shards has since stopped scanning long queues, which was not measured.
+
+At first every cut-over waited for the target's postings. A text split into parts of 1.9 million chunks then took over 150 s instead
+of 25. It now waits only where the source has keyword searches. Copying the source's index and deleting the other range would
+be faster still, and was not built.
