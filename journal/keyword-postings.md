@@ -10,7 +10,7 @@ Unless noted, the figures are single runs on three machines of 8 cores with 1,43
 
 | Option | Default mode | First keyword search |
 |---|---|---|
-| All above 4,096 chunks, with changes indexed in batches of 4,096 (`0e47824a`, now `keyword.eager_indexing`) | In the scale model: 14% of the CPU (indexer 7.9, merges 5.1), 106 bytes a chunk, 1.0 disk reads an edit, imports 15% slower | 150 workspaces of over 1,500 chunks: median 54 ms, at most 128 ms, but 276 ms for the largest |
+| All above 4,096 chunks, with changes indexed in batches of 4,096 (`0e47824a`, now `keyword.eager_indexing`) | In the scale model: 14% of the CPU (indexer 7.9, merges 5.1), 106 bytes a chunk, 1.0 disk reads an edit, imports 15% slower | After 90 s without one, in 150 workspaces of over 1,500 chunks: median 54 ms, at most 128 ms, but 276 ms for the largest |
 | Only those that are searched by keyword (chosen) | A larger document row in the text store | Scans up to 32,768 chunks. A larger shard waits for its build |
 
 The estimate for the first option was 3.5%, and wrong. It assumed 1.6 chunks for an edit, but a patch of the title or the readers
