@@ -33,6 +33,9 @@ model, a shard's search scored 23 full codes on average.
 - The first version added planes only after 16 searches. At a split both new replicas then stalled for 1 to 2 s. The suspected cause is
   the first step of the pass, which allocated the planes of nearly all lists under one write lock. The lock is now released every 2 MiB, and
   a large index is loaded with provisional planes.
+- Ranking by the cache's priority alone was not enough. In a later run two of the busiest shards scored 74 and 83 full codes for a search instead of
+  about 30, which suggests that they had one plane, and one saturated its disk. A new replica's search rate needs minutes to rise, and a third of the
+  cache held only one provisional plane. Planes that save 4,000 reads a second now take precedence, within two thirds of the cache.
 - **Wrong guess:** that the tighter margins suit all data. Where no result relates to the query, most results score just above the last one, and
   recall fell to 0.94. Such searches now have margins 1.3 times as wide.
 - **Wrong guess:** that the recall of 0.93 on random vectors came from the shortlist's limit. A limit of 30,000 left recall at 10 unchanged. Six bits

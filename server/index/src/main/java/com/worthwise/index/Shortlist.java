@@ -18,7 +18,7 @@ public record Shortlist(
         int scannedCount,
         int promisingCount) {
     /** By the number of residual planes. */
-    private static final double[] RELATIVE_MARGINS = {1, 0.3, 0.15};
+    private static final double[] RELATIVE_MARGINS = {1, 0.4, 0.15};
 
     /**
      * Returns the end of the batch at {@code start}, which is empty once no further entry has a real chance of scoring above

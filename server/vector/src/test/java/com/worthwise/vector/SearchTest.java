@@ -249,7 +249,7 @@ class SearchTest {
         workspaceIds.forEach(this::loadIndex);
         TestReplica replica = cluster.getReplica(2);
         double initialEvictionCount = 0;
-        for (int round = 0; round < 150; round++) {
+        for (int round = 0; round < 220; round++) {
             if (round == 20) {
                 // The residual planes have replaced sections by now.
                 initialEvictionCount = replica.getMeter("cache.evictions");
@@ -308,6 +308,31 @@ class SearchTest {
             assertThat(countScoredVectors(5)).isGreaterThan(5 * 1000);
         }
         assertThat(replica.getMeter("index.plane_loads")).isZero();
+    }
+
+    @Test
+    void indexThatWouldSaturateTheDiskKeepsItsPlanesAgainstMoreFrequentScans() {
+        cluster = new VectorCluster(
+                4,
+                SMALL_THRESHOLDS
+                        .with(VectorSettings.CACHE_THRESHOLD, "15000")
+                        .with(RuntimeSettings.STORAGE_MEMORY, "4MiB"));
+        IntStream.range(0, 4000).forEach(document -> putPage("w", document));
+        int smallCount = 300;
+        IntStream.range(0, 12 * smallCount).forEach(document -> putPage("v" + document % smallCount, document));
+        loadIndex("w");
+        for (int search = 0; search < 40 * smallCount; search++) {
+            cluster.searchReplica(2, createSearch("v" + search % smallCount, "any", 1));
+        }
+
+        double initialCount = countScoredVectors(15);
+        countScoredVectors(20);
+        cluster.runFor(1000);
+        for (int search = 0; search < 40 * smallCount; search++) {
+            cluster.searchReplica(2, createSearch("v" + search % smallCount, "any", 1));
+        }
+
+        assertThat(countScoredVectors(10) / 10).isLessThan(initialCount / 15 / 4);
     }
 
     private double countScoredVectors(int searchCount) {

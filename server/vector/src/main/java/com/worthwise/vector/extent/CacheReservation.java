@@ -32,14 +32,15 @@ public final class CacheReservation implements AutoCloseable {
         }
     }
 
-    /** Requests memory ahead of any search. If granted, it outranks every section until {@link #requestMemory}. */
-    public void requestProvisionalMemory(long sizeBytes) {
+    /** Returns true if it has memory that outranks every section, which lasts until {@link #requestMemory}. */
+    public boolean requestProvisionalMemory(long sizeBytes) {
         synchronized (cache) {
-            if (entry == null && !closed && cache.addProvisionalBytes(sizeBytes)) {
+            if (provisionalBytes == 0 && sizeBytes > 0 && !closed && cache.addProvisionalBytes(sizeBytes)) {
                 provisionalBytes = sizeBytes;
-                entry = new ReservedEntry();
+                entry = entry == null ? new ReservedEntry() : entry;
                 cache.putEntry(entry, sizeBytes, savedCost, Double.POSITIVE_INFINITY);
             }
+            return provisionalBytes > 0;
         }
     }
 

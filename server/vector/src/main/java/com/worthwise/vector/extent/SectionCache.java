@@ -35,7 +35,7 @@ final class SectionCache {
     private static final double REPLACEMENT_MARGIN = 0.5;
 
     private static final double MIN_FULL_SHARE = 0.9;
-    private static final int PROVISIONAL_DIVISOR = 3;
+    private static final double MAX_PROVISIONAL_SHARE = 2.0 / 3;
     private static final double PRIORITY_RESOLUTION = 0.2;
     private static final int CACHE_BYTES_PER_RATE_COUNTER = 4096;
     private static final Cleaner CLEANER = Cleaner.create();
@@ -186,9 +186,10 @@ final class SectionCache {
         }
     }
 
-    /** Adds to the bytes that are held without a measured benefit, unless they would exceed their share of the capacity. */
+    /** Adds to the bytes that outrank every section, unless they would exceed their share of the capacity. */
     synchronized boolean addProvisionalBytes(long sizeBytes) {
-        if (sizeBytes > 0 && provisionalBytes + sizeBytes > capacityBytes.getAsLong() / PROVISIONAL_DIVISOR) {
+        if (sizeBytes > 0
+                && provisionalBytes + sizeBytes > MAX_PROVISIONAL_SHARE * (double) capacityBytes.getAsLong()) {
             return false;
         }
         provisionalBytes += sizeBytes;

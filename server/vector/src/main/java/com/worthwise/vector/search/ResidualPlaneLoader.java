@@ -11,6 +11,7 @@ import com.worthwise.vector.extent.ExtentDatabase;
 import com.worthwise.vector.rows.VectorTables;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -25,6 +26,12 @@ final class ResidualPlaneLoader {
 
     /** A replica that replaces another gets its searches within this time after its load. */
     private static final Duration PROVISIONAL_DURATION = Duration.ofSeconds(60);
+
+    /**
+     * An index whose planes save this many reads a second holds them provisionally, whatever their rank. The cache's search
+     * rates take minutes to rise, and without planes the index would saturate the disk meanwhile.
+     */
+    private static final double MIN_PROVISIONAL_READ_RATE = 4000;
 
     /** The reads that each plane saves a typical search, until searches of this index have been measured. */
     private static final double[] TYPICAL_SAVED_READ_COUNTS = {200, 30};
@@ -48,12 +55,16 @@ final class ResidualPlaneLoader {
     private int filledPlaneCount;
     private int passNumber;
     private int provisionalPlaneCount;
+    private long previousRequestMillis;
+    private long provisionalEndMillis;
+    private boolean provisionalEndScheduled;
 
     ResidualPlaneLoader(SearchContext context, ReplicaHandle replica, ByteString workspaceKey, WorkspaceIndex index) {
         this.context = context;
         this.replica = replica;
         this.workspaceKey = workspaceKey;
         this.index = index;
+        previousRequestMillis = context.clock().getMonotonicMillis();
         ExtentDatabase database = (ExtentDatabase) replica.getDatabase();
         Runnable releaseListener = () -> replica.getLoop().execute(this::applyReservations);
         reservations = Stream.generate(() -> database.createCacheReservation(releaseListener))
@@ -66,20 +77,15 @@ final class ResidualPlaneLoader {
      * at once, which would saturate the disk until a pass has added the planes. So it is loaded with them.
      */
     void prepareLoad(long chunkCount) {
-        for (int plane = 0; plane < reservations.size() && plane <= countGrantedPlanes(); plane++) {
-            reservations.get(plane).requestProvisionalMemory(computePlaneBytes(chunkCount));
-        }
+        requestProvisionalPlanes(computePlaneBytes(chunkCount));
         planeCount = countGrantedPlanes();
         filledPlaneCount = planeCount;
-        provisionalPlaneCount = planeCount;
         index.setResidualPlaneCount(() -> planeCount);
     }
 
     /** Call it on the loop. */
     void finishLoad() {
-        if (provisionalPlaneCount > 0) {
-            replica.getLoop().schedule(PROVISIONAL_DURATION, this::endProvisionalUse);
-        }
+        extendProvisionalUse();
     }
 
     synchronized void recordSearch(Shortlist shortlist, int resultCount) {
@@ -112,7 +118,29 @@ final class ResidualPlaneLoader {
         reservations.forEach(CacheReservation::close);
     }
 
-    private synchronized void endProvisionalUse() {
+    private void requestProvisionalPlanes(long planeBytes) {
+        provisionalPlaneCount = 0;
+        while (provisionalPlaneCount < reservations.size()
+                && reservations.get(provisionalPlaneCount).requestProvisionalMemory(planeBytes)) {
+            provisionalPlaneCount++;
+        }
+    }
+
+    private void extendProvisionalUse() {
+        provisionalEndMillis = context.clock().getMonotonicMillis() + PROVISIONAL_DURATION.toMillis();
+        if (provisionalPlaneCount > 0 && !provisionalEndScheduled) {
+            provisionalEndScheduled = true;
+            replica.getLoop().schedule(PROVISIONAL_DURATION, this::endProvisionalUseIfDue);
+        }
+    }
+
+    private synchronized void endProvisionalUseIfDue() {
+        long remainingMillis = provisionalEndMillis - context.clock().getMonotonicMillis();
+        if (remainingMillis > 0) {
+            replica.getLoop().schedule(Duration.ofMillis(remainingMillis), this::endProvisionalUseIfDue);
+            return;
+        }
+        provisionalEndScheduled = false;
         provisionalPlaneCount = 0;
         if (searchCount == 0) {
             reservations.forEach(CacheReservation::releaseMemory);
@@ -127,6 +155,13 @@ final class ResidualPlaneLoader {
 
     private void requestMemory(double[] savedCounts) {
         long planeBytes = computePlaneBytes(index.getStatistics().entryCount());
+        long nowMillis = context.clock().getMonotonicMillis();
+        double searchRate = SEARCHES_PER_REQUEST * 1000.0 / (double) Math.max(1, nowMillis - previousRequestMillis);
+        previousRequestMillis = nowMillis;
+        if (searchRate * Arrays.stream(savedCounts).sum() >= MIN_PROVISIONAL_READ_RATE) {
+            requestProvisionalPlanes(planeBytes);
+            extendProvisionalUse();
+        }
         for (int plane = provisionalPlaneCount; plane < reservations.size() && plane <= countGrantedPlanes(); plane++) {
             reservations.get(plane).requestMemory(planeBytes, savedCounts[plane]);
         }

@@ -45,16 +45,16 @@ class CacheReservationTest {
     void provisionalMemoryIsBoundedAndOutranksOthersOnlyUntilItsFirstRequest() {
         CacheReservation first = createReservation();
         CacheReservation second = createReservation();
-        first.requestProvisionalMemory(CAPACITY_BYTES / 4);
-        second.requestProvisionalMemory(CAPACITY_BYTES / 4);
+        first.requestProvisionalMemory(CAPACITY_BYTES / 2);
+        second.requestProvisionalMemory(CAPACITY_BYTES / 2);
         assertThat(second.isGranted()).isFalse();
         assertThat(requestMemory(1000, CAPACITY_BYTES * 7 / 8).isGranted()).isFalse();
 
-        first.requestMemory(CAPACITY_BYTES / 4, 100);
+        first.requestMemory(CAPACITY_BYTES / 2, 100);
 
         assertThat(requestMemory(1000, CAPACITY_BYTES * 7 / 8).isGranted()).isTrue();
         assertThat(first.isGranted()).isFalse();
-        second.requestProvisionalMemory(CAPACITY_BYTES / 4);
+        second.requestProvisionalMemory(CAPACITY_BYTES / 2);
         assertThat(second.isGranted()).isTrue();
     }
 
