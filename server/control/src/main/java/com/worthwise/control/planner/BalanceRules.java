@@ -114,6 +114,7 @@ final class BalanceRules {
         Comparator<ReplicaSet> order = Comparator.<ReplicaSet, Boolean>comparing(
                         set -> !pool.canMove(set, source, lightest) || !set.keepsSiblingsSpread(source, lightest))
                 .thenComparing(set -> !round.groups.isOutsideGroup(set, source))
+                .thenComparing(set -> !set.load().hasSiblings())
                 .thenComparingLong(set -> Math.abs(set.load().chunkCount() - idealChunkCount));
         // The moves of the other roles will show which replicas should go. Those of a drain never take one from source.
         boolean keepsGroups = (round.groups.isChanging(pool.role) && !pool.isDraining())

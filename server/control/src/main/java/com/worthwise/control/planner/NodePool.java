@@ -2,6 +2,7 @@ package com.worthwise.control.planner;
 
 import com.worthwise.control.planner.ClusterView.Health;
 import com.worthwise.control.planner.ClusterView.NodeView;
+import com.worthwise.protocol.StoreTrait;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.Role;
 import java.util.ArrayList;
@@ -299,10 +300,12 @@ final class NodePool {
         double countLimit = Math.max(
                 lightest.replicaCount,
                 Math.ceil(computeMean(load -> load.replicaCount)) - 1 + (getToleratedCountDifference() - 1) / 2.0);
+        // Text and metadata apart from their vectors cost messages in every search.
+        boolean ignoresCounts = !StoreTrait.SCANS.appliesTo(role) && role != Role.LOG && !isDraining();
         return preferred.stream()
                 .filter(address -> !excluded.contains(address))
                 .map(this::getLoad)
-                .filter(load -> load.replicaCount <= countLimit
+                .filter(load -> (ignoresCounts || load.replicaCount <= countLimit)
                         && load.node.health() != Health.SLOW
                         && canReceive(load, peers, sizeBytes, Priority.REQUIRED))
                 .min(NodeLoad.FEWEST_REPLICAS_FIRST)

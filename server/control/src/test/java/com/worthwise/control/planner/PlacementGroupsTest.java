@@ -9,6 +9,8 @@ import com.worthwise.protocol.message.ShardDescriptor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,6 +53,45 @@ class PlacementGroupsTest {
                         .distinct())
                 .hasSize(4);
         assertThat(computeGroupedShare()).isGreaterThan(0.98);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"n0", "n5", "n10", "n15"})
+    void repairsTextBesideItsVectorsWhenTextCountsAreUneven(String address) {
+        List<ShardDescriptor> shards = harness.model.partitions.values().stream()
+                .flatMap(partition -> partition.descriptor.getShardsList().stream())
+                .toList();
+        Set<Long> largeShardIds = shards.stream()
+                .filter(shard -> shard.getStore() == Role.TEXT)
+                .limit(4)
+                .map(ShardDescriptor::getShardId)
+                .collect(Collectors.toSet());
+        harness.setChunkCounts(
+                shard -> largeShardIds.contains(shard.getShardId()) ? PlannerHarness.MAX_SHARD_CHUNKS + 1 : 1_750_000);
+        harness.runUntilQuiet();
+        harness.setHealth(address, Health.DOWN);
+        harness.runUntilQuiet();
+        harness.setHealth(address, Health.LOST);
+        List<Step.MoveShard> repairs = harness.planSteps().stream()
+                .filter(Step.MoveShard.class::isInstance)
+                .map(Step.MoveShard.class::cast)
+                .toList();
+        assertThat(repairs)
+                .filteredOn(repair -> repair.shard().getStore() == Role.TEXT)
+                .isNotEmpty()
+                .allSatisfy(text -> {
+                    Predicate<ShardDescriptor> hasItsVectors = shard -> shard.getStore() == Role.VECTOR
+                            && KeyRanges.isOverlapping(
+                                    shard.getRange(), text.shard().getRange());
+                    List<String> vectorHosts = new ArrayList<>();
+                    shards.stream()
+                            .filter(hasItsVectors)
+                            .forEach(shard -> vectorHosts.addAll(Transitions.listAddresses(shard.getReplicasList())));
+                    repairs.stream()
+                            .filter(repair -> hasItsVectors.test(repair.shard()))
+                            .forEach(repair -> vectorHosts.addAll(repair.newAddresses()));
+                    assertThat(vectorHosts).containsAll(text.newAddresses());
+                });
     }
 
     @Test
