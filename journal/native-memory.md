@@ -86,3 +86,6 @@ No node was killed in the same run with it. The three nodes had different malloc
 Only small nodes get that threshold. On a large one, the mappings could reach `vm.max_map_count`.
 
 RocksDB's index and filter blocks are now inside its cache, and a writer waits while the memtables exceed their budget.
+
+That configuration still does not pass on machines of 6 cores, which it saturates: 8% of the requests were refused, at 8.2 reads, 164 KB read and
+29 KB written for an edit. A node had 13,000 file descriptors. In a later run, a node with 311 replicas had 18,000, and 286 MiB of live objects in its heap of 550.

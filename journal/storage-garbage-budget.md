@@ -42,8 +42,8 @@ The figures are means from the 4th to the 24th edit for each page. The size is r
   Its fault was the peak, because after an import all replicas reach theirs together.
 - **So the budget is now the node's**: 15%, from which the database with the largest share is collected, down to 7.5%. The total stays
   constant. Counting garbage without a scan was not built, and scans take 0.5 to 2% of the CPU in profiles of 30 s.
-- With that budget, the three machines had 3,913 bytes for a chunk after 11 minutes, and 4,080 in a sample 3 minutes later. So the defaults are
-  **13%, and a new page at a quarter**. By the simulation, that saves about 90 bytes for a chunk and writes 3 KB more.
+- With that budget, the three machines had 3,913 bytes for a chunk after 11 minutes, and 4,080 in a sample 3 minutes later. So **a new page
+  is made at a quarter**, which saves about 55 bytes for a chunk by the simulation. A budget of 13% (`3bba9adf`) was withdrawn when packed vectors freed more space.
 - A node with little data allows 40%, up to 256 MiB. In [the cached case](cached-regression.md), collection had taken 8.8% of the CPU.
 
 ## Why 20 KB is out of reach

@@ -14,7 +14,7 @@ import java.util.Set;
  */
 final class GarbageBudget<D> {
     /** Of the live bytes. A collection copies about 0.4 bytes, divided by this ratio, for each byte that it releases. */
-    private static final double MAX_GARBAGE_RATIO = 0.13;
+    private static final double MAX_GARBAGE_RATIO = 0.15;
 
     /** A node with little data allows a higher ratio, up to this amount, which is negligible on any disk. */
     private static final long SMALL_NODE_GARBAGE_BYTES = 256 << 20;

@@ -11,10 +11,10 @@ class GarbageBudgetTest {
     @Test
     void selectsHighestRatioOnlyWhileTotalExceedsBudget() {
         putUsage("cold", 10_000, 0);
-        putUsage("warm", 10_000, 1_700);
+        putUsage("warm", 10_000, 2_000);
         putUsage("hot", 1_000, 900);
         assertThat(budget.selectDatabase(Set.of())).isEmpty();
-        putUsage("warm", 10_000, 2_000);
+        putUsage("warm", 10_000, 2_300);
         assertThat(budget.selectDatabase(Set.of())).contains("hot");
         assertThat(budget.selectDatabase(Set.of("hot"))).isEmpty();
         putUsage("warm", 10_000, 3_200);
