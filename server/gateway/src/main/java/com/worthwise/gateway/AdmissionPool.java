@@ -134,7 +134,10 @@ final class AdmissionPool {
 
         @Override
         public boolean isBulkRequest() {
-            return memory.getAmount() > BULK_REQUEST_BYTES && memory.getTenantAmount() > BULK_WORKSPACE_BYTES;
+            // A busy workspace with pages of ordinary size holds as much memory, but in many more requests.
+            return memory.getAmount() > BULK_REQUEST_BYTES
+                    && memory.getTenantAmount()
+                            > Math.max(BULK_WORKSPACE_BYTES, BULK_REQUEST_BYTES * slot.getTenantAmount());
         }
 
         /** Frees the slot. The memory stays charged until its owner closes it. */
