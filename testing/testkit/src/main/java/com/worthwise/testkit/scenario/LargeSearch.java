@@ -49,9 +49,9 @@ final class LargeSearch implements Scenario {
         run.createLoad(List.of(run.createWorkspaceId("audited")), ScenarioRun.createShape(0, 0, 0), 10);
         if (loadedId == null) {
             pages.putPages(0, workspace.pageCount, 0).join();
+            run.operator.waitUntilStable();
         }
         pages.waitUntilSearchable();
-        run.operator.waitUntilStable();
 
         workspace.measureTraffic();
         workspace.measureSearchCost();
