@@ -29,6 +29,7 @@ export interface State {
   version?: number;
   isLive: boolean;
   texts: string[];
+  titles: string[];
   readers: string[][];
   attributes: Attributes[];
   sourceVersions: (number | null)[];
@@ -45,13 +46,21 @@ export interface Change {
   successors: Write[];
 }
 
-const EMPTY_STATE: State = { isLive: false, texts: [], readers: [["*"]], attributes: [], sourceVersions: [null] };
+const EMPTY_STATE: State = {
+  isLive: false,
+  texts: [],
+  titles: [],
+  readers: [["*"]],
+  attributes: [],
+  sourceVersions: [null],
+};
 
 function applyMutation(state: State, mutation: Mutation): State {
   if (mutation.op === "clear") return EMPTY_STATE;
   return {
     isLive: mutation.op !== "delete",
     texts: mutation.text === undefined ? state.texts : [mutation.text],
+    titles: mutation.title === undefined ? state.titles : [mutation.title],
     readers: mutation.readers ? [mutation.readers] : state.readers,
     attributes: mutation.attributes || mutation.op === "put" ? [mutation.attributes ?? {}] : state.attributes,
     sourceVersions: mutation.source_version === undefined ? state.sourceVersions : [mutation.source_version],
@@ -64,6 +73,7 @@ function widenState(state: State, writes: Write[]): State {
   return {
     isLive: state.isLive,
     texts: [...new Set(states.flatMap((each) => each.texts))],
+    titles: [...new Set(states.flatMap((each) => each.titles))],
     readers: [...new Set(states.flatMap((each) => each.readers))],
     attributes: [...new Set(states.flatMap((each) => each.attributes))],
     sourceVersions: [...new Set(states.flatMap((each) => each.sourceVersions))],

@@ -22,6 +22,8 @@ export interface Operation {
 export interface SearchRequest {
   query: string;
   top_k: number;
+  mode?: "vector" | "keyword" | "hybrid";
+  max_hits_per_document?: number;
   principals?: string[];
   filter?: Record<string, Condition>;
   min_version?: number;
@@ -137,7 +139,8 @@ export interface Exchange<K extends Kind = Kind> {
 
 export type Answered<K extends Kind> = Exchange<K> & { body: Endpoints[K]["body"] };
 
-export type ProbeName = "ordered-writes" | "reopening" | "workspace-listing" | "backup" | "erasure" | "rejected-chunks";
+export type ProbeName =
+  "ordered-writes" | "reopening" | "workspace-listing" | "backup" | "erasure" | "rejected-chunks" | "keyword-ranking";
 
 /** Events other than client requests. */
 export interface Notes {

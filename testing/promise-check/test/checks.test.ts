@@ -46,6 +46,17 @@ function getFailedChecks(editRecord: Edit): CheckName[] {
 
 /** For each check, edits of the valid record that it must reject. The type makes a check without an entry an error. */
 const VIOLATIONS: Record<CheckName, Record<string, Edit>> = {
+  "keyword-ranking": {
+    "a common term before a rare one": (record) => assign(record.ranking, { actual: ["common", "rare"] }),
+  },
+  "keyword-matches": {
+    "a hit without a query term": (record) => record.searchKeyword.body.hits.push(createHit(FIRST, 1)),
+    "a hybrid hit with neither text nor a matching title": (record) =>
+      assign(record.searchTitleOnly.request.search, { query: "alpha" }),
+  },
+  "hits-per-document": {
+    "a second hit": (record) => record.searchLimited.body.hits.push(createHit(FIRST, 1)),
+  },
   "ordered-writes": {
     "outdated readers": (record) => assign(record.ordered, { actual: { title: "new", readers: ["*"] } }),
   },
@@ -138,6 +149,8 @@ const VIOLATIONS: Record<CheckName, Record<string, Edit>> = {
     },
   },
   "hit-content": {
+    "an empty hit in the mode vector": (record) => assign(record.searchTitleOnly.request.search, { mode: "vector" }),
+    "an empty hit of a document with text": (record) => assign(record.searchTitle.body.hits[0], { text: "" }),
     "an old chunk at the new version": (record) =>
       record.searchLagging.body.hits.push({ ...createHit(FIRST, 1), version: 30, title: SECOND.title }),
     "an old title": (record) => assign(record.searchLagging.body.hits[0], { title: FIRST.title }),
@@ -164,6 +177,11 @@ const VIOLATIONS: Record<CheckName, Record<string, Edit>> = {
     "ascending scores": (record) => record.searchFirst.body.hits.reverse(),
   },
   completeness: {
+    "a missing keyword match": (record) => record.searchKeyword.body.hits.pop(),
+    "a missing chunk under a matching title": (record) => record.searchTitle.body.hits.pop(),
+    "a hybrid response with only the keyword matches": (record) => record.searchHybrid.body.hits.pop(),
+    "a missing document without text": (record) => record.searchTitleOnly.body.hits.pop(),
+    "a document below max_hits_per_document": (record) => record.searchLimited.body.hits.pop(),
     "a missing chunk": (record) => record.searchFirst.body.hits.pop(),
     "a missing unchanged chunk of a pending edit": (record) => record.searchLagging.body.hits.pop(),
     "a missing chunk that a concurrent put keeps": (record) => {
@@ -178,7 +196,11 @@ const VIOLATIONS: Record<CheckName, Record<string, Edit>> = {
       record.finalSearch.body.hits.pop();
     },
   },
-  "exact-ranking": { "a worse hit": (record) => assign(record.searchExact.body, { hits: [createHit(FIRST, 1)] }) },
+  "exact-ranking": {
+    "the worse chunk of a limited document": (record) =>
+      assign(record.searchLimited.body, { hits: [createHit(FIRST, 1)] }),
+    "a worse hit": (record) => assign(record.searchExact.body, { hits: [createHit(FIRST, 1)] }),
+  },
   freshness: {
     "an old committed_version": (record) => assign(record.searchLagging.body.freshness, { committed_version: 26 }),
     "no lag between different versions": (record) => assign(record.searchLagging.body.freshness, { lag_ms: 0 }),

@@ -46,6 +46,8 @@ export const FIRST = createDocument("page", 10, "alpha\n\nbeta");
 export const SECOND = createDocument("page", 30, "alpha\n\ngamma");
 export const REMOVED = createDocument("removed", 20, "beta");
 
+const TITLE_ONLY = createDocument("empty", 1, "");
+
 export function createValidRecord() {
   let line = 0;
   let phase: Phase = "healthy";
@@ -103,6 +105,10 @@ export function createValidRecord() {
       25,
     ),
     searchExact: search({ top_k: 1, exact: true }, [createHit(FIRST, 0)], 25, 25),
+    searchKeyword: search({ mode: "keyword" }, [createHit(FIRST, 0)], 25, 25),
+    searchTitle: search({ mode: "keyword", query: "title" }, [createHit(FIRST, 0), createHit(FIRST, 1)], 25, 25),
+    searchHybrid: search({ mode: "hybrid" }, [createHit(FIRST, 0), createHit(FIRST, 1)], 25, 25),
+    searchLimited: search({ max_hits_per_document: 1, exact: true }, [createHit(FIRST, 0)], 25, 25),
     putSecond: put(SECOND, { if_version: 10 }),
     searchLagging: search({}, [createHit(SECOND, 0)], 25, 30),
     mismatch: refuse("write", { ...createDelete("page"), if_version: 10 }, 412, "version_mismatch"),
@@ -118,6 +124,7 @@ export function createValidRecord() {
     probeAccepted: answer("write", probePut(1), { version: 1, chunk_count: 1 }),
     probeRefused: refuse("write", probePut(2), 429, "backlog_full"),
     probeDelete: answer("write", { ...createDelete("1"), workspace_id: "probe" }, { version: 2 }),
+    putTitleOnly: answer("write", { ...createPut(TITLE_ONLY), workspace_id: "titles" }, { version: 1, chunk_count: 0 }),
     usage: createNote("embedderUsage", { countBefore: 3, countAfter: 3 }),
     split: createNote("split", {
       store: "vector",
@@ -139,6 +146,12 @@ export function createValidRecord() {
       { workspaceId: "probe", search: { query: "alpha", top_k: 10 } },
       { hits: [], freshness: getFreshness(2), partial: false },
     ),
+    searchTitleOnly: answer(
+      "search",
+      { workspaceId: "titles", search: { query: "title", top_k: 10, mode: "hybrid" } },
+      { hits: [createHit(TITLE_ONLY, 0)], freshness: getFreshness(1), partial: false },
+    ),
+    finalTitleOnly: { ...get({ ...TITLE_ONLY, chunks: [] }), request: { workspaceId: "titles", documentId: "empty" } },
     finalPage: get(SECOND),
     finalRemoved: refuse("get", { workspaceId, documentId: "removed" }, 404, "not_found"),
     finalFeed: refuse("get", { workspaceId, documentId: "feed" }, 404, "not_found"),
@@ -161,6 +174,7 @@ export function createValidRecord() {
     backup: createComparison("backup", { status: 409, fields: 404 }),
     erasure: createComparison("erasure", []),
     rejected: createComparison("rejected-chunks", { rejectedCount: 1 }),
+    ranking: createComparison("keyword-ranking", ["rare", "common"]),
     alpha: createNote("embedding", { text: "alpha", vector: [1, 0] }),
     beta: createNote("embedding", { text: "beta", vector: [0.6, 0.8] }),
     gamma: createNote("embedding", { text: "gamma", vector: [0, 1] }),

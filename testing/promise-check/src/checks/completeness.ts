@@ -4,7 +4,8 @@ import { getOrCreate, type History, type WorkspaceHistory } from "../history.js"
 import type { Answered } from "../record.js";
 import { findLastSortedIndex } from "../watermark.js";
 import { type Report, WHOLE_RECORD } from "./check.js";
-import { SCORE_TOLERANCE } from "./hits.js";
+import { groupHitsByDocument, SCORE_TOLERANCE } from "./hits.js";
+import { createMatchPattern, usesKeywords } from "./keywords.js";
 import { matchesFilter, matchesPrincipals } from "./visibility.js";
 
 /** Covers the rounding of `lag_ms` and the drift between the wall clock and the monotonic clock. */
@@ -15,9 +16,12 @@ const MAX_HEALTHY_LAG_MS = 5000;
  * Yields each chunk that was present and visible in every state that its document can have had from
  * `searchable_version` until the response. This includes the unchanged chunks of a page whose edit is pending.
  * `committed_version` is no upper bound: a search may reflect a concurrent delete with a higher version.
+ * In the mode `keyword`, the chunk or each possible title must also match. `cutoffScore` is the lowest score of a
+ * document that has reached `max_hits_per_document`.
  */
 function* iterateSearchableChunks(history: History, { request, body, endMs }: Answered<"search">) {
-  const returnedKeys = new Set(body.hits.map((hit) => hit.chunk_hash + hit.document_id));
+  const hitsByDocument = groupHitsByDocument(body.hits);
+  const pattern = usesKeywords(request.search) ? createMatchPattern(request.search.query) : undefined;
   for (const [documentId, document] of history.getWorkspace(request.workspaceId).documents) {
     const states = document.getStatesSince(body.freshness.searchable_version, endMs);
     const isVisible = states.every(
@@ -28,11 +32,19 @@ function* iterateSearchableChunks(history: History, { request, body, endMs }: An
     );
     if (!isVisible) continue;
     const texts = new Set(states.flatMap((state) => state.texts));
+    const hits = hitsByDocument.get(documentId) ?? [];
+    const cutoffScore = hits.length === request.search.max_hits_per_document ? hits.at(-1)?.score : undefined;
+    const isTitleMatch = states.every((state) => state.titles.every((title) => pattern?.test(title)));
+    if (isTitleMatch && texts.size === 1 && texts.has("")) {
+      const name = `the title of ${document.name} (from version ${states[0]?.version})`;
+      yield { name, text: "", isReturned: hits.length > 0, cutoffScore };
+    }
     const [firstChunks = [], ...otherChunks] = [...texts].map((text) => history.chunksByText.get(text) ?? []);
     for (const { chunk_hash, text } of firstChunks) {
       if (!otherChunks.every((chunks) => chunks.some((chunk) => chunk.chunk_hash === chunk_hash))) continue;
+      if (request.search.mode === "keyword" && !isTitleMatch && !pattern?.test(text)) continue;
       const name = `chunk ${chunk_hash} of ${document.name} (from version ${states[0]?.version})`;
-      yield { name, text, isReturned: returnedKeys.has(chunk_hash + documentId) };
+      yield { name, text, isReturned: hits.some((hit) => hit.chunk_hash === chunk_hash), cutoffScore };
     }
   }
 }
@@ -40,8 +52,12 @@ function* iterateSearchableChunks(history: History, { request, body, endMs }: An
 export function checkCompleteness(history: History, report: Report): void {
   for (const exchange of history.getAnswered("search")) {
     if (exchange.body.partial || exchange.body.hits.length >= exchange.request.search.top_k) continue;
-    for (const { name, isReturned } of iterateSearchableChunks(history, exchange)) {
-      report.assertThat(isReturned, exchange, `${name} is missing from a response that is not partial`);
+    for (const { name, isReturned, cutoffScore } of iterateSearchableChunks(history, exchange)) {
+      report.assertThat(
+        isReturned || cutoffScore !== undefined,
+        exchange,
+        `${name} is missing from a response that is not partial`,
+      );
     }
   }
 }
@@ -49,9 +65,11 @@ export function checkCompleteness(history: History, report: Report): void {
 export function checkExactRanking(history: History, report: Report): void {
   for (const exchange of history.getAnswered("search")) {
     const { exact, top_k, query } = exchange.request.search;
-    const lowestScore = exchange.body.hits[top_k - 1]?.score;
-    if (!exact || exchange.body.partial || lowestScore === undefined) continue;
-    for (const { name, text, isReturned } of iterateSearchableChunks(history, exchange)) {
+    const lastScore = exchange.body.hits[top_k - 1]?.score;
+    if (!exact || exchange.body.partial || usesKeywords(exchange.request.search)) continue;
+    for (const { name, text, isReturned, cutoffScore } of iterateSearchableChunks(history, exchange)) {
+      const lowestScore = cutoffScore ?? lastScore;
+      if (lowestScore === undefined) continue;
       const score = history.computeScore(query, text);
       const message = `${name} with score ${score} is missing, but the last hit has ${lowestScore}`;
       report.assertThat(isReturned || score <= lowestScore + SCORE_TOLERANCE, exchange, message);

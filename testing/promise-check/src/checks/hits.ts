@@ -1,10 +1,18 @@
 /** Checks of the hits that searches returned. */
 import { getOrCreate, type History } from "../history.js";
+import type { Hit } from "../record.js";
 import type { Report } from "./check.js";
+import { canMatchQuery, usesKeywords } from "./keywords.js";
 import { includesValue } from "./reads.js";
 import { matchesFilter, matchesPrincipals } from "./visibility.js";
 
 export const SCORE_TOLERANCE = 0.01;
+
+export function groupHitsByDocument(hits: Hit[]): Map<string, Hit[]> {
+  const hitsByDocument = new Map<string, Hit[]>();
+  for (const hit of hits) getOrCreate(hitsByDocument, hit.document_id, () => []).push(hit);
+  return hitsByDocument;
+}
 
 function* iterateHits(history: History) {
   for (const exchange of history.getAnswered("search")) {
@@ -36,10 +44,32 @@ export function checkHitContent(history: History, report: Report): void {
     const matchesByField = {
       title: version === hit.version && hit.title === write.mutation.title,
       attributes: includesValue(state.attributes, hit.attributes),
-      chunk: includesValue(chunks, { chunk_index, chunk_hash, start_byte, text }),
+      chunk:
+        text === ""
+          ? usesKeywords(exchange.request.search) && chunk_index === 0 && state.texts.includes("")
+          : includesValue(chunks, { chunk_index, chunk_hash, start_byte, text }),
     };
     for (const [field, isMatch] of Object.entries(matchesByField)) {
       report.assertThat(isMatch, exchange, `${name} has the ${field} of another version`);
+    }
+  }
+}
+
+/** A hit without text has no vector, so it needs a matching title in the mode `hybrid` too. */
+export function checkKeywordMatches(history: History, report: Report): void {
+  for (const { exchange, hit, name } of iterateHits(history)) {
+    const { mode, query } = exchange.request.search;
+    if (mode !== "keyword" && hit.text !== "") continue;
+    report.assertThat(canMatchQuery(query, `${hit.title} ${hit.text}`), exchange, `${name} has no term of "${query}"`);
+  }
+}
+
+export function checkHitsPerDocument(history: History, report: Report): void {
+  for (const exchange of history.getAnswered("search")) {
+    const limit = exchange.request.search.max_hits_per_document;
+    if (limit === undefined) continue;
+    for (const [documentId, { length }] of groupHitsByDocument(exchange.body.hits)) {
+      report.assertThat(length <= limit, exchange, `${documentId} has ${length} hits, expected at most ${limit}`);
     }
   }
 }
@@ -78,10 +108,11 @@ export function checkScores(history: History, report: Report): void {
     const { hits } = exchange.body;
     report.assertThat(hits.length <= top_k, exchange, `${hits.length} hits exceed top_k ${top_k}`);
     for (const [index, { score, text }] of hits.entries()) {
+      report.assertThat(score <= (hits[index - 1]?.score ?? Infinity), exchange, `hit ${index} is out of order`);
+      if (usesKeywords(exchange.request.search)) continue;
       const expected = history.computeScore(query, text);
       const isAccurate = Math.abs(score - expected) <= SCORE_TOLERANCE;
       report.assertThat(isAccurate, exchange, `hit ${index} has score ${score}, expected ${expected}`);
-      report.assertThat(score <= (hits[index - 1]?.score ?? Infinity), exchange, `hit ${index} is out of order`);
     }
   }
 }

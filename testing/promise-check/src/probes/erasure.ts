@@ -9,9 +9,15 @@ const DOCUMENT_COUNT = 3;
 const PARAGRAPH_COUNT = 12;
 const VALUE_LENGTH = 120;
 const MARKER_LENGTH = 4;
+const TERM_LENGTH = 10;
+
+/** Returns the first ideographs of `value`, and the end of its last term, which prefix compression of terms retains. */
+function getMarkers(value: string): [string, string] {
+  return [value.slice(0, MARKER_LENGTH), value.slice(-MARKER_LENGTH)];
+}
 
 export class ErasureProbe {
-  private readonly markers: string[] = [];
+  private readonly values: string[] = [];
   /** For the path of each live document: its title, an attribute, and then its paragraphs. */
   private readonly valuesByPath = new Map<string, string[]>();
   private sourceVersion = 0;
@@ -25,6 +31,8 @@ export class ErasureProbe {
   async editDocument(): Promise<void> {
     const workspaceId = this.random.pickElement(ERASURE_WORKSPACE_IDS);
     const path = `workspaces/${workspaceId}/documents/page${this.random.nextInteger(DOCUMENT_COUNT)}`;
+    // Keyword searches give the workspace postings, which must be erased too.
+    await this.client.sendUntilAnswered("POST", `workspaces/${workspaceId}/search`, { query: "any", mode: "keyword" });
     if (this.random.nextChance(90)) return this.putDocument(path);
     this.valuesByPath.delete(path);
     await this.client.sendUntilAnswered("DELETE", `${path}?source_version=${++this.sourceVersion}`);
@@ -37,20 +45,19 @@ export class ErasureProbe {
     await this.client.sendUntilAnswered("DELETE", `workspaces/${deletedId}`);
     await this.client.cluster.runClientCommand(["compact"]);
     const liveDocuments = [...this.valuesByPath].filter(([path]) => path.includes(liveId));
-    const liveMarkers = new Set(
-      liveDocuments.flatMap(([, values]) => values.map((value) => value.slice(0, MARKER_LENGTH))),
-    );
+    const liveValues = liveDocuments.flatMap(([, values]) => values);
+    const liveMarkers = new Set(liveValues.flatMap(getMarkers));
     const directories = this.client.cluster.readClusterFile().nodes.map((node) => node.data_dir);
-    const found = await findMarkers(directories, this.markers);
+    const found = await findMarkers(directories, this.values.flatMap(getMarkers));
     const paths = [...found].filter(([marker]) => !liveMarkers.has(marker)).map(([, path]) => path);
-    const subject = `the files with any of ${this.markers.length - liveMarkers.size} removed values`;
+    const subject = `the files with any of ${this.values.length - liveValues.length} removed values`;
     this.client.recordComparison("erasure", subject, [], [...new Set(paths)]);
     // Another compression format would hide content from the scan, so it must find every value that is stored.
     this.client.recordComparison(
       "erasure",
       "the live values in no file",
       [],
-      [...liveMarkers].filter((marker) => !found.has(marker)),
+      liveValues.map((value) => getMarkers(value)[0]).filter((marker) => !found.has(marker)),
     );
     for (const [path, values] of liveDocuments) {
       const { title, attributes, text } = await this.client.sendUntilAnswered<Document>("GET", path);
@@ -72,10 +79,15 @@ export class ErasureProbe {
     });
   }
 
-  /** Returns `length` random ideographs. LZ4 finds no repetition in them, and so stores them unchanged. */
+  /**
+   * Returns `length` random ideographs, in which LZ4 finds no repetition, and a word of Yi syllables. Keyword postings
+   * hold only pairs of ideographs, but that word whole.
+   */
   private createValue(length: number): string {
-    const value = String.fromCodePoint(...Array.from({ length }, () => 0x4e00 + this.random.nextInteger(0x5000)));
-    this.markers.push(value.slice(0, MARKER_LENGTH));
+    const ideographs = Array.from({ length }, () => 0x4e00 + this.random.nextInteger(0x5000));
+    const syllables = Array.from({ length: TERM_LENGTH }, () => 0xa020 + this.random.nextInteger(0x460));
+    const value = `${String.fromCodePoint(...ideographs)} ${String.fromCodePoint(...syllables)}`;
+    this.values.push(value);
     return value;
   }
 }

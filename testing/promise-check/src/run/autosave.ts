@@ -46,8 +46,10 @@ export class AutosaveActor {
       if (random.nextChance(20)) requests.push(this.readPage(page));
       await Promise.all(requests);
     }
-    const request = { workspaceId: AUTOSAVE_WORKSPACE_ID, search: this.generator.createSearch() };
-    await Promise.all([this.readPage(page), random.pickElement(this.clients).sendRequest("search", request)]);
+    const searches = [this.generator.createSearch(), this.generator.createKeywordSearch()].map((search) =>
+      random.pickElement(this.clients).sendRequest("search", { workspaceId: AUTOSAVE_WORKSPACE_ID, search }),
+    );
+    await Promise.all([this.readPage(page), ...searches]);
   }
 
   private async readPage({ key }: AutosavePage): Promise<void> {

@@ -5,6 +5,9 @@ import type { Random } from "./random.js";
 const WORDS = [...'launch budget hiring design review résumé 計画 🚀 "quoted" back\\slash'.split(" ")].flatMap((word) =>
   ["", "s", "ing", "ed"].map((suffix) => word + suffix),
 );
+/** Each title ends with one of these, and no text has any. */
+const TITLE_WORDS = ["falcon", "walrus", "gecko", "bison", "marmot"];
+export const KEYWORDS = ["launch", "budget", "design", "review", "résumé", "計画", ...TITLE_WORDS];
 const READER_LISTS = [["*"], ["*"], ["*", "user:guest"], ["user:ann"], ["user:ann", "user:bob"], []];
 const PRINCIPAL_LISTS = [undefined, ["*", "user:ann"], ["*", "user:ann"], ["user:guest"], ["user:bob"]];
 const FILTERS: SearchRequest["filter"][] = [
@@ -65,7 +68,7 @@ export class Generator {
     return {
       op: "patch",
       ...key,
-      title: this.createTitle(),
+      title: `${this.createTitle()} ${TITLE_WORDS[this.titleCount % TITLE_WORDS.length]}`,
       readers: this.random.nextChance(55) ? this.random.pickElement(READER_LISTS) : undefined,
       attributes: this.random.nextChance(70) ? this.createAttributes() : undefined,
     };
@@ -78,6 +81,17 @@ export class Generator {
       principals: this.random.pickElement(PRINCIPAL_LISTS),
       filter: this.random.nextChance(35) ? this.random.pickElement(FILTERS) : undefined,
       exact: this.random.nextChance(50),
+    };
+  }
+
+  /** Returns a search for words of texts and titles. One in five has the mode `vector`, for `max_hits_per_document`. */
+  createKeywordSearch(): SearchRequest {
+    const { random } = this;
+    return {
+      ...this.createSearch(),
+      query: Array.from({ length: 1 + random.nextInteger(2) }, () => random.pickElement(KEYWORDS)).join(" "),
+      mode: random.pickElement(["keyword", "keyword", "hybrid", "hybrid", "vector"] as const),
+      max_hits_per_document: random.pickElement([undefined, undefined, 1, 2]),
     };
   }
 

@@ -3,12 +3,12 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { History } from "../history.js";
 import { Probes } from "../probes/index.js";
 import { ProbeClient } from "../probes/probe-client.js";
-import { type Operation, Recorder, readRecord } from "../record.js";
+import { type Operation, Recorder, readRecord, type SearchRequest } from "../record.js";
 import { AUTOSAVE_WORKSPACE_ID, AutosaveActor, createAutosavePages } from "./autosave.js";
 import { Client } from "./client.js";
 import type { Cluster } from "./cluster.js";
 import { FaultInjector } from "./faults.js";
-import { ALL_PRINCIPALS, type DocumentKey, Generator, MAX_TOP_K } from "./generator.js";
+import { ALL_PRINCIPALS, type DocumentKey, Generator, KEYWORDS, MAX_TOP_K } from "./generator.js";
 import { Random } from "./random.js";
 import { forEachConcurrently, splitIntoGroups, waitUntil } from "./wait.js";
 import { Actor, DOCUMENT_KEYS, type DocumentHint, listDocuments, WORKSPACE_IDS } from "./workload.js";
@@ -21,7 +21,12 @@ const BACKLOG_WORKSPACE_ID = "backlog";
 const ALL_WORKSPACE_IDS = [...WORKSPACE_IDS, BACKLOG_WORKSPACE_ID, AUTOSAVE_WORKSPACE_ID];
 /** Multiplies `intervalMs` for the probes. */
 const PROBE_INTERVAL_FACTOR = 5;
-export const DEFAULT_SETTINGS = [`backlog.max_chunks_per_workspace=${BACKLOG_BOUND}`, "embedder.dimensions=64"];
+export const DEFAULT_SETTINGS = [
+  `backlog.max_chunks_per_workspace=${BACKLOG_BOUND}`,
+  "embedder.dimensions=64",
+  // Gives workspaces of this size keyword postings.
+  "keyword.index_threshold_chunks=128",
+];
 
 export interface ScenarioOptions {
   seed: number;
@@ -118,8 +123,8 @@ export class Scenario {
     );
   }
 
-  private async waitUntilSearchable(workspaceIds: string[]): Promise<void> {
-    const search = { query: "launch", top_k: MAX_TOP_K, principals: ALL_PRINCIPALS };
+  private async waitUntilSearchable(workspaceIds: string[], mode?: SearchRequest["mode"]): Promise<void> {
+    const search = { query: KEYWORDS.join(" "), mode, top_k: MAX_TOP_K, principals: ALL_PRINCIPALS };
     for (const workspaceId of workspaceIds) {
       await waitUntil(`${workspaceId} is searchable`, async () => {
         const { body } = await this.client.sendRequest("search", { workspaceId, search });
@@ -150,7 +155,15 @@ export class Scenario {
   }
 
   private async runUnderLoad(action: () => Promise<void>): Promise<void> {
-    const clientCounts = { sendWrite: 6, sendSearch: 3, sendRead: 3, searchOwnWrite: 1, deleteAndReopenWorkspace: 1 };
+    const clientCounts = {
+      sendWrite: 6,
+      sendSearch: 3,
+      sendRead: 3,
+      searchOwnWrite: 1,
+      deleteAndReopenWorkspace: 1,
+      sendKeywordSearch: 2,
+      searchOwnWriteByKeyword: 1,
+    };
     let isRunning = true;
     const loops = Object.entries(clientCounts).flatMap(([method, length]) =>
       Array.from({ length }, async (_, index) => {
@@ -211,7 +224,8 @@ export class Scenario {
   }
 
   private async readFinalState(): Promise<void> {
-    await this.waitUntilSearchable(ALL_WORKSPACE_IDS);
+    for (const mode of [undefined, "keyword", "hybrid"] as const)
+      await this.waitUntilSearchable(ALL_WORKSPACE_IDS, mode);
     for (const workspaceId of ALL_WORKSPACE_IDS) {
       await this.client.sendUntilDecided("getWorkspace", { workspaceId });
       await listDocuments(this.client, workspaceId, 10);

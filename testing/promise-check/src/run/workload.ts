@@ -67,16 +67,27 @@ export class Actor {
     if (body) Object.assign(this.getHint(key), { text: body.text, version: body.version });
   }
 
-  async sendSearch(workspaceId = this.pickKey().workspace_id): Promise<void> {
-    const timeout_ms = this.generator.random.pickElement([undefined, undefined, 500, 40]);
-    await this.client.sendRequest("search", { workspaceId, search: { ...this.generator.createSearch(), timeout_ms } });
+  sendKeywordSearch(workspaceId = this.pickKey().workspace_id): Promise<void> {
+    return this.sendSearch(workspaceId, () => this.generator.createKeywordSearch());
   }
 
-  async searchOwnWrite(): Promise<void> {
+  searchOwnWriteByKeyword(): Promise<void> {
+    return this.searchOwnWrite(() => this.generator.createKeywordSearch());
+  }
+
+  async sendSearch(
+    workspaceId = this.pickKey().workspace_id,
+    createSearch = () => this.generator.createSearch(),
+  ): Promise<void> {
+    const timeout_ms = this.generator.random.pickElement([undefined, undefined, 500, 40]);
+    await this.client.sendRequest("search", { workspaceId, search: { ...createSearch(), timeout_ms } });
+  }
+
+  async searchOwnWrite(createSearch = () => this.generator.createSearch()): Promise<void> {
     const key = this.pickKey();
     const min_version = await this.sendOperation(key, this.createOperation(key));
     if (min_version === undefined) return;
-    const search = { ...this.generator.createSearch(), min_version, timeout_ms: 5000 };
+    const search = { ...createSearch(), min_version, timeout_ms: 5000 };
     await this.client.sendRequest("search", { workspaceId: key.workspace_id, search });
   }
 
@@ -84,10 +95,12 @@ export class Actor {
     const workspaceId = DELETED_WORKSPACE_ID;
     const { body } = await this.client.sendUntilAnswered("deleteWorkspace", { workspaceId });
     await this.sendSearch(workspaceId);
+    await this.sendKeywordSearch(workspaceId);
     await listDocuments(this.client, workspaceId, 1000);
     await sleep(this.generator.random.nextInteger(800));
     await this.client.sendUntilDecided("reopenWorkspace", { workspaceId, deletedVersion: body.version });
     await this.sendSearch(workspaceId);
+    await this.sendKeywordSearch(workspaceId);
     await sleep(2000 + this.generator.random.nextInteger(4000));
   }
 
