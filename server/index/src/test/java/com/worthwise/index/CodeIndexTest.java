@@ -40,9 +40,10 @@ class CodeIndexTest {
     private int nextEntryId = 1;
     private int scoredCount;
 
-    @Test
-    void recallHoldsBeforeDuringAndAfterARebuild() {
-        setDimensions(LONG_DIMENSIONS);
+    @ParameterizedTest
+    @ValueSource(ints = {DIMENSIONS, LONG_DIMENSIONS})
+    void recallHoldsBeforeDuringAndAfterARebuild(int dimensions) {
+        setDimensions(dimensions);
         addEntries(ENTRY_COUNT / 2, () -> generator.createTopical(0, 100));
         finishMaintenance();
         addEntries(ENTRY_COUNT / 2, () -> generator.createTopical(0, 100));
@@ -194,9 +195,10 @@ class CodeIndexTest {
         }
     }
 
-    @Test
-    void returnsExactlyTheLiveEntriesAfterRandomChanges() {
-        setDimensions(LONG_DIMENSIONS);
+    @ParameterizedTest
+    @ValueSource(ints = {DIMENSIONS, LONG_DIMENSIONS})
+    void returnsExactlyTheLiveEntriesAfterRandomChanges(int dimensions) {
+        setDimensions(dimensions);
         index.setResidualPlaneCount(1);
         for (int round = 0; round < 12; round++) {
             addEntries(random.nextInt(4000), () -> generator.createTopical(0, 10));

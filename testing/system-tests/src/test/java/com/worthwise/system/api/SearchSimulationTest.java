@@ -185,8 +185,10 @@ class SearchSimulationTest {
         checkSearchesWithin(1000);
     }
 
-    @Test
-    void unansweredFeedPollsDoNotStallASearch() {
+    /** A search that starts at once can end before the second poll is due. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void unansweredFeedPollsDoNotStallASearch(boolean waitsForBothPolls) {
         workspace.putText("page", "apple");
         api.waitUntilSettled();
         Set<String> stalledNodes = new HashSet<>();
@@ -194,13 +196,16 @@ class SearchSimulationTest {
                 && message.receiver().startsWith("metadata")
                 && stalledNodes.add(message.receiver()));
         workspace.patchDocument("page", "{'title': 'new'}").requireSuccess();
-        api.simulation.runFor(Duration.ofMillis(150));
-        assertThat(stalledNodes).hasSize(2);
+        if (waitsForBothPolls) {
+            api.simulation.runFor(Duration.ofMillis(150));
+            assertThat(stalledNodes).hasSize(2);
+        }
         long startMillis = api.getNowMillis();
 
         assertThat(workspace.searchDocuments("{'query': 'apple'}").listHitValues("title"))
                 .containsExactly("new");
         assertThat(api.getNowMillis() - startMillis).isLessThan(200);
+        assertThat(stalledNodes).isNotEmpty();
     }
 
     @Test
