@@ -66,3 +66,14 @@ no consistent further gain.
 Wrong guess: that the shared linger would cut the cost at low rates. At 300 edits/s three nodes used 1.62 and 1.47 cores with it, and 1.88 and 1.37
 without. That cost is not fixed: they used 0.17 cores at 1 edit/s and 0.5 at 30. Nearly every write is then an entry of its own, with three fsyncs
 and several wake-ups on each node, so only a much slower ack would reduce it.
+
+## One workspace at 20,000 edits/s
+
+A put counted as bulk if it held 32 KiB and its workspace 4 MiB, which ordinary edits reach at this rate. The workspace's mean request must now be
+that large too. One run each, on 32 cores:
+
+| Build | µs for an edit | Ack p99, p99.9 in ms | Errors |
+|---|---|---|---|
+| Keyword postings built in advance | 1,130 | 6,414; 9,142 | 3.9% |
+| Postings on demand | 692 | 838; 2,812 | 0 |
+| And the new rule | 570 | 479; 574 | 0.13% |
