@@ -77,3 +77,7 @@ that large too. One run each, on 32 cores:
 | Keyword postings built in advance | 1,130 | 6,414; 9,142 | 3.9% |
 | Postings on demand | 692 | 838; 2,812 | 0 |
 | And the new rule | 570 | 479; 574 | 0.13% |
+| The same, on another machine | 797 | 1,138; 9,437 | 0.98% |
+
+A third run had 1.6% errors, so the rule has shown no gain. The second fell behind for 21 s after young collections of 244 to 452 ms. The third had
+no pause above 54 ms, but waited 84 s for the host's CPU. The cause is not established, and neither the tenuring threshold nor the linger was ruled out.
