@@ -25,11 +25,11 @@ final class ScenarioTest {
         checkScenario(arguments);
     }
 
-    /** No write may be refused, so the rate must leave the cores to six compiling JVMs. */
+    /** No write may be refused, so below 8 cores the rate must leave them to six compiling JVMs. */
     @Test
     void resizesWithoutAFailedWrite() throws IOException {
-        checkScenario("resize --scale 0.002 --write-rate "
-                + Math.min(50, 2 * Runtime.getRuntime().availableProcessors()));
+        int coreCount = Runtime.getRuntime().availableProcessors();
+        checkScenario("resize --scale 0.002 --write-rate " + (coreCount >= 8 ? 50 : 2 * coreCount));
     }
 
     static void checkScenario(String arguments) throws IOException {
