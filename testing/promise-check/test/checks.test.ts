@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { type CheckName, runChecks } from "../src/checks/index.js";
+import { canMatchQuery } from "../src/checks/keywords.js";
 import { type Exchange, NO_RESPONSE, type RecordEvent } from "../src/record.js";
 import { createHit, createValidRecord, FIRST, REMOVED, SECOND } from "./valid-record.js";
 
@@ -261,3 +262,9 @@ for (const [description, editRecord] of Object.entries(CONTRADICTORY_RESPONSES))
 for (const [description, editRecord] of Object.entries(ALLOWED_EDITS)) {
   test(`every check accepts ${description}`, () => assert.deepEqual(getFailedChecks(editRecord), []));
 }
+
+test("a stem can match only at the end of a word", () =>
+  assert.deepEqual(
+    ["résum🚀s", "rèsumé", "résumx", "résu"].map((text) => canMatchQuery("résumé", text)),
+    [true, true, false, false],
+  ));

@@ -13,10 +13,10 @@ export function createMatchPattern(query: string): RegExp {
 
 const removeAccents = (text: string) => text.normalize("NFD").replace(/\p{M}/gu, "");
 
-/** Returns whether `text` has a word of `query` as a substring, apart from accents. No other text may match. */
+/** Returns whether `text` has a word of `query` as a substring, or its stem without a final e, apart from accents. */
 export function canMatchQuery(query: string, text: string): boolean {
   const words = query.split(" ");
-  return (
-    words.some((word) => text.includes(word)) || words.some((word) => removeAccents(text).includes(removeAccents(word)))
-  );
+  if (words.some((word) => text.includes(word))) return true;
+  const alternatives = words.map((word) => removeAccents(word).replace(/e$/, "(e|\\b)"));
+  return new RegExp(alternatives.join("|")).test(removeAccents(text));
 }
