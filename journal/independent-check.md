@@ -111,3 +111,50 @@ Admission still predicts from a document's last unapplied operation in each entr
 | `CodeIndexTest`, `PlannerLoadTest` | More than 1 task instead of 8; 6 or 12 shards instead of 15 | Restored |
 | `PlannerTest` | Checks three splits instead of all, by design | Also requires that they use all nodes |
 | `SearchTest` | Under 20 evictions instead of none | No index is evicted. The bound stays for sections, of which 9 are |
+
+## Keyword and hybrid search
+
+The check sent only vector searches. Three more clients and the autosave clients now use every mode, so the earlier traffic is not
+displaced. The check does not reimplement the analyzer: a chunk must match if it or its title has a query word or an inflection, and
+may match only if it has the word as a substring. Titles got words that no text has. A short run has about 730 answered searches in
+each new mode, with about 50 hits of documents without text.
+
+The erasure probe could not see postings, which hold only pairs of its ideographs. Each value now ends with a word that is indexed
+whole. In one run, the scan found 42 of 42 live words in the files of the postings.
+
+### Runs on 3ddd9974
+
+Each ran once. "Thresholds" are the README's settings for vector indexes and file copies; only seed 9 had its `repair.delay`. The last
+column has the highest counters of one process, sampled every few seconds.
+
+| Seed | Options | Machine | Requests | Unknown outcome | Checks passed | Searches of postings, of vector indexes; file copies |
+|---|---|---|---|---|---|---|
+| 6 | `--rounds 3 --timing`, thresholds | 8 cores | 50,724 | 225 | 42 of 42 | 1,882, 2,302; 36 |
+| 7 | `--rounds 3 --pause-ms 40000 --timing`, eleven nodes with separate roles | 8 cores | 72,168 | 172 | 41, then 42 of 42 | 4,826, not read; 0 |
+| 8 | `--rounds 3 --nodes all=5 --flip-bits` | 8 cores | 82,951 | 346 | 40 of 40 | 2,257, not read; 0 |
+| 9 | `--nodes all=5 --flip-bits --pause-ms 40000`, thresholds | 8 cores | 52,625 | 100 | 40 of 40 | 1,891, 2,850; 33 |
+| 32 | `--full-restarts 3 --interval-ms 40`, postings from 16 chunks, file copies, flushes every second | shared | 40,911 | 131 | 40 of 40 | 3,963, 0; 25 |
+| 1 | The short run | 2 shared cores | 21,700 | 205 | 40 of 40 | 1,681, 0; 0 |
+
+Seed 7 first failed `keyword-matches` with 2 of 18,303 assertions, by a mistake in the checker. An edit had made `résum🚀s`, whose
+first word is the stem of the query `résumé`. The check now accepts that stem at the end of a word, and the same record passes.
+Its first attempt did not start, because a port was in use: the default range overlapped that machine's ephemeral ports.
+
+### Power loss
+
+Three nodes on three machines of 4 cores lost power together eight times, which dropped their unsynced writes, during `scenario
+random-faults --external-faults --write-rate 500 --duration 6m --dimensions 64` from a fourth. The run had 14 splits and 13 compactions,
+and thresholds low enough for postings, vector indexes and segment files. Of 292,812 operations, 127,185 were acknowledged writes, and
+37,968 got 429. There was no violation, `verify` found no difference in 9,218 documents, and no node logged corruption.
+
+### Changed tests since dc7c44bc
+
+| Test | Change | Now |
+|---|---|---|
+| `SearchSimulationTest.unansweredFeedPollsDoNotStallASearch` | Its 200 ms began 150 ms after the write | Also without that delay, when it requires one stalled poll instead of two |
+| `CodeIndexTest`, two tests | 576 dimensions instead of 256 | Both |
+| `ScenarioTest`, `resize` | 2 writes/s for each core instead of 50 | 50 from 8 cores, where 3 of 3 runs passed. **Still weaker below:** on 4 cores, 1 of 2 runs at 50 had 11 failed writes |
+| Tests of local clusters below 4 cores | The launcher sets a leader timeout of 2 s instead of 400 ms | **Still weaker** on such machines |
+| `SearchTest.largeWorkspacesDoNotEvictEachOthersFullCodes` | 27 MiB instead of 18, and the first 20 rounds are exempt | **Still weaker.** With the old inputs it had 26 evictions, all in those rounds, and 35,771 cached vectors instead of over 128,000, because residual planes now share the cache |
+| `SearchApiTest` | `lag_ms` only has to be positive | Its lower bound moved to `SearchSimulationTest`, in virtual time |
+| `PlannerLoadTest`, `CopyBudgetTest`, `PartitionStateTest`, collection in `ExtentDatabaseTest` | New expected values for new designs | As tight as before |
