@@ -65,3 +65,17 @@ No compiler option was kept, since none was sufficient and each slows a warm nod
 
 - Searches leave a machine only when its mean latency is 1.5 times its peer's, by which time its tail is above 200 ms.
 - A version check cannot be hedged, so a slow leader degrades searches until it is detected.
+
+## Eight machines
+
+Half of the scale model at 12,500 edits/s, before a repair's catch-up was throttled. Three survivors were nearly saturated, and the repair outlasted the traffic.
+
+| Fault | Degraded searches in s: first 4 s, with the recovery | Degraded writes in s | Failed or `partial` searches | Failed writes | Own gateway: requests, degraded |
+|---|---|---|---|---|---|
+| Paused for 40 s | 0.8, **15** | 0.2 | **2** | 166 | 146,270; 1,561 |
+| Cut off for 10 s | **1.6, 1.9** | 0.2 | 0 | 164 | 96,971; 719 |
+| Killed without closing connections, restarted after 10 s | 1.0, **7.1** | 0.2 | 0 | 87 | 134,281; 1,606 |
+| 16 busy loops for 15 s | **3.3, 5.1** | **2.2** | **2** | 0 | 163,370; 5,356 |
+| 2,000 disk operations/s for 15 s | 0.4, 0.5 | 0.3 | 0 | 0 | 69,402; 34 |
+| Cut off for good, while it led nothing | 0.1, **50** | 1.9 | **1,008** | 67 | 22,094; 17,140 |
+| Limit | 1 | 2 | 0 | | |
