@@ -81,3 +81,15 @@ that large too. One run each, on 32 cores:
 
 A third run had 1.6% errors, so the rule has shown no gain. The second fell behind for 21 s after young collections of 244 to 452 ms. The third had
 no pause above 54 ms, but waited 84 s for the host's CPU. The cause is not established, and neither the tenuring threshold nor the linger was ruled out.
+
+## The JVM options do not explain the busy workspace
+
+Three more runs at 20,000 edits/s, one each, on an otherwise idle machine of 32 cores.
+
+| Options | Ack p50, p99 in ms | Writes refused by a node | Writes that the generator could not send |
+|---|---|---|---|
+| `MaxTenuringThreshold=0` and less inlining | 175, 871 | 8,701 | 56,548 |
+| The same with `--pre-touch` | 222, 735 | 4,858 | 34,742 |
+| The tenuring and inlining of 0.1.0 | 120, 911 | 0 | 38,100 |
+
+The last still fails, so the cause is elsewhere. Its old generations were half as large as in the first, so only small nodes keep the threshold of 0.
