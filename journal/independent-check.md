@@ -158,3 +158,6 @@ and thresholds low enough for postings, vector indexes and segment files. Of 292
 | `SearchTest.largeWorkspacesDoNotEvictEachOthersFullCodes` | 27 MiB instead of 18, and the first 20 rounds are exempt | **Still weaker.** With the old inputs it had 26 evictions, all in those rounds, and 35,771 cached vectors instead of over 128,000, because residual planes now share the cache |
 | `SearchApiTest` | `lag_ms` only has to be positive | Its lower bound moved to `SearchSimulationTest`, in virtual time |
 | `PlannerLoadTest`, `CopyBudgetTest`, `PartitionStateTest`, collection in `ExtentDatabaseTest` | New expected values for new designs | As tight as before |
+
+The lower rate of `resize` and the longer leader timeout were reverted after this review. The short `resize` therefore fails again on 2 cores,
+and sometimes on 4, until cold nodes need less CPU.

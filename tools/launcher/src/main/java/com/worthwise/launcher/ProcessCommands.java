@@ -23,7 +23,6 @@ final class ProcessCommands {
     private static final String NODE_MAIN_CLASS = "com.worthwise.cli.WorthwiseMain";
     private static final String EMBEDDER_MAIN_CLASS = "com.worthwise.embedder.fake.FakeEmbedderMain";
     private static final long MAX_EMBEDDER_MEMORY_BYTES = 7L << 30;
-    private static final int MIN_UNCONTENDED_CORE_COUNT = 4;
     private static final String SECRET_FILE_KEY = RuntimeSettings.SECRET_FILE.key();
 
     record Command(List<String> javaOptions, String mainClass, List<String> arguments) {}
@@ -115,10 +114,6 @@ final class ProcessCommands {
         if (!layout.settings().containsKey("embedder.document_url")) {
             settings.put("embedder.document_url", layout.formatEmbedderUrl() + "/documents/v1/embeddings");
             settings.put("embedder.query_url", layout.formatEmbedderUrl() + "/queries/v1/embeddings");
-        }
-        if (resources.coreCount() < MIN_UNCONTENDED_CORE_COUNT) {
-            // When all nodes share so few cores, a garbage collection outlasts the default and causes an election.
-            settings.put("raft.leader_timeout", "2s");
         }
         settings.putAll(layout.settings());
         settings.put(SECRET_FILE_KEY, resolveSecretFile(directory, layout).toString());

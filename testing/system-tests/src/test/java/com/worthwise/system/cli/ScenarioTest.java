@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.worthwise.client.Json;
 import java.io.IOException;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -19,17 +18,11 @@ final class ScenarioTest {
                 "delete-during-backlog --scale 0.008 --write-rate 20 --nodes all=3",
                 "hot-split --scale 0.0002 --write-rate 50 --nodes all=3",
                 "large-search --scale 0.0001 --duration 4s --write-rate 20 --nodes all=1",
+                "resize --scale 0.002",
                 "many-workspaces --scale 0.0001 --duration 6s --write-rate 20 --nodes all=3"
             })
     void hasNoViolation(String arguments) throws IOException {
         checkScenario(arguments);
-    }
-
-    /** No write may be refused, so below 8 cores the rate must leave them to six compiling JVMs. */
-    @Test
-    void resizesWithoutAFailedWrite() throws IOException {
-        int coreCount = Runtime.getRuntime().availableProcessors();
-        checkScenario("resize --scale 0.002 --write-rate " + (coreCount >= 8 ? 50 : 2 * coreCount));
     }
 
     static void checkScenario(String arguments) throws IOException {
