@@ -13,7 +13,7 @@ public enum StoredFormat {
     RECORD_FILE(1, 2),
 
     /** The segments of the write-ahead log, and the commands in them. */
-    WRITE_AHEAD_LOG(1, 2),
+    WRITE_AHEAD_LOG(1, 3),
 
     /** Blob files, and the references to them in rows. */
     BLOB_FILE(1, 1),
