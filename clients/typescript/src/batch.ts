@@ -1,15 +1,52 @@
 import { describeFailedResend, type Effect, type GatewayPool, isOutcomeUnknown, isRetrySafe } from "./gateways.js";
-import type { BatchResult, WriteOperation } from "./types.js";
+import type { BatchResult, Problem, WriteOperation } from "./types.js";
 
 const MAX_OPERATION_COUNT = 1000;
 const MIN_BATCH_LENGTH = 64 << 10;
+/** Versions only rise, so every attempt that arrives later fails the same condition. */
+const PERMANENT_CONDITION_CODES = new Set([
+  "version_mismatch",
+  "stale_source_version",
+  "source_version_conflict",
+  "workspace_deleted",
+  "workspace_reopened",
+]);
 
 interface Entry {
-  operation: WriteOperation;
+  workspaceId: string;
+  documentKey: string;
+  effect: Effect;
+  hasSourceVersion: boolean;
   json: string;
   ifDeletedVersion?: number;
   mayHaveApplied?: boolean;
+  /** An attempt without a response can still change the document, at any later time. */
+  mayApplyLater?: boolean;
   result?: BatchResult;
+}
+
+/** The documents with an operation that may still apply. It would undo a later one, unless both have a source version. */
+class UnsettledDocuments {
+  /** The value is true if all such operations of the document have a source version. */
+  readonly #versionedByKey = new Map<string, boolean>();
+
+  addIfUnsettled({ mayApplyLater, documentKey, hasSourceVersion }: Entry): void {
+    if (!mayApplyLater) return;
+    this.#versionedByKey.set(documentKey, hasSourceVersion && this.#versionedByKey.get(documentKey) !== false);
+  }
+
+  /** Returns true, after giving `entry` its result, if an operation added earlier could undo it. */
+  refuseIfUnsafe(entry: Entry): boolean {
+    const versioned = this.#versionedByKey.get(entry.documentKey);
+    if (versioned === undefined || (versioned && entry.hasSourceVersion)) return false;
+    if (!entry.mayHaveApplied) {
+      const detail =
+        "not applied, because an earlier operation on the document has an unknown outcome and could undo this one;" +
+        " operations with a source_version are safe in any order";
+      entry.result = { status: 424, code: "earlier_outcome_unknown", detail, retryable: false };
+    }
+    return true;
+  }
 }
 
 export function classifyWrite(conditions: { op?: string; if_version?: number; source_version?: number }): Effect {
@@ -22,48 +59,74 @@ export async function writeOperations(
   gateways: GatewayPool,
   operations: Iterable<WriteOperation>,
 ): Promise<BatchResult[]> {
+  const unsettled = new UnsettledDocuments();
   const results: BatchResult[] = [];
   let batch: Entry[] = [];
   let batchLength = 0;
   for (const operation of operations) {
-    const json = JSON.stringify(operation);
-    if (batch.length === MAX_OPERATION_COUNT || batchLength + json.length > gateways.maxBatchLength) {
-      results.push(...(await sendBatch(gateways, batch)));
+    const entry = createEntry(operation);
+    if (batch.length === MAX_OPERATION_COUNT || batchLength + entry.json.length > gateways.maxBatchLength) {
+      results.push(...(await sendBatch(gateways, batch, unsettled)));
       batch = [];
       batchLength = 0;
     }
-    batch.push({ operation, json });
-    batchLength += json.length;
+    batch.push(entry);
+    batchLength += entry.json.length;
   }
-  return results.concat(await sendBatch(gateways, batch));
+  return results.concat(await sendBatch(gateways, batch, unsettled));
 }
 
-async function sendBatch(gateways: GatewayPool, batch: Entry[]): Promise<BatchResult[]> {
-  addDeletionConditions(gateways, batch);
-  await sendWithRetries(gateways, batch);
+/** An operation that has no JSON form gets its result at once. */
+function createEntry(operation: WriteOperation): Entry {
+  const entry: Entry = {
+    workspaceId: operation.workspace_id,
+    documentKey: "",
+    effect: classifyWrite(operation),
+    hasSourceVersion: operation.op !== "restore" && operation.source_version !== undefined,
+    json: "",
+  };
+  try {
+    entry.json = JSON.stringify(operation);
+    entry.documentKey = JSON.stringify([operation.workspace_id, operation.document_id]);
+  } catch (error) {
+    const detail = `cannot encode the operation as JSON: ${error}`;
+    entry.result = { status: 400, code: "invalid_request", detail, retryable: false };
+  }
+  return entry;
+}
+
+async function sendBatch(gateways: GatewayPool, batch: Entry[], unsettled: UnsettledDocuments): Promise<BatchResult[]> {
+  const encoded = batch.filter((entry) => entry.result === undefined);
+  addDeletionConditions(gateways, encoded);
+  await sendWithRetries(gateways, encoded, unsettled);
   return batch.map((entry) => entry.result as BatchResult);
 }
 
-async function sendWithRetries(gateways: GatewayPool, batch: Entry[]): Promise<void> {
+/** `unsettled` describes the operations before `batch`, and on return those of `batch` too. */
+async function sendWithRetries(gateways: GatewayPool, batch: Entry[], unsettled: UnsettledDocuments): Promise<void> {
   const backoff = gateways.createBackoff();
-  for (let pending = batch; pending.length > 0;) {
+  for (let pending = batch.filter((entry) => !unsettled.refuseIfUnsafe(entry)); pending.length > 0;) {
     const body = `{"operations":[${pending.map(encodeEntry).join(",")}]}`;
-    const attempt = await gateways.sendOnce<{ results: BatchResult[] }>({
-      method: "POST",
-      path: "/v1/batch",
-      effect: "write",
-      body,
-    });
+    const attempt = await gateways.sendOnce<{ results?: BatchResult[] } | undefined>(
+      { method: "POST", path: "/v1/batch", effect: "write", body },
+      backoff,
+    );
     const failure = "problem" in attempt ? attempt : undefined;
-    if (failure?.problem.status === 413 && pending.length > 1) {
-      gateways.maxBatchLength = Math.min(gateways.maxBatchLength, Math.max(MIN_BATCH_LENGTH, body.length / 2));
-      await sendWithRetries(gateways, pending.slice(0, pending.length >> 1));
-      return sendWithRetries(gateways, pending.slice(pending.length >> 1));
+    // Either refusal of a whole request can be caused by one operation.
+    if ((failure?.problem.status === 413 || failure?.problem.code === "invalid_request") && pending.length > 1) {
+      if (failure.problem.status === 413) {
+        gateways.maxBatchLength = Math.min(gateways.maxBatchLength, Math.max(MIN_BATCH_LENGTH, body.length / 2));
+      }
+      await sendWithRetries(gateways, pending.slice(0, pending.length >> 1), unsettled);
+      await sendWithRetries(gateways, pending.slice(pending.length >> 1), unsettled);
+      break;
     }
-    pending = recordResults(pending, "value" in attempt ? attempt.value.results : pending.map(() => attempt.problem));
+    const results = "value" in attempt ? (attempt.value?.results ?? []) : pending.map(() => attempt.problem);
+    pending = recordResults(pending, results);
     if (correctDeletionConditions(gateways, pending)) continue;
     if (pending.length === 0 || failure?.permanent || !(await backoff.sleepBeforeRetry(failure?.retryAfterMs))) break;
   }
+  for (const entry of batch) unsettled.addIfUnsettled(entry);
 }
 
 function encodeEntry({ json, ifDeletedVersion }: Entry): string {
@@ -72,10 +135,10 @@ function encodeEntry({ json, ifDeletedVersion }: Entry): string {
 
 /** All operations of a workspace get the same condition, so that its refusal cannot reorder them. */
 function addDeletionConditions({ deletedVersions }: GatewayPool, batch: Entry[]): void {
-  const resendable = batch.filter(({ operation }) => classifyWrite(operation) === "idempotent_write");
-  const workspaceIds = new Set(resendable.map(({ operation }) => operation.workspace_id));
+  const resendable = batch.filter(({ effect }) => effect === "idempotent_write");
+  const workspaceIds = new Set(resendable.map(({ workspaceId }) => workspaceId));
   for (const entry of batch) {
-    const workspaceId = entry.operation.workspace_id;
+    const { workspaceId } = entry;
     if (workspaceIds.has(workspaceId)) entry.ifDeletedVersion = deletedVersions.getVersion(workspaceId);
   }
 }
@@ -84,39 +147,58 @@ function addDeletionConditions({ deletedVersions }: GatewayPool, batch: Entry[])
 function correctDeletionConditions({ deletedVersions }: GatewayPool, entries: Entry[]): boolean {
   let corrected = false;
   for (const entry of entries) {
-    const { operation, result, ifDeletedVersion: sentVersion } = entry;
+    const { workspaceId, result, ifDeletedVersion: sentVersion } = entry;
     if (sentVersion === undefined || result === undefined || "version" in result) continue;
-    entry.ifDeletedVersion = deletedVersions.correctVersion(operation.workspace_id, sentVersion, result);
+    entry.ifDeletedVersion = deletedVersions.correctVersion(workspaceId, sentVersion, result);
     corrected ||= entry.ifDeletedVersion !== sentVersion;
   }
   return corrected;
 }
 
-/** Returns the entries to resend. None of them precedes a finished operation on the same document. */
+/** Returns the entries to resend. None of them precedes an operation on its document that has or may have applied for good. */
 function recordResults(entries: Entry[], results: BatchResult[]): Entry[] {
-  const resends: Entry[] = [];
-  const finishedDocuments = new Set<string>();
-  for (const [index, entry] of [...entries.entries()].reverse()) {
+  const unsettled = new UnsettledDocuments();
+  const resendsByKey = new Map<string, Set<Entry>>();
+  for (const [index, entry] of entries.entries()) {
     const result = results[index] ?? {
       status: 504,
       code: "outcome_unknown",
       detail: `the response has no result ${index}`,
       retryable: false,
     };
-    const document = JSON.stringify([entry.operation.workspace_id, entry.operation.document_id]);
-    if ("version" in result) {
-      entry.result = result;
-      finishedDocuments.add(document);
-      continue;
+    recordResult(entry, result);
+    const resends = resendsByKey.get(entry.documentKey);
+    if (
+      !("version" in result) &&
+      !unsettled.refuseIfUnsafe(entry) &&
+      isResendable(entry, result, resends !== undefined)
+    ) {
+      resendsByKey.set(entry.documentKey, (resends ?? new Set<Entry>()).add(entry));
+    } else if ("version" in result || entry.mayHaveApplied) {
+      resendsByKey.delete(entry.documentKey);
     }
-    entry.result = entry.mayHaveApplied ? describeFailedResend(result) : result;
-    entry.mayHaveApplied ||= isOutcomeUnknown(result);
-    const outdated = !entry.mayHaveApplied && result.code === "workspace_reopened";
-    if ((outdated || isRetrySafe(result, classifyWrite(entry.operation))) && !finishedDocuments.has(document)) {
-      resends.push(entry);
-    } else {
-      finishedDocuments.add(document);
-    }
+    unsettled.addIfUnsettled(entry);
   }
-  return resends.reverse();
+  return entries.filter((entry) => resendsByKey.get(entry.documentKey)?.has(entry));
+}
+
+function recordResult(entry: Entry, result: BatchResult): void {
+  if ("version" in result) {
+    entry.result = result;
+    entry.mayApplyLater = false;
+    return;
+  }
+  entry.result = entry.mayHaveApplied ? describeFailedResend(result) : result;
+  entry.mayHaveApplied ||= isOutcomeUnknown(result);
+  entry.mayApplyLater =
+    isOutcomeUnknown(result) || (entry.mayApplyLater && !PERMANENT_CONDITION_CODES.has(result.code));
+}
+
+/** `followsResend` is true if an earlier operation on the document is resent, which may create it. */
+function isResendable(entry: Entry, problem: Problem, followsResend: boolean): boolean {
+  return (
+    isRetrySafe(problem, entry.effect) ||
+    (!entry.mayHaveApplied && problem.code === "workspace_reopened") ||
+    (followsResend && problem.status === 404)
+  );
 }

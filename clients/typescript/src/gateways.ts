@@ -37,6 +37,7 @@ export type Attempt<T> = { value: T } | { problem: Problem; retryAfterMs?: numbe
 
 const AVOIDANCE_PERIOD_MS = 5000;
 const MAX_DELAY_MS = 2000;
+const UNAVAILABLE_CODES = new Set(["unavailable", "version_not_searchable"]);
 const CONNECT_ERROR_CODE = /^(ECONNREFUSED|ENOTFOUND|EAI_AGAIN|UND_ERR_CONNECT_TIMEOUT)$/;
 const CERTIFICATE_ERROR_CODE = /CERT|UNABLE_TO_VERIFY_LEAF_SIGNATURE/;
 
@@ -70,6 +71,35 @@ function describeLostResponse(effect: Effect, detail: string): Problem {
     : { status: 504, code: "outcome_unknown", detail, retryable: effect === "idempotent_write" };
 }
 
+/** Returns undefined unless `body` has a gateway's fields. The media type is a standard, which proxies use too. */
+function parseGatewayProblem(status: number, body: string): Problem | undefined {
+  let problem: (Problem & { unknown_endpoint?: boolean }) | null;
+  try {
+    problem = JSON.parse(body);
+  } catch {
+    return undefined;
+  }
+  if (problem?.status !== status || typeof problem.code !== "string" || typeof problem.detail !== "string") {
+    return undefined;
+  }
+  if (problem.unknown_endpoint === true) return { ...problem, code: "unknown_endpoint" };
+  // These two statuses say that nothing was written, and that a document is absent.
+  if (status === 503) return problem.retryable === true && UNAVAILABLE_CODES.has(problem.code) ? problem : undefined;
+  return status !== 404 || typeof problem.retryable === "boolean" ? problem : undefined;
+}
+
+interface NetworkError {
+  code?: string;
+  syscall?: string;
+  /** One for each address of the host. */
+  errors?: NetworkError[];
+}
+
+/** A code such as EHOSTUNREACH can also end an established connection, so the system call decides. */
+function isConnectFailure({ code = "", syscall, errors }: NetworkError): boolean {
+  return errors?.length ? errors.every(isConnectFailure) : syscall === "connect" || CONNECT_ERROR_CODE.test(code);
+}
+
 /** An object, so that tests can replace its method. */
 export const timers = {
   sleepFor: (delayMs: number) => new Promise<void>((resolve) => setTimeout(resolve, delayMs)),
@@ -77,11 +107,21 @@ export const timers = {
 
 /** The delays between the attempts of one request: exponential with jitter, within a total timeout. */
 export class Backoff {
-  readonly #deadlineMs: number;
+  readonly timedOutUrls = new Set<string>();
+  #deadlineMs: number;
   #delayMs = 50;
 
   constructor(retryTimeoutMs: number) {
     this.#deadlineMs = performance.now() + retryTimeoutMs;
+  }
+
+  /**
+   * The first timeout on a gateway does not count towards the total, which it could use up before any retry. Only the
+   * last of several gateways is exempt from that, because no other is left to try.
+   */
+  recordTimeout(url: string, gatewayCount: number, timeoutMs: number): void {
+    if (this.timedOutUrls.has(url)) return;
+    if (this.timedOutUrls.add(url).size < Math.max(2, gatewayCount)) this.#deadlineMs += timeoutMs;
   }
 
   /** Returns false, without sleeping, if the next attempt would begin after the timeout. */
@@ -125,7 +165,7 @@ export class GatewayPool {
   async sendRequest<T>(request: ApiRequest): Promise<T> {
     const backoff = this.createBackoff();
     for (let mayHaveApplied = false; ;) {
-      const attempt = await this.sendOnce<T>(request);
+      const attempt = await this.sendOnce<T>(request, backoff);
       if ("value" in attempt) return attempt.value;
       const retry = !attempt.permanent && isRetrySafe(attempt.problem, request.effect);
       if (!retry || !(await backoff.sleepBeforeRetry(attempt.retryAfterMs))) {
@@ -136,15 +176,18 @@ export class GatewayPool {
   }
 
   /** Delivers `request` at most once. Gateways that accept no connection are skipped. */
-  async sendOnce<T>(request: ApiRequest): Promise<Attempt<T>> {
+  async sendOnce<T>(request: ApiRequest, backoff: Backoff): Promise<Attempt<T>> {
+    const timeoutMs = (this.#options.requestTimeoutMs ?? 30_000) + (request.serverWaitMs ?? 0);
     let code = "";
-    for (const url of this.#orderGateways()) {
+    for (const url of this.#orderGateways(backoff)) {
       try {
-        return await this.#sendTo<T>(url, request);
+        return await this.#sendTo<T>(url, request, timeoutMs);
       } catch (error) {
         this.#avoidedUntilMs.set(url, performance.now() + AVOIDANCE_PERIOD_MS);
-        code = (error as { cause?: { code?: string } }).cause?.code ?? "";
-        if (!CONNECT_ERROR_CODE.test(code) && !CERTIFICATE_ERROR_CODE.test(code)) {
+        const { name, cause = {} } = error as { name?: string; cause?: NetworkError };
+        if (name === "TimeoutError") backoff.recordTimeout(url, this.#urls.length, timeoutMs);
+        code = cause.code ?? "";
+        if (!isConnectFailure(cause) && !CERTIFICATE_ERROR_CODE.test(code)) {
           return { problem: describeLostResponse(request.effect, `no valid response from ${url}: ${code || error}`) };
         }
       }
@@ -156,18 +199,18 @@ export class GatewayPool {
     };
   }
 
-  #orderGateways(): string[] {
+  #orderGateways({ timedOutUrls }: Backoff): string[] {
     const start = this.#nextIndex++ % this.#urls.length;
     const nowMs = performance.now();
-    const rankGateway = (url: string) => Number((this.#avoidedUntilMs.get(url) ?? 0) > nowMs);
+    const rankGateway = (url: string) =>
+      2 * Number(timedOutUrls.has(url)) + Number((this.#avoidedUntilMs.get(url) ?? 0) > nowMs);
     return [...this.#urls.slice(start), ...this.#urls.slice(0, start)].sort((a, b) => rankGateway(a) - rankGateway(b));
   }
 
-  async #sendTo<T>(url: string, request: ApiRequest): Promise<Attempt<T>> {
+  async #sendTo<T>(url: string, request: ApiRequest, timeoutMs: number): Promise<Attempt<T>> {
     const headers: Record<string, string> = { Authorization: `Bearer ${this.#options.apiKey}` };
     if (request.body !== undefined) headers["Content-Type"] = "application/json";
     if (request.ifVersion !== undefined) headers["If-Match"] = `"${request.ifVersion}"`;
-    const timeoutMs = (this.#options.requestTimeoutMs ?? 30_000) + (request.serverWaitMs ?? 0);
     const response = await fetch(url + request.path, {
       method: request.method,
       headers,
@@ -179,11 +222,12 @@ export class GatewayPool {
     if (response.ok) return { value: response.status === 204 ? undefined : JSON.parse(text) };
     const retryAfterMs = 1000 * (Number(response.headers.get("Retry-After")) || 0);
     if (response.headers.get("Content-Type")?.startsWith("application/problem+json")) {
-      return { problem: JSON.parse(text), retryAfterMs };
+      const problem = parseGatewayProblem(response.status, text);
+      if (problem) return { problem, retryAfterMs };
     }
     // A proxy can answer 503 after it forwarded the request, so only a gateway's own 503 is a refusal.
     const { status } = response;
-    const detail = `${url} answered ${status} without a problem document`;
+    const detail = `${url} answered ${status} without a problem document of a gateway`;
     const problem =
       status >= 500
         ? describeLostResponse(request.effect, detail)

@@ -8,7 +8,7 @@ import { type TestContext, test } from "node:test";
 import { timers } from "../src/gateways.js";
 import { WorthwiseClient, type WriteOperation } from "../src/index.js";
 
-type Reply = { status: number; body: object; retryAfter?: string } | "disconnect";
+type Reply = { status: number; body: object; retryAfter?: string } | "disconnect" | "stall";
 
 const ACK: Reply = { status: 200, body: { version: 7 } };
 
@@ -26,6 +26,7 @@ async function startGateway(context: TestContext, replies: Reply[]) {
     requests.push({ path: request.url, body: await text(request) });
     const reply = replies.shift() ?? "disconnect";
     if (reply === "disconnect") return request.socket.destroy();
+    if (reply === "stall") return response.writeHead(200).write("{");
     const contentType = reply.status === 200 ? "application/json" : "application/problem+json";
     response.writeHead(reply.status, { "Content-Type": contentType, "Retry-After": reply.retryAfter ?? "0" });
     return response.end(JSON.stringify(reply.body));
@@ -128,4 +129,110 @@ test("divides a batch that is refused as too large", async (context) => {
     results.map((result) => result.status),
     [413, 200],
   );
+});
+
+const DELETE: WriteOperation = { op: "delete", workspace_id: "w", document_id: "d" };
+/** The operation after this one starts a new request. */
+const FULL_REQUEST_PUT: WriteOperation = { op: "put", workspace_id: "w", document_id: "d", text: "x".repeat(4 << 20) };
+
+function createBatchAck(resultCount: number): Reply {
+  return { status: 200, body: { results: Array(resultCount).fill({ status: 200, version: 1 }) } };
+}
+
+async function writeAndListStatuses(context: TestContext, replies: Reply[], operations: WriteOperation[]) {
+  const { client } = await startGateway(context, replies);
+  return (await client.writeBatch(operations)).map((result) => result.status);
+}
+
+test("refuses an operation that an abandoned request could undo", async (context) => {
+  for (const later of [DELETE, { ...DELETE, source_version: 2 }]) {
+    const operations: WriteOperation[] = [FULL_REQUEST_PUT, later, createPut("other")];
+    assert.deepEqual(
+      await writeAndListStatuses(context, ["disconnect", createBatchAck(2)], operations),
+      [504, 424, 200],
+    );
+  }
+  const replies: Reply[] = [{ status: 413, body: createProblem(413) }, "disconnect", createBatchAck(1)];
+  assert.deepEqual(await writeAndListStatuses(context, replies, [createPut("d"), DELETE]), [504, 424]);
+});
+
+test("does not resend an operation that follows an unconditional one of a lost request", async (context) => {
+  const operations = [createPut("d"), { ...DELETE, source_version: 2 }];
+  assert.deepEqual(await writeAndListStatuses(context, ["disconnect", createBatchAck(1)], operations), [504, 504]);
+});
+
+test("sends an operation that an abandoned request cannot undo", async (context) => {
+  const mismatch = { status: 200, body: { results: [{ ...createProblem(412), code: "version_mismatch" }] } };
+  const conditional = [{ ...FULL_REQUEST_PUT, if_version: 1 }, DELETE];
+  assert.deepEqual(
+    await writeAndListStatuses(context, ["disconnect", mismatch, createBatchAck(1)], conditional),
+    [504, 200],
+  );
+  const replies: Reply[] = ["disconnect", { status: 401, body: createProblem(401) }, createBatchAck(2)];
+  const versioned = [{ ...FULL_REQUEST_PUT, source_version: 1 }, { ...DELETE, source_version: 2 }, DELETE];
+  assert.deepEqual(await writeAndListStatuses(context, replies, versioned), [504, 200, 424]);
+});
+
+test("resends a refused put with the patch that missed its document", async (context) => {
+  const replies = [{ status: 200, body: { results: [createProblem(429), createProblem(404)] } }, createBatchAck(2)];
+  const patch: WriteOperation = { op: "patch", workspace_id: "w", document_id: "d", title: "t" };
+  assert.deepEqual(await writeAndListStatuses(context, replies, [createPut("d"), patch]), [200, 200]);
+});
+
+test("an operation without a JSON form fails alone", async (context) => {
+  const invalid = { ...createPut("d"), attributes: { id: 7n } } as unknown as WriteOperation;
+  assert.deepEqual(
+    await writeAndListStatuses(context, [createBatchAck(2)], [DELETE, invalid, DELETE]),
+    [200, 400, 200],
+  );
+});
+
+test("divides a request that one operation invalidates", async (context) => {
+  const invalid = { status: 400, body: { ...createProblem(400), code: "invalid_request" } };
+  assert.deepEqual(
+    await writeAndListStatuses(context, [invalid, invalid, createBatchAck(1)], [createPut("a"), DELETE]),
+    [400, 200],
+  );
+});
+
+test("the problem document of a proxy is no refusal", async (context) => {
+  for (const body of [{ title: "Service Unavailable", status: 503 }, createProblem(503)]) {
+    const { client } = await startGateway(context, [{ status: 503, body }, ACK]);
+    await assert.rejects(client.putDocument("w", "d", { text: "x" }), /504 outcome_unknown/);
+  }
+  const refusal = { ...createProblem(503), code: "unavailable", retryable: true };
+  const { client } = await startGateway(context, [{ status: 503, body: refusal }, ACK]);
+  assert.equal((await client.putDocument("w", "d", { text: "x" })).version, 7);
+});
+
+test("only the gateway's answer for a document means that it is absent", async (context) => {
+  const absent = { ...createProblem(404), code: "not_found" };
+  const bodies = [{ ...absent, retryable: undefined }, { ...absent, unknown_endpoint: true }, absent];
+  const { client } = await startGateway(
+    context,
+    bodies.map((body) => ({ status: 404, body })),
+  );
+  await assert.rejects(client.getDocument("w", "d"), /404 unexpected_response/);
+  await assert.rejects(client.getDocument("w", "d"), /404 unknown_endpoint/);
+  assert.equal(await client.getDocument("w", "d"), undefined);
+});
+
+test("fails over after a timeout that is as long as the retry timeout", async (context) => {
+  const gateways = [(await startGateway(context, ["stall"])).url, (await startGateway(context, [ACK])).url];
+  const client = new WorthwiseClient({ gateways, apiKey: "key", requestTimeoutMs: 3000, retryTimeoutMs: 3000 });
+  assert.equal((await client.deleteDocument("w", "d", { source_version: 1 })).version, 7);
+});
+
+test("an unreachable host is skipped only if no connection was made", async (context) => {
+  const { url } = await startGateway(context, [ACK, ACK, ACK]);
+  const client = new WorthwiseClient({ gateways: [url, url], apiKey: "key" });
+  const { mock } = context.mock.method(globalThis, "fetch");
+  const deleteAfterFailure = (cause: object) => {
+    mock.mockImplementationOnce(() => Promise.reject(new TypeError("fetch failed", { cause })));
+    return client.deleteDocument("w", "d");
+  };
+  const unreachable = { code: "EHOSTUNREACH", syscall: "connect" };
+  assert.equal((await deleteAfterFailure(unreachable)).version, 7);
+  assert.equal((await deleteAfterFailure(new AggregateError([unreachable, unreachable]))).version, 7);
+  await assert.rejects(deleteAfterFailure({ ...unreachable, syscall: "read" }), /504 outcome_unknown/);
 });

@@ -1,6 +1,8 @@
 package com.worthwise.client;
 
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** The delays between the attempts of one request: exponential with jitter, within a total timeout. */
@@ -8,7 +10,8 @@ final class Backoff {
     private static final long MAX_DELAY_MILLIS = 2000;
 
     private final Sleeper sleeper;
-    private final long deadlineNanos;
+    private final Set<Integer> timedOutGatewayIndexes = new HashSet<>();
+    private long deadlineNanos;
     private long delayMillis = 50;
 
     @FunctionalInterface
@@ -19,6 +22,20 @@ final class Backoff {
     Backoff(Duration retryTimeout, Sleeper sleeper) {
         this.sleeper = sleeper;
         deadlineNanos = System.nanoTime() + retryTimeout.toNanos();
+    }
+
+    /**
+     * The first timeout on a gateway does not count towards the total, which it could use up before any retry. Only the
+     * last of several gateways is exempt from that, because no other is left to try.
+     */
+    void recordTimeout(int gatewayIndex, int gatewayCount, Duration timeout) {
+        if (timedOutGatewayIndexes.add(gatewayIndex) && timedOutGatewayIndexes.size() < Math.max(2, gatewayCount)) {
+            deadlineNanos += timeout.toNanos();
+        }
+    }
+
+    boolean hasTimedOut(int gatewayIndex) {
+        return timedOutGatewayIndexes.contains(gatewayIndex);
     }
 
     /**

@@ -2,6 +2,7 @@ package com.worthwise.client;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.worthwise.client.ApiRequest.Effect;
+import com.worthwise.client.BatchEntry.DocumentKey;
 import com.worthwise.client.model.BatchResult;
 import com.worthwise.client.model.DocumentRecord;
 import com.worthwise.client.model.Problem;
@@ -19,7 +20,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
 
 /** Divides operations into batch requests, sends those in order, and resends the operations for which that is safe. */
 final class BatchWriter {
@@ -32,34 +32,6 @@ final class BatchWriter {
     record RestoreOperation(
             String op, boolean overwrite, @JsonUnwrapped DocumentRecord record) {}
 
-    private static final class Entry {
-        final String workspaceId;
-        final String documentId;
-        final byte[] json;
-        final boolean idempotent;
-        boolean mayHaveApplied;
-
-        @Nullable
-        Long ifDeletedVersion;
-
-        @Nullable
-        BatchResult result;
-
-        Entry(WriteOperation operation) {
-            workspaceId = operation.workspaceId();
-            documentId = operation.documentId();
-            json = Json.encodeValue(operation);
-            idempotent = operation.isIdempotent();
-        }
-
-        Entry(DocumentRecord record, boolean overwrite) {
-            workspaceId = Objects.requireNonNull(record.workspaceId(), "workspaceId of a record");
-            documentId = record.documentId();
-            json = Json.encodeValue(new RestoreOperation("restore", overwrite, record));
-            idempotent = false;
-        }
-    }
-
     private final GatewayPool gateways;
     /** Falls when a proxy refuses a request as too large. */
     private final AtomicLong maxBatchBytes = new AtomicLong(MAX_BATCH_BYTES);
@@ -69,49 +41,73 @@ final class BatchWriter {
     }
 
     List<BatchResult> writeOperations(List<WriteOperation> operations) {
-        return writeEntries(operations.stream().map(Entry::new).iterator());
+        return writeEntries(operations.stream()
+                .map(operation -> new BatchEntry(
+                        new DocumentKey(operation.workspaceId(), operation.documentId()),
+                        operation,
+                        operation.isIdempotent(),
+                        operation.fields().sourceVersion() != null))
+                .iterator());
     }
 
     List<BatchResult> restoreRecords(List<DocumentRecord> records, boolean overwrite) {
-        return writeEntries(
-                records.stream().map(record -> new Entry(record, overwrite)).iterator());
+        return writeEntries(records.stream()
+                .map(record -> new BatchEntry(
+                        new DocumentKey(Objects.requireNonNullElse(record.workspaceId(), ""), record.documentId()),
+                        new RestoreOperation("restore", overwrite, record),
+                        false,
+                        false))
+                .iterator());
     }
 
-    private List<BatchResult> writeEntries(Iterator<Entry> entries) {
+    private List<BatchResult> writeEntries(Iterator<BatchEntry> entries) {
+        UnsettledDocuments unsettled = new UnsettledDocuments();
         List<BatchResult> results = new ArrayList<>();
-        List<Entry> batch = new ArrayList<>();
+        List<BatchEntry> batch = new ArrayList<>();
         long batchBytes = 0;
         while (entries.hasNext()) {
-            Entry entry = entries.next();
+            BatchEntry entry = entries.next();
             if (batch.size() == MAX_OPERATION_COUNT || batchBytes + entry.json.length > maxBatchBytes.get()) {
-                results.addAll(sendBatch(batch));
+                results.addAll(sendBatch(batch, unsettled));
                 batch.clear();
                 batchBytes = 0;
             }
             batch.add(entry);
             batchBytes += entry.json.length;
         }
-        results.addAll(sendBatch(batch));
+        results.addAll(sendBatch(batch, unsettled));
         return results;
     }
 
-    private List<BatchResult> sendBatch(List<Entry> batch) {
-        addDeletionConditions(batch);
-        sendWithRetries(batch);
+    private List<BatchResult> sendBatch(List<BatchEntry> batch, UnsettledDocuments unsettled) {
+        List<BatchEntry> encoded =
+                batch.stream().filter(entry -> entry.result == null).toList();
+        addDeletionConditions(encoded);
+        sendWithRetries(encoded, unsettled);
         return batch.stream().map(entry -> Objects.requireNonNull(entry.result)).toList();
     }
 
-    private void sendWithRetries(List<Entry> batch) {
+    /** {@code unsettled} describes the operations before {@code batch}, and on return those of {@code batch} too. */
+    private void sendWithRetries(List<BatchEntry> batch, UnsettledDocuments unsettled) {
         Backoff backoff = gateways.createBackoff();
-        List<Entry> pending = batch;
+        List<BatchEntry> pending = new ArrayList<>(batch);
+        pending.removeIf(unsettled::refuseIfUnsafe);
         while (!pending.isEmpty()) {
-            GatewayPool.Attempt<BatchResponse> attempt = gateways.sendOnce(buildRequest(pending), BatchResponse.class);
-            if (attempt.problem() != null && attempt.problem().status() == 413 && pending.size() > 1) {
-                long refusedBytes =
-                        pending.stream().mapToLong(entry -> entry.json.length).sum();
-                maxBatchBytes.accumulateAndGet(Math.max(MIN_BATCH_BYTES, refusedBytes / 2), Math::min);
-                sendWithRetries(pending.subList(0, pending.size() / 2));
-                sendWithRetries(pending.subList(pending.size() / 2, pending.size()));
+            GatewayPool.Attempt<BatchResponse> attempt =
+                    gateways.sendOnce(buildRequest(pending), BatchResponse.class, backoff);
+            Problem problem = attempt.problem();
+            // Either refusal of a whole request can be caused by one operation.
+            if (problem != null
+                    && (problem.status() == 413 || problem.code().equals(BatchEntry.INVALID_REQUEST))
+                    && pending.size() > 1) {
+                if (problem.status() == 413) {
+                    long refusedBytes = pending.stream()
+                            .mapToLong(entry -> entry.json.length)
+                            .sum();
+                    maxBatchBytes.accumulateAndGet(Math.max(MIN_BATCH_BYTES, refusedBytes / 2), Math::min);
+                }
+                sendWithRetries(pending.subList(0, pending.size() / 2), unsettled);
+                sendWithRetries(pending.subList(pending.size() / 2, pending.size()), unsettled);
                 break;
             }
             pending = recordResults(pending, extractResults(attempt, pending.size()));
@@ -124,27 +120,28 @@ final class BatchWriter {
                 break;
             }
         }
+        batch.forEach(unsettled::addIfUnsettled);
     }
 
     /** All operations of a workspace get the same condition, so that its refusal cannot reorder them. */
-    private void addDeletionConditions(List<Entry> batch) {
+    private void addDeletionConditions(List<BatchEntry> batch) {
         Map<String, Long> versions = new HashMap<>();
-        for (Entry entry : batch) {
+        for (BatchEntry entry : batch) {
             if (entry.idempotent) {
-                versions.computeIfAbsent(entry.workspaceId, gateways.getDeletedVersions()::getVersion);
+                versions.computeIfAbsent(entry.key.workspaceId(), gateways.getDeletedVersions()::getVersion);
             }
         }
-        batch.forEach(entry -> entry.ifDeletedVersion = versions.get(entry.workspaceId));
+        batch.forEach(entry -> entry.ifDeletedVersion = versions.get(entry.key.workspaceId()));
     }
 
     /** Returns true if a condition changed. That of an entry with an unknown outcome never does. */
-    private boolean correctDeletionConditions(List<Entry> entries) {
+    private boolean correctDeletionConditions(List<BatchEntry> entries) {
         boolean corrected = false;
-        for (Entry entry : entries) {
+        for (BatchEntry entry : entries) {
             if (entry.ifDeletedVersion != null && entry.result != null) {
                 long sentVersion = entry.ifDeletedVersion;
                 entry.ifDeletedVersion = gateways.getDeletedVersions()
-                        .correctVersion(entry.workspaceId, sentVersion, entry.result.toProblem());
+                        .correctVersion(entry.key.workspaceId(), sentVersion, entry.result.toProblem());
                 corrected |= entry.ifDeletedVersion != sentVersion;
             }
         }
@@ -162,39 +159,40 @@ final class BatchWriter {
         return Collections.nCopies(operationCount, BatchResult.ofProblem(problem));
     }
 
-    /** Returns the entries to resend. None of them precedes a finished operation on the same document. */
-    private static List<Entry> recordResults(List<Entry> entries, List<BatchResult> results) {
-        List<Entry> resends = new ArrayList<>();
-        Set<List<String>> finishedDocuments = new HashSet<>();
-        for (int index = entries.size() - 1; index >= 0; index--) {
-            Entry entry = entries.get(index);
+    /** Returns the entries to resend. None of them precedes an operation on its document that has or may have applied for good. */
+    private static List<BatchEntry> recordResults(List<BatchEntry> entries, List<BatchResult> results) {
+        UnsettledDocuments unsettled = new UnsettledDocuments();
+        Map<DocumentKey, Set<BatchEntry>> resendsByKey = new HashMap<>();
+        for (int index = 0; index < entries.size(); index++) {
+            BatchEntry entry = entries.get(index);
             BatchResult result = results.get(index);
-            List<String> document = List.of(entry.workspaceId, entry.documentId);
-            if (result.isAcknowledged()) {
-                entry.result = result;
-                finishedDocuments.add(document);
-                continue;
+            entry.recordResult(result);
+            if (!result.isAcknowledged()
+                    && !unsettled.refuseIfUnsafe(entry)
+                    && isResendable(entry, result.toProblem(), resendsByKey.containsKey(entry.key))) {
+                resendsByKey.computeIfAbsent(entry.key, _ -> new HashSet<>()).add(entry);
+            } else if (result.isAcknowledged() || entry.mayHaveApplied) {
+                resendsByKey.remove(entry.key);
             }
-            Problem problem = result.toProblem();
-            entry.result =
-                    entry.mayHaveApplied ? BatchResult.ofProblem(GatewayPool.describeFailedResend(problem)) : result;
-            entry.mayHaveApplied |= problem.isOutcomeUnknown();
-            Effect effect = entry.idempotent ? Effect.IDEMPOTENT_WRITE : Effect.WRITE;
-            boolean outdated = !entry.mayHaveApplied && problem.code().equals(DeletedVersions.WORKSPACE_REOPENED);
-            if ((outdated || GatewayPool.isRetrySafe(problem, effect)) && !finishedDocuments.contains(document)) {
-                resends.add(entry);
-            } else {
-                finishedDocuments.add(document);
-            }
+            unsettled.addIfUnsettled(entry);
         }
-        return resends.reversed();
+        return entries.stream()
+                .filter(entry -> resendsByKey.getOrDefault(entry.key, Set.of()).contains(entry))
+                .toList();
     }
 
-    private static ApiRequest buildRequest(List<Entry> entries) {
+    /** @param followsResend whether an earlier operation on the document is resent, which may create it */
+    private static boolean isResendable(BatchEntry entry, Problem problem, boolean followsResend) {
+        return GatewayPool.isRetrySafe(problem, entry.idempotent ? Effect.IDEMPOTENT_WRITE : Effect.WRITE)
+                || (!entry.mayHaveApplied && problem.code().equals(DeletedVersions.WORKSPACE_REOPENED))
+                || (followsResend && problem.status() == 404);
+    }
+
+    private static ApiRequest buildRequest(List<BatchEntry> entries) {
         ByteArrayOutputStream body = new ByteArrayOutputStream();
         body.writeBytes("{\"operations\":[".getBytes(StandardCharsets.UTF_8));
         for (int index = 0; index < entries.size(); index++) {
-            Entry entry = entries.get(index);
+            BatchEntry entry = entries.get(index);
             String opening =
                     entry.ifDeletedVersion == null ? "{" : "{\"if_deleted_version\":" + entry.ifDeletedVersion + ",";
             body.writeBytes(opening.getBytes(StandardCharsets.UTF_8));

@@ -1,5 +1,6 @@
 package com.worthwise.client;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.worthwise.client.ApiRequest.Effect;
 import com.worthwise.client.model.Problem;
 import java.io.IOException;
@@ -9,19 +10,33 @@ import java.net.http.HttpClient;
 import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.net.http.HttpTimeoutException;
 import java.security.cert.CertificateException;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
 /** Sends requests to the gateways in turn, avoids those that failed recently, and applies the retry rules. */
 final class GatewayPool implements AutoCloseable {
     private static final Duration AVOIDANCE_PERIOD = Duration.ofSeconds(5);
+    /** Lets the JDK's own timeout expire first, which tells whether a connection was made. */
+    private static final Duration BODY_TIMEOUT_MARGIN = Duration.ofMillis(100);
+
+    private static final Set<String> UNAVAILABLE_CODES = Set.of("unavailable", "version_not_searchable");
+    private static final String UNKNOWN_ENDPOINT = "unknown_endpoint";
 
     /** The outcome of one attempt: exactly one of {@code value} and {@code problem} is null. */
     record Attempt<T>(
@@ -82,7 +97,7 @@ final class GatewayPool implements AutoCloseable {
         Backoff backoff = createBackoff();
         boolean mayHaveApplied = false;
         while (true) {
-            Attempt<T> attempt = sendOnce(request, responseType);
+            Attempt<T> attempt = sendOnce(request, responseType, backoff);
             Problem problem = attempt.problem();
             if (problem == null) {
                 return Objects.requireNonNull(attempt.value());
@@ -110,13 +125,14 @@ final class GatewayPool implements AutoCloseable {
     }
 
     /** Delivers {@code request} at most once. Gateways that accept no connection are skipped. */
-    <T> Attempt<T> sendOnce(ApiRequest request, Class<T> responseType) {
-        int index = selectGateway();
+    <T> Attempt<T> sendOnce(ApiRequest request, Class<T> responseType, Backoff backoff) {
+        List<Integer> indexes = orderGateways(backoff);
+        Duration timeout = requestTimeout.plus(request.serverWait());
         for (int attemptCount = 1; ; attemptCount++) {
+            int index = indexes.get(attemptCount - 1);
             String url = gatewayUrls.get(index);
             try {
-                HttpResponse<byte[]> response =
-                        httpClient.send(buildRequest(url, request), HttpResponse.BodyHandlers.ofByteArray());
+                HttpResponse<byte[]> response = exchangeWithin(buildRequest(url, request, timeout), timeout);
                 return decodeResponse(url, request, response, responseType);
             } catch (ConnectException | HttpConnectTimeoutException | SSLHandshakeException e) {
                 avoidGateway(index);
@@ -125,9 +141,11 @@ final class GatewayPool implements AutoCloseable {
                     return Attempt.ofFailure(
                             Problem.ofUnavailable("cannot connect to " + String.join(", ", gatewayUrls) + reason), e);
                 }
-                index = (index + 1) % gatewayUrls.size();
             } catch (IOException e) {
                 avoidGateway(index);
+                if (e instanceof HttpTimeoutException) {
+                    backoff.recordTimeout(index, gatewayUrls.size(), timeout);
+                }
                 return Attempt.ofFailure(describeLostResponse(request, "no valid response from " + url + ": " + e), e);
             } catch (InterruptedException e) {
                 Thread.currentThread().interrupt();
@@ -141,24 +159,42 @@ final class GatewayPool implements AutoCloseable {
         httpClient.shutdownNow();
     }
 
-    private int selectGateway() {
-        int index = 0;
-        for (int count = 0; count <= gatewayUrls.size(); count++) {
-            index = Math.floorMod(nextIndex.getAndIncrement(), gatewayUrls.size());
-            if (System.nanoTime() - avoidedUntilNanos.get(index) >= 0) {
-                break;
-            }
+    /** {@code HttpRequest.timeout} ends when the headers arrive, so it does not cover a body that stalls. */
+    private HttpResponse<byte[]> exchangeWithin(HttpRequest request, Duration timeout)
+            throws IOException, InterruptedException {
+        Future<HttpResponse<byte[]>> response = httpClient.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
+        try {
+            return response.get(timeout.plus(BODY_TIMEOUT_MARGIN).toMillis(), TimeUnit.MILLISECONDS);
+        } catch (TimeoutException _) {
+            throw new HttpTimeoutException("the response was incomplete after " + timeout.toMillis() + " ms");
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
+        } finally {
+            response.cancel(true);
         }
-        return index;
+    }
+
+    /** Returns all indexes, starting with the next in turn. Gateways that failed this request, or recently, come last. */
+    private List<Integer> orderGateways(Backoff backoff) {
+        int startIndex = Math.floorMod(nextIndex.getAndIncrement(), gatewayUrls.size());
+        long nowNanos = System.nanoTime();
+        int[] ranks = new int[gatewayUrls.size()];
+        Arrays.setAll(
+                ranks,
+                index -> (backoff.hasTimedOut(index) ? 2 : 0) + (nowNanos - avoidedUntilNanos.get(index) < 0 ? 1 : 0));
+        return IntStream.range(startIndex, startIndex + ranks.length)
+                .mapToObj(index -> index % ranks.length)
+                .sorted(Comparator.comparingInt(index -> ranks[index]))
+                .toList();
     }
 
     private void avoidGateway(int index) {
         avoidedUntilNanos.set(index, System.nanoTime() + AVOIDANCE_PERIOD.toNanos());
     }
 
-    private HttpRequest buildRequest(String gatewayUrl, ApiRequest request) {
+    private HttpRequest buildRequest(String gatewayUrl, ApiRequest request, Duration timeout) {
         HttpRequest.Builder builder = HttpRequest.newBuilder(URI.create(gatewayUrl + request.path()))
-                .timeout(requestTimeout.plus(request.serverWait()))
+                .timeout(timeout)
                 .header("Authorization", authorization);
         if (request.ifVersion() != null) {
             builder.header("If-Match", "\"" + request.ifVersion() + "\"");
@@ -185,15 +221,44 @@ final class GatewayPool implements AutoCloseable {
                 .map(value -> Duration.ofSeconds(Long.parseLong(value)))
                 .orElse(Duration.ZERO);
         if (response.headers().firstValue("Content-Type").orElse("").startsWith("application/problem+json")) {
-            return new Attempt<>(null, Json.MAPPER.readValue(response.body(), Problem.class), retryAfter, null);
+            Problem problem = parseGatewayProblem(status, response.body());
+            if (problem != null) {
+                return new Attempt<>(null, problem, retryAfter, null);
+            }
         }
         // A proxy can answer 503 after it forwarded the request, so only a gateway's own 503 is a refusal.
         String detail = url + " answered " + status
-                + (status == 413 ? "; raise the limit of its proxy on request bodies" : " without a problem document");
+                + (status == 413
+                        ? "; raise the limit of its proxy on request bodies"
+                        : " without a problem document of a gateway");
         Problem problem = status >= 500
                 ? describeLostResponse(request, detail)
                 : new Problem(status, "unexpected_response", detail, status == 429, null);
         return new Attempt<>(null, problem, retryAfter, null);
+    }
+
+    /** Returns null unless {@code body} has a gateway's fields. The media type is a standard, which proxies use too. */
+    private static @Nullable Problem parseGatewayProblem(int status, byte[] body) {
+        try {
+            JsonNode fields = Json.MAPPER.readTree(body);
+            if (fields.path("status").intValue() != status
+                    || !fields.path("code").isTextual()
+                    || !fields.path("detail").isTextual()) {
+                return null;
+            }
+            Problem problem = Json.MAPPER.treeToValue(fields, Problem.class);
+            if (fields.path(UNKNOWN_ENDPOINT).booleanValue()) {
+                return new Problem(status, UNKNOWN_ENDPOINT, problem.detail(), false, null);
+            }
+            // These two statuses say that nothing was written, and that a document is absent.
+            return switch (status) {
+                case 503 -> problem.retryable() && UNAVAILABLE_CODES.contains(problem.code()) ? problem : null;
+                case 404 -> fields.path("retryable").isBoolean() ? problem : null;
+                default -> problem;
+            };
+        } catch (IOException _) {
+            return null;
+        }
     }
 
     private static Problem describeLostResponse(ApiRequest request, String detail) {

@@ -1,10 +1,16 @@
 package com.worthwise.client;
 
+import com.fasterxml.jackson.core.JsonGenerationException;
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.util.JsonGeneratorDelegate;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 
 /** The JSON mapping of the API: snake_case names, and unknown fields are ignored. */
 public final class Json {
@@ -16,10 +22,39 @@ public final class Json {
     private Json() {}
 
     public static byte[] encodeValue(Object value) {
-        try {
-            return MAPPER.writeValueAsBytes(value);
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try (JsonGenerator generator = new FiniteNumberGenerator(MAPPER.createGenerator(bytes))) {
+            MAPPER.writeValue(generator, value);
         } catch (JsonProcessingException e) {
             throw new IllegalArgumentException("cannot encode the value as JSON: " + e.getOriginalMessage(), e);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return bytes.toByteArray();
+    }
+
+    /** Refuses NaN and the infinities, which Jackson would write as strings. */
+    private static final class FiniteNumberGenerator extends JsonGeneratorDelegate {
+        FiniteNumberGenerator(JsonGenerator generator) {
+            super(generator, false);
+        }
+
+        @Override
+        public void writeNumber(double value) throws IOException {
+            requireFinite(value);
+            super.writeNumber(value);
+        }
+
+        @Override
+        public void writeNumber(float value) throws IOException {
+            requireFinite(value);
+            super.writeNumber(value);
+        }
+
+        private void requireFinite(double value) throws JsonGenerationException {
+            if (!Double.isFinite(value)) {
+                throw new JsonGenerationException(value + " is not a finite number", this);
+            }
         }
     }
 }

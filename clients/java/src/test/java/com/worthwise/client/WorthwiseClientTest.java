@@ -7,6 +7,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import com.worthwise.client.model.BatchResult;
 import com.worthwise.client.model.DocumentWrite;
+import com.worthwise.client.model.Problem;
 import com.worthwise.client.model.WriteOperation;
 import com.worthwise.client.model.WriteResult;
 import java.io.IOException;
@@ -14,9 +15,11 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -25,6 +28,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The retry rules, against a scripted gateway. */
 final class WorthwiseClientTest {
@@ -35,6 +41,11 @@ final class WorthwiseClientTest {
     private static final Reply DISCONNECT = new Reply(0, "", "", 0);
     private static final Reply ACK = createReply("{\"version\": 7, \"chunk_count\": 1, \"unknown\": true}");
     private static final WriteOperation PUT = createPut("d");
+    /** The operation after this one starts a new request. */
+    private static final WriteOperation FULL_REQUEST_PUT =
+            WriteOperation.put("w", "d", DocumentWrite.ofText("x".repeat(4 << 20)));
+
+    private static final String PROBLEM_TYPE = "application/problem+json";
 
     private final Queue<Reply> replies = new ConcurrentLinkedQueue<>();
     private final List<Request> requests = new CopyOnWriteArrayList<>();
@@ -191,6 +202,137 @@ final class WorthwiseClientTest {
                 .extracting(BatchResult::status)
                 .containsExactly(200, 200, 413, 200);
         assertThat(client.writeBatch(List.of(put, put))).allMatch(BatchResult::isAcknowledged);
+    }
+
+    @Test
+    void refusesOperationThatAnAbandonedRequestCouldUndo() {
+        for (WriteOperation later : List.of(WriteOperation.delete("w", "d"), PUT.withSourceVersion(2))) {
+            replies.addAll(List.of(DISCONNECT, createBatchAck(1)));
+            assertThat(client.writeBatch(List.of(FULL_REQUEST_PUT, later, createPut("other"))))
+                    .extracting(BatchResult::status)
+                    .containsExactly(504, 424, 200);
+            assertThat(requests.getLast().body).doesNotContain("\"d\"");
+        }
+    }
+
+    @Test
+    void refusesOperationThatTheFirstHalfOfADividedRequestCouldUndo() {
+        replies.addAll(List.of(new Reply(413, "text/html", "from a proxy", 0), DISCONNECT, createBatchAck(1)));
+        assertThat(client.writeBatch(List.of(PUT, WriteOperation.delete("w", "d"))))
+                .extracting(BatchResult::status)
+                .containsExactly(504, 424);
+    }
+
+    @Test
+    void doesNotResendOperationThatFollowsAnUnconditionalOneOfALostRequest() {
+        replies.addAll(List.of(DISCONNECT, createBatchAck(1)));
+        assertThat(client.writeBatch(
+                        List.of(PUT, WriteOperation.delete("w", "d").withSourceVersion(2))))
+                .extracting(BatchResult::status)
+                .containsExactly(504, 504);
+    }
+
+    @Test
+    void sendsOperationThatAnAbandonedRequestCannotUndo() {
+        WriteOperation delete = WriteOperation.delete("w", "d");
+        replies.addAll(List.of(DISCONNECT, createBatchAck(1), createBatchAck(1)));
+        assertThat(client.writeBatch(List.of(FULL_REQUEST_PUT.withSourceVersion(1), delete)))
+                .allMatch(BatchResult::isAcknowledged);
+
+        String mismatch = formatProblem(412).replace("scripted", "version_mismatch");
+        replies.addAll(List.of(DISCONNECT, createReply("{\"results\": [" + mismatch + "]}"), createBatchAck(1)));
+        assertThat(client.writeBatch(List.of(FULL_REQUEST_PUT.withIfVersion(1), delete)))
+                .extracting(BatchResult::status)
+                .containsExactly(504, 200);
+
+        replies.addAll(List.of(DISCONNECT, createProblem(401, 0), createBatchAck(1)));
+        assertThat(client.writeBatch(
+                        List.of(FULL_REQUEST_PUT.withSourceVersion(1), delete.withSourceVersion(2), delete)))
+                .extracting(BatchResult::status)
+                .containsExactly(504, 200, 424);
+    }
+
+    @Test
+    void resendsRefusedPutWithThePatchThatMissedItsDocument() {
+        replies.add(createReply("{\"results\": [" + formatProblem(429) + "," + formatProblem(404) + "]}"));
+        replies.add(createBatchAck(2));
+        assertThat(client.writeBatch(List.of(PUT, WriteOperation.patch("w", "d", DocumentWrite.EMPTY.withTitle("t")))))
+                .allMatch(BatchResult::isAcknowledged);
+        assertThat(requests.get(1).body).isEqualTo(requests.getFirst().body);
+    }
+
+    @Test
+    void operationWithoutJsonFormFailsAlone() {
+        for (Object value : List.of(Double.NaN, Float.POSITIVE_INFINITY, LocalDate.EPOCH)) {
+            replies.add(createBatchAck(2));
+            WriteOperation invalid =
+                    WriteOperation.patch("w", "d", DocumentWrite.EMPTY.withAttributes(Map.of("a", value)));
+            assertThat(client.writeBatch(List.of(PUT, invalid, PUT)))
+                    .extracting(BatchResult::status)
+                    .containsExactly(200, 400, 200);
+            assertThatThrownBy(() -> client.writeDocument(invalid)).hasMessageContaining("cannot encode");
+        }
+    }
+
+    @Test
+    void dividesRequestThatOneOperationInvalidates() {
+        Reply invalid = new Reply(400, PROBLEM_TYPE, formatProblem(400).replace("scripted", "invalid_request"), 0);
+        replies.addAll(List.of(invalid, invalid, createBatchAck(1)));
+        assertThat(client.writeBatch(List.of(createPut("a"), createPut("b"))))
+                .extracting(BatchResult::status)
+                .containsExactly(400, 200);
+    }
+
+    @Test
+    void problemDocumentOfAProxyIsNoRefusal() {
+        for (String body :
+                List.of("{\"title\": \"Service Unavailable\", \"status\": 503}", formatProblem(503), "null", "")) {
+            replies.clear();
+            replies.addAll(List.of(new Reply(503, PROBLEM_TYPE, body, 0), ACK));
+            assertThatThrownBy(() -> client.writeDocument(PUT)).hasMessageContaining("504 outcome_unknown");
+        }
+        replies.clear();
+        String refusal = new String(Json.encodeValue(Problem.ofUnavailable("no leader")), StandardCharsets.UTF_8);
+        replies.addAll(List.of(new Reply(503, PROBLEM_TYPE, refusal, 0), ACK));
+        assertThat(client.writeDocument(PUT).version()).isEqualTo(7);
+    }
+
+    @Test
+    void onlyTheGatewaysAnswerForADocumentMeansThatItIsAbsent() {
+        String fields = "{\"status\": 404, \"code\": \"not_found\", \"detail\": \"\"";
+        for (String rest :
+                List.of("}", ", \"retryable\": false, \"unknown_endpoint\": true}", ", \"retryable\": false}")) {
+            replies.add(new Reply(404, PROBLEM_TYPE, fields + rest, 0));
+        }
+        assertThatThrownBy(() -> client.getDocument("w", "d")).hasMessageContaining("404 unexpected_response");
+        assertThatThrownBy(() -> client.getDocument("w", "d")).hasMessageContaining("404 unknown_endpoint");
+        assertThat(client.getDocument("w", "d")).isEmpty();
+    }
+
+    /** As with the defaults, the retry timeout is no longer than the request timeout. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    @Timeout(60)
+    void failsOverWhenAResponseStalls(boolean sendsHeaders) throws IOException {
+        HttpServer stalled = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0, "/", exchange -> {
+            if (sendsHeaders) {
+                exchange.sendResponseHeaders(200, 100);
+                exchange.getResponseBody().write('{');
+                exchange.getResponseBody().flush();
+            }
+        });
+        stalled.start();
+        replies.add(ACK);
+        try (WorthwiseClient failingOver = createBuilder(
+                        stalled.getAddress().getPort(), server.getAddress().getPort())
+                .setRequestTimeout(Duration.ofSeconds(5))
+                .setRetryTimeout(Duration.ofSeconds(5))
+                .build()) {
+            assertThat(failingOver.writeDocument(PUT.withSourceVersion(1)).version())
+                    .isEqualTo(7);
+        } finally {
+            stalled.stop(0);
+        }
     }
 
     private void handleRequest(HttpExchange exchange) throws IOException {
