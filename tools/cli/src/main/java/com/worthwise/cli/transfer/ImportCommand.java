@@ -97,8 +97,7 @@ public final class ImportCommand extends ClientCommand {
         if (path.toString().isEmpty()) {
             throw createUsageError("PATH is empty");
         }
-        boolean pages =
-                Files.isDirectory(path) || (PageFiles.hasPageExtension(path.toString()) && !startsWithJsonObject());
+        boolean pages = Files.isDirectory(path) || (PageFiles.hasPageExtension(path.toString()) && !isJsonLinesFile());
         boolean archive = Files.isRegularFile(path) && startsWithZipSignature();
         if (!pages && !archive) {
             return new JsonLinesSource(path, encoding, workspaceId);
@@ -116,11 +115,9 @@ public final class ImportCommand extends ClientCommand {
         }
     }
 
-    /** Editors on Windows append {@code .txt} to the name of a JSON Lines file. */
-    private boolean startsWithJsonObject() throws IOException {
+    private boolean isJsonLinesFile() throws IOException {
         try (InputStream input = Files.newInputStream(path)) {
-            String firstLine = new LineReader(TextInput.openReader(input, encoding), 100).readLine();
-            return firstLine != null && firstLine.matches("(?s)\\s*\\{\\s*\".*");
+            return RecordFiles.isJsonLines(path.toString(), TextInput.openReader(input, encoding));
         }
     }
 }

@@ -56,7 +56,7 @@ final class JsonLinesSource implements ImportSource {
             for (String line = lines.readLine(); line != null; line = lines.readLine()) {
                 lineNumber++;
                 String location = (isStandardInput() ? "(standard input)" : file) + ":" + lineNumber;
-                if (line.isBlank()) {
+                if (line.isBlank() || RecordFiles.isBlankLine(line)) {
                     continue;
                 }
                 if (firstRecord && line.strip().matches("(?s)\\{|\\[\\s*(\\{.*)?")) {

@@ -52,6 +52,7 @@ final class PageFiles {
             String location, String path, long sizeBytes, IOSupplier<InputStream> content, ImportReport report) {
         try (InputStream input = content.get()) {
             String text = TextInput.readPage(input, encoding);
+            RecordFiles.requireNoRecords(text);
             DocumentWrite fields = DocumentWrite.ofText(text)
                     .withTitle(PageTitles.findTitle(text, path.substring(path.lastIndexOf('/') + 1)));
             return Optional.of(new ImportRecord.OfDocument(
