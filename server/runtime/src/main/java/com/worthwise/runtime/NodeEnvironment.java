@@ -63,6 +63,9 @@ public interface NodeEnvironment {
 
     MeterRegistry getMeterRegistry();
 
+    /** Reports an unexpected exception in work on data that can be recomputed. The caller then discards that state. */
+    void reportDefect(String consequence, RuntimeException cause);
+
     /** Stops the process at once, after a violated invariant or a failed fsync. The call does not return. */
     void halt(String reason, @Nullable Throwable cause);
 }

@@ -28,6 +28,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** The environment of a real node: system clocks, threads, TCP and the local file system. */
 public final class ProcessEnvironment implements NodeEnvironment {
@@ -168,6 +169,11 @@ public final class ProcessEnvironment implements NodeEnvironment {
     @Override
     public PrometheusMeterRegistry getMeterRegistry() {
         return meterRegistry;
+    }
+
+    @Override
+    public void reportDefect(String consequence, RuntimeException cause) {
+        LoggerFactory.getLogger(ProcessEnvironment.class).error("internal error: {}", consequence, cause);
     }
 
     @Override

@@ -8,12 +8,14 @@ import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
-/** The loop of one replica. A {@link DiskException} in a task closes that replica instead of halting the node. */
+/** The loop of one replica. An exception in a task closes that replica instead of halting the node. */
 final class ReplicaLoop implements EventLoop {
     private final EventLoop delegate;
     private final Executor backgroundExecutor;
     private final Consumer<DiskException> onFailure;
     private final Clock clock;
+    private final NodeEnvironment environment;
+    private final String name;
     private volatile boolean closed;
     private long busyNanos;
 
@@ -23,6 +25,8 @@ final class ReplicaLoop implements EventLoop {
         backgroundExecutor = environment.getBackgroundExecutor();
         clock = environment.getClock();
         this.onFailure = onFailure;
+        this.environment = environment;
+        this.name = name;
     }
 
     @Override
@@ -96,6 +100,10 @@ final class ReplicaLoop implements EventLoop {
             }
         } catch (DiskException e) {
             reportFailure(e);
+        } catch (RuntimeException e) {
+            // All replicas of a shard can meet one defect at once, and their nodes also hold other shards and the log.
+            environment.reportDefect("replica " + name + " will reopen at its last flush", e);
+            reportFailure(new DiskException(DiskException.Kind.IO_ERROR, "a task failed unexpectedly: " + e, e));
         }
     }
 }

@@ -248,7 +248,7 @@ final class VectorStore implements Store, VectorSink {
         if (!chunks.removedHashes().isEmpty() || !chunks.addedHashes().isEmpty()) {
             pendingSet.applyChange(change, chunks, age, mutations);
         }
-        indexes.applyDocument(change.key(), row, age);
+        indexes.applyDocument(change.key(), row, chunks.addedHashes(), age);
         embedding
                 .metrics()
                 .unchangedChunks

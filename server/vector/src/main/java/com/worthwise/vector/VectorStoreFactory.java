@@ -19,7 +19,6 @@ import com.worthwise.routing.NodeContext;
 import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.Disk;
-import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.Table;
 import com.worthwise.runtime.format.RowFormat;
 import com.worthwise.runtime.format.StoredFormat;
@@ -119,6 +118,7 @@ public final class VectorStoreFactory implements StoreFactory {
                 new BuildQueue(environment.createWorkerPool(INDEX_LOAD_CORE_SHARE), MAX_INDEX_LOAD_COUNT),
                 environment.getTransport(),
                 environment.getClock(),
+                environment::reportDefect,
                 metrics);
         MemoryGovernor governor = environment.getMemoryGovernor();
         extents = new ExtentContext(
@@ -225,7 +225,7 @@ public final class VectorStoreFactory implements StoreFactory {
         openStores.addStore(replicaId, store);
         try {
             store.start();
-        } catch (DiskException e) {
+        } catch (RuntimeException e) {
             store.close();
             throw e;
         }

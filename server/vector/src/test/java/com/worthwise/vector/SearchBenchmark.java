@@ -126,6 +126,9 @@ public final class SearchBenchmark {
                     new BuildQueue(loop, 1),
                     null,
                     new SystemClock(),
+                    (_, defect) -> {
+                        throw defect;
+                    },
                     metrics);
             ReplicaIndexes indexes = new ReplicaIndexes(context, new FakeReplicaHandle(1, loop, loop, database));
             Searcher searcher = (query, resultCount) -> {

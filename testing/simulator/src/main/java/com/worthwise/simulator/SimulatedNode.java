@@ -13,6 +13,8 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
@@ -33,10 +35,12 @@ public final class SimulatedNode implements NodeEnvironment, Clock {
     private final EventLoop timer;
     private final MeterRegistry meterRegistry = new SimpleMeterRegistry();
     private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
+    private final List<RuntimeException> defects = new ArrayList<>();
     private final long monotonicOffsetNanos;
     private long wallClockOffsetMillis;
     private boolean running = true;
     private boolean paused;
+    private boolean defectsTolerated;
 
     SimulatedNode(Simulation simulation, String address, Settings settings, SimulatedDisk contents) {
         this.simulation = simulation;
@@ -79,6 +83,15 @@ public final class SimulatedNode implements NodeEnvironment, Clock {
         while (!paused && !deferredTasks.isEmpty()) {
             runTask(deferredTasks.remove());
         }
+    }
+
+    /** Lets the node continue after {@link #reportDefect}, as a real one does. By default a defect fails the test. */
+    public void tolerateDefects() {
+        defectsTolerated = true;
+    }
+
+    public List<RuntimeException> listDefects() {
+        return List.copyOf(defects);
     }
 
     public boolean isRunning() {
@@ -167,6 +180,15 @@ public final class SimulatedNode implements NodeEnvironment, Clock {
     @Override
     public MeterRegistry getMeterRegistry() {
         return meterRegistry;
+    }
+
+    @Override
+    public void reportDefect(String consequence, RuntimeException cause) {
+        if (!defectsTolerated) {
+            stopAfterFailure(cause);
+            throw new NodeStoppedError(address);
+        }
+        defects.add(cause);
     }
 
     @Override

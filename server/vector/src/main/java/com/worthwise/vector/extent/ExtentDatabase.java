@@ -43,7 +43,7 @@ public final class ExtentDatabase implements Database, ChunkReader {
     private final LayerSet layers;
     private final TaskScope scope;
     private final SegmentStore store;
-    private final MergeScheduler merges;
+    final MergeScheduler merges;
     private final AtomicBoolean bufferWriteScheduled = new AtomicBoolean();
     private final AtomicBoolean changedSinceFlush = new AtomicBoolean();
     private final AtomicBoolean closed = new AtomicBoolean();

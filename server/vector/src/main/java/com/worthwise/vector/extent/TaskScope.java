@@ -15,16 +15,19 @@ final class TaskScope {
     /** Tasks hold the read lock. */
     private final ReadWriteLock lock = new ReentrantReadWriteLock();
 
-    private final AtomicReference<@Nullable DiskException> failure = new AtomicReference<>();
+    private final AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
 
     TaskScope(Executor executor) {
         this.executor = executor;
     }
 
     void checkUsable() {
-        DiskException cause = failure.get();
+        RuntimeException cause = failure.get();
+        if (cause instanceof DiskException diskFailure) {
+            throw new DiskException(diskFailure.getKind(), String.valueOf(cause.getMessage()), cause);
+        }
         if (cause != null) {
-            throw new DiskException(cause.getKind(), String.valueOf(cause.getMessage()), cause);
+            throw new IllegalStateException("a task on the vector segments has failed", cause);
         }
     }
 
@@ -33,7 +36,7 @@ final class TaskScope {
         try {
             checkUsable();
             task.run();
-        } catch (DiskException e) {
+        } catch (RuntimeException e) {
             failure.compareAndSet(null, e);
             throw e;
         } finally {
@@ -47,7 +50,7 @@ final class TaskScope {
             try {
                 runTask(task);
                 result.complete(null);
-            } catch (DiskException e) {
+            } catch (RuntimeException e) {
                 result.completeExceptionally(e);
             }
         });

@@ -26,13 +26,20 @@ public record ModelIdentity(String description) {
 
     /** Returns a description of the model of the rows in {@code database} if it is another one, and otherwise null. */
     public @Nullable String findConflictingModel(Database database) {
+        byte[] recorded = database.getValue(VectorTables.MODEL, KEY);
+        String recordedDescription = recorded == null ? description : new String(recorded, StandardCharsets.UTF_8);
         try (DatabaseReader.Cursor cursor = VectorTables.openTableCursor(database, VectorTables.DOCUMENTS)) {
-            if (!cursor.advance() || new DocumentRow(cursor.getValue()).getModelFingerprint() == getFingerprint()) {
+            if (!cursor.advance()) {
                 return null;
             }
+            // Two descriptions can have the same fingerprint.
+            if (!recordedDescription.equals(description)) {
+                return recordedDescription;
+            }
+            return new DocumentRow(cursor.getValue()).getModelFingerprint() == getFingerprint()
+                    ? null
+                    : "the model of the copied replica";
         }
-        byte[] recorded = database.getValue(VectorTables.MODEL, KEY);
-        return recorded == null ? "the model of the copied replica" : new String(recorded, StandardCharsets.UTF_8);
     }
 
     public void recordModel(Database database) {

@@ -4,10 +4,13 @@ import com.google.protobuf.ByteString;
 import com.worthwise.index.CodeIndex;
 import com.worthwise.index.Codebook;
 import com.worthwise.index.Shortlist;
+import com.worthwise.protocol.ChunkHash;
+import com.worthwise.protocol.KeyRanges;
 import com.worthwise.store.ReplicaHandle;
 import com.worthwise.vector.pending.PendingAge;
 import com.worthwise.vector.rows.VectorRows;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +49,7 @@ final class CachedWorkspace {
     private volatile long reservedChunkCount;
     private volatile IndexCache.Size reservedSize = IndexCache.Size.ZERO;
     private volatile boolean refused;
+    private volatile boolean failed;
     private volatile boolean dropped;
 
     private boolean building;
@@ -94,6 +98,11 @@ final class CachedWorkspace {
         return refused;
     }
 
+    /** Returns true if the index was dropped after an unexpected exception. */
+    boolean hasFailed() {
+        return failed;
+    }
+
     IndexCache.Size getSize() {
         return reservedSize;
     }
@@ -112,11 +121,11 @@ final class CachedWorkspace {
     }
 
     /** Applies the new {@code row} of a document, or its deletion if that is null. */
-    void applyDocument(byte[] key, byte @Nullable [] row, PendingAge age) {
+    void applyDocument(byte[] key, byte @Nullable [] row, List<ChunkHash> addedHashes, PendingAge age) {
         persistence.recordDocumentChange();
         WorkspaceIndex current = index;
         if (current != null) {
-            current.applyDocument(key, row, age);
+            current.applyDocument(key, row, addedHashes, age);
             scheduleDueWork(current);
         }
     }
@@ -168,10 +177,30 @@ final class CachedWorkspace {
         }
     }
 
+    /** The index is derived from the rows, so searches scan those until it is loaded again. Called on any thread. */
+    private void handleFailure(RuntimeException failure) {
+        replica.getLoop().execute(() -> {
+            if (!dropped) {
+                context.defectReporter()
+                        .accept(
+                                "the vector index of workspaceKey=" + KeyRanges.formatKey(workspaceKey)
+                                        + " in replicaId=" + replica.getReplicaId() + " will be built again",
+                                failure);
+                failed = true;
+                dropIndex();
+            }
+        });
+    }
+
     private void submitBuild(BuildQueue queue, Consumer<IndexBuilder> build) {
         building = true;
         IndexBuilder builder = new IndexBuilder(
-                replica, workspaceKey, queue.getExecutor(), () -> dropped, persistence::recordNewAssignments);
+                replica,
+                workspaceKey,
+                queue.getExecutor(),
+                () -> dropped,
+                persistence::recordNewAssignments,
+                this::handleFailure);
         synchronized (cache) {
             if (!dropped) {
                 queue.submitBuild(this, () -> replica.getLoop().execute(() -> build.accept(builder)));
@@ -189,7 +218,7 @@ final class CachedWorkspace {
             if (dropped) {
                 return;
             }
-            index = new WorkspaceIndex(workspaceKey, codebook, context.clusteringThreshold());
+            index = new WorkspaceIndex(workspaceKey, codebook, context.clusteringThreshold(), this::handleFailure);
             planeLoader = new ResidualPlaneLoader(context, replica, workspaceKey, index);
         }
         WorkspaceIndex created = Objects.requireNonNull(index);

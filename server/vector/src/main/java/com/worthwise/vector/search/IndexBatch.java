@@ -1,17 +1,23 @@
 package com.worthwise.vector.search;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.index.CodeIndex;
 import com.worthwise.index.Codebook;
 import com.worthwise.index.EncodedEntry;
 import com.worthwise.index.StagedComputation;
 import com.worthwise.runtime.disk.DatabaseReader;
+import com.worthwise.vector.pending.PendingDocument;
 import com.worthwise.vector.rows.DocumentRow;
 import com.worthwise.vector.rows.VectorRows;
 import com.worthwise.vector.rows.VectorTables;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of consecutive documents of one workspace, from one snapshot. Its tasks encode the vectors. */
@@ -49,13 +55,39 @@ final class IndexBatch implements StagedComputation {
             }
             nextKey = hasRow ? cursor.getKey() : null;
         }
-        try (DatabaseReader.Cursor cursor =
-                snapshot.openCursor(VectorTables.VECTORS, startKey, nextKey == null ? endKey : nextKey)) {
+        byte[] batchEndKey = nextKey == null ? endKey : nextKey;
+        Set<ByteBuffer> excludedKeys = listKeysWithoutStoredVector(snapshot, startKey, batchEndKey);
+        try (DatabaseReader.Cursor cursor = snapshot.openCursor(VectorTables.VECTORS, startKey, batchEndKey)) {
             while (cursor.advance()) {
-                vectors.add(Map.entry(cursor.getKey(), cursor.getValue()));
+                if (excludedKeys.isEmpty() || !excludedKeys.contains(ByteBuffer.wrap(cursor.getKey()))) {
+                    vectors.add(Map.entry(cursor.getKey(), cursor.getValue()));
+                }
             }
         }
         entries = new EncodedEntry[vectors.size()];
+    }
+
+    /**
+     * Returns the keys of the pending and rejected chunks. If such a chunk has returned to its document, a segment can still
+     * hold its earlier vector. Any merge can drop that one, so the index must not have it.
+     */
+    private static Set<ByteBuffer> listKeysWithoutStoredVector(
+            DatabaseReader snapshot, byte[] startKey, byte[] endKey) {
+        Set<ByteBuffer> keys = new HashSet<>();
+        try (DatabaseReader.Cursor pending = snapshot.openCursor(VectorTables.PENDING, startKey, endKey);
+                DatabaseReader.Cursor rejected = snapshot.openCursor(VectorTables.REJECTED, startKey, endKey)) {
+            while (pending.advance()) {
+                ByteString documentKey = ByteString.copyFrom(pending.getKey());
+                PendingDocument.decodeRow(documentKey, pending.getValue())
+                        .getChunks()
+                        .forEach(
+                                chunk -> keys.add(ByteBuffer.wrap(VectorRows.createKey(documentKey, chunk.getHash()))));
+            }
+            while (rejected.advance()) {
+                keys.add(ByteBuffer.wrap(rejected.getKey()));
+            }
+        }
+        return keys;
     }
 
     @Override
@@ -74,6 +106,17 @@ final class IndexBatch implements StagedComputation {
     /** Takes the result of an {@link AssignmentSource}, before the tasks are created. */
     void setAssignments(int[] knownAssignments) {
         assignments = knownAssignments;
+        ChunkHandles handles = listHandles();
+        Long2IntOpenHashMap firstIndexesByHandle = new Long2IntOpenHashMap(assignments.length);
+        firstIndexesByHandle.defaultReturnValue(-1);
+        for (int index = 0; index < assignments.length; index++) {
+            int firstIndex = firstIndexesByHandle.putIfAbsent(handles.hashHandle(index), index);
+            if (firstIndex >= 0) {
+                // The source cannot tell apart the chunks that share a handle.
+                assignments[firstIndex] = CodeIndex.NO_ASSIGNMENT;
+                assignments[index] = CodeIndex.NO_ASSIGNMENT;
+            }
+        }
     }
 
     long countUnassignedVectors() {

@@ -6,6 +6,7 @@ import com.worthwise.index.CodebookTrainer;
 import com.worthwise.index.StagedComputation;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DatabaseReader;
+import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.store.ReplicaHandle;
 import com.worthwise.vector.rows.VectorRows;
 import com.worthwise.vector.rows.VectorTables;
@@ -23,13 +24,15 @@ import org.jspecify.annotations.Nullable;
  * snapshot of its own. Methods and callbacks run on the replica's loop, and the steps on {@code executor}.
  *
  * @param onNewAssignments gets the number of vectors of each step whose centroids had to be searched for
+ * @param onFailure gets an unexpected exception of a step, on the executor. The pass does not continue
  */
 record IndexBuilder(
         ReplicaHandle replica,
         ByteString workspaceKey,
         Executor executor,
         BooleanSupplier isCancelled,
-        LongConsumer onNewAssignments) {
+        LongConsumer onNewAssignments,
+        Consumer<RuntimeException> onFailure) {
     private static final int CHUNKS_PER_STEP = 1 << 12;
     private static final int CHUNKS_PER_SAMPLING_STEP = 1 << 15;
 
@@ -51,7 +54,7 @@ record IndexBuilder(
     }
 
     void rebuildIndex(WorkspaceIndex index, Codebook codebook, Runnable onCompletion) {
-        replica.runOnExecutor(executor, () -> {
+        runStep(() -> {
             index.startRebuild(codebook);
             continueOnLoop(() -> encodeBatches(
                     index, AssignmentSource.NONE, workspaceKey.toByteArray(), index::rebuildBatch, onCompletion));
@@ -60,7 +63,7 @@ record IndexBuilder(
 
     /** Runs {@code computation} on the executor. Its result may be null. */
     <T extends @Nullable Object> void computeValue(Supplier<T> computation, Consumer<T> onResult) {
-        replica.runOnExecutor(executor, () -> {
+        runStep(() -> {
             T value = computation.get();
             continueOnLoop(() -> onResult.accept(value));
         });
@@ -110,7 +113,7 @@ record IndexBuilder(
             };
             (batch.vectors.isEmpty() ? AssignmentSource.NONE : source)
                     .findAssignments(batch.listHandles())
-                    .thenAccept(assignments -> replica.runOnExecutor(executor, () -> {
+                    .thenAccept(assignments -> runStep(() -> {
                         batch.setAssignments(assignments);
                         runStages(batch, onEncoded);
                     }));
@@ -119,7 +122,7 @@ record IndexBuilder(
 
     private void readSnapshot(Consumer<DatabaseReader> reader) {
         Database.Snapshot snapshot = replica.getDatabase().createPrefixSnapshot(workspaceKey.toByteArray());
-        replica.runOnExecutor(executor, () -> {
+        runStep(() -> {
             try (snapshot) {
                 reader.accept(snapshot);
             }
@@ -134,13 +137,25 @@ record IndexBuilder(
         }
         AtomicInteger remainingCount = new AtomicInteger(tasks.size());
         for (Runnable task : tasks) {
-            replica.runOnExecutor(executor, () -> {
+            runStep(() -> {
                 task.run();
                 if (remainingCount.decrementAndGet() == 0 && !isCancelled.getAsBoolean()) {
                     runStages(computation, onCompletion);
                 }
             });
         }
+    }
+
+    private void runStep(Runnable step) {
+        replica.runOnExecutor(executor, () -> {
+            try {
+                step.run();
+            } catch (DiskException e) {
+                replica.reportFailure(e);
+            } catch (RuntimeException e) {
+                onFailure.accept(e);
+            }
+        });
     }
 
     private void continueOnLoop(Runnable task) {

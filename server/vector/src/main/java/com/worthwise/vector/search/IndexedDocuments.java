@@ -1,7 +1,6 @@
 package com.worthwise.vector.search;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
-import com.dynatrace.hash4j.hashing.Hashing;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.index.CodeIndex;
 import com.worthwise.index.EncodedEntry;
@@ -9,105 +8,132 @@ import com.worthwise.index.QueryVector;
 import com.worthwise.index.Shortlist;
 import com.worthwise.index.TermPostings;
 import com.worthwise.index.TermRange;
-import com.worthwise.runtime.disk.DiskException;
+import com.worthwise.protocol.ChunkHash;
 import com.worthwise.store.AccessTerms;
 import com.worthwise.vector.message.DocumentAccess;
-import com.worthwise.vector.rows.ChunkReader;
 import com.worthwise.vector.rows.DocumentRow;
 import com.worthwise.vector.rows.VectorRows;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The codes of one workspace's chunks, and the postings of its readers and attributes. Not thread-safe. */
 final class IndexedDocuments {
-    /** A document's share of the map, and its two hashes. */
-    private static final int DOCUMENT_BYTES = 42;
-
-    private static final int ABSENT = 0;
-    private static final Hasher64 HASHER = Hashing.xxh3_64();
 
     final CodeIndex codes;
 
     private final TermPostings postings = new TermPostings();
-    private final Long2IntOpenHashMap idsByDocumentHash = new Long2IntOpenHashMap();
-    private final LongArrayList documentHashesById = new LongArrayList();
-    private final LongArrayList accessHashesById = new LongArrayList();
+    private final DocumentIds ids = new DocumentIds();
+    private final Int2ObjectOpenHashMap<EntryTags> tagsByDocumentId = new Int2ObjectOpenHashMap<>();
+    private long tagHeapBytes;
 
     IndexedDocuments(CodeIndex codes) {
         this.codes = codes;
+        tagsByDocumentId.defaultReturnValue(EntryTags.WITHOUT_COLLISION);
     }
 
     long estimateHeapBytes() {
-        return codes.estimateHeapBytes()
-                + postings.estimateHeapBytes()
-                + (long) DOCUMENT_BYTES * documentHashesById.size();
+        return codes.estimateHeapBytes() + postings.estimateHeapBytes() + ids.estimateHeapBytes() + tagHeapBytes;
     }
 
-    /** Applies a document's new row, or its deletion if that is null. New readers or attributes give it a new ID. */
-    void putDocument(byte[] key, byte @Nullable [] rowBytes) {
-        long documentHash = getDocumentHash(key);
-        int previousId = idsByDocumentHash.remove(documentHash);
-        int documentId = ABSENT;
-        IntSet chunkTags = new IntOpenHashSet();
-        if (rowBytes != null) {
-            DocumentRow row = new DocumentRow(rowBytes);
-            row.listHashes().forEach(hash -> chunkTags.add(ChunkReader.getChunkTag(hash)));
-            long accessHash = HASHER.hashBytesToLong(row.getAccess().toByteArray());
-            documentId = previousId != ABSENT && accessHashesById.getLong(previousId) == accessHash
-                    ? previousId
-                    : postings.addDocument(listAccessTerms(AccessFilter.parseAccess(row.getAccess())));
-            idsByDocumentHash.put(documentHash, documentId);
-            setElement(documentHashesById, documentId, documentHash);
-            setElement(accessHashesById, documentId, accessHash);
-        }
-        if (previousId != ABSENT) {
-            codes.updateDocument(previousId, documentId, chunkTags::contains);
+    /**
+     * Applies a document's new row, or its deletion if that is null. New readers or attributes give it a new ID.
+     *
+     * @param addedHashes the chunks of the row that the change has made pending
+     */
+    void putDocument(byte[] key, byte @Nullable [] rowBytes, Collection<ChunkHash> addedHashes) {
+        ByteString documentKey = UnsafeByteOperations.unsafeWrap(key);
+        DocumentRow row = rowBytes == null ? null : new DocumentRow(rowBytes);
+        int previousId = ids.findId(documentKey);
+        int documentId = replaceId(documentKey, previousId, row);
+        List<ChunkHash> hashes = row == null ? List.of() : row.listHashes();
+        List<ChunkHash> keptHashes = new ArrayList<>(previousId == DocumentIds.ABSENT ? List.of() : hashes);
+        keptHashes.removeAll(Set.copyOf(addedHashes));
+        EntryTags previousTags = tagsByDocumentId.remove(previousId);
+        if (previousId != DocumentIds.ABSENT) {
+            IntSet keptTags = IntOpenHashSet.toSet(keptHashes.stream().mapToInt(previousTags::getEntryTag));
+            codes.updateDocument(previousId, documentId, keptTags::contains);
             if (documentId != previousId) {
                 postings.removeDocument(previousId);
             }
         }
+        EntryTags tags = previousTags.assignTags(hashes, keptHashes);
+        if (tags.estimateHeapBytes() > 0) {
+            tagsByDocumentId.put(documentId, tags);
+        }
+        tagHeapBytes += tags.estimateHeapBytes() - previousTags.estimateHeapBytes();
+    }
+
+    private int replaceId(ByteString documentKey, int previousId, @Nullable DocumentRow row) {
+        if (previousId != DocumentIds.ABSENT) {
+            if (row != null && ids.hasAccess(previousId, row.getAccess())) {
+                return previousId;
+            }
+            ids.removeDocument(previousId);
+        }
+        if (row == null) {
+            return DocumentIds.ABSENT;
+        }
+        int documentId = postings.addDocument(listAccessTerms(AccessFilter.parseAccess(row.getAccess())));
+        ids.addDocument(documentKey, documentId, row.getAccess());
+        return documentId;
     }
 
     void addVector(byte[] key, EncodedEntry entry) {
-        int documentId = idsByDocumentHash.get(getDocumentHash(key));
-        if (documentId == ABSENT) {
-            throw new DiskException(
-                    DiskException.Kind.CORRUPT, "a vector has no document: documentHash=" + getDocumentHash(key), null);
+        int documentId = findDocumentId(key);
+        if (documentId == DocumentIds.ABSENT) {
+            throw new IllegalStateException(
+                    "a vector has no document in the index: chunkHash=" + VectorRows.getKeyHash(key));
         }
-        codes.addEntry(documentId, getChunkTag(key), entry);
+        codes.addEntry(documentId, getEntryTag(documentId, key), entry);
     }
 
     /** Has no effect if the vector was removed. */
     void moveVector(byte[] key, EncodedEntry entry) {
-        codes.moveEntry(idsByDocumentHash.get(getDocumentHash(key)), getChunkTag(key), entry);
+        int documentId = findDocumentId(key);
+        codes.moveEntry(documentId, getEntryTag(documentId, key), entry);
     }
 
     int findAssignment(byte[] key) {
-        return codes.findAssignment(idsByDocumentHash.get(getDocumentHash(key)), getChunkTag(key));
+        int documentId = findDocumentId(key);
+        return codes.findAssignment(documentId, getEntryTag(documentId, key));
     }
 
+    /** A handle that several chunks share can get the assignment of any of them. */
     int[] findAssignments(ChunkHandles handles) {
         int[] assignments = new int[handles.getCount()];
         Arrays.setAll(
                 assignments,
                 index -> codes.findAssignment(
-                        idsByDocumentHash.get(handles.documentHashes().getLong(index)),
+                        ids.findAnyId(handles.documentHashes().getLong(index)),
                         handles.chunkTags().getInt(index)));
         return assignments;
     }
 
     long addResidualPlanes(byte[] key, EncodedEntry entry) {
-        return codes.addResidualPlanes(idsByDocumentHash.get(getDocumentHash(key)), getChunkTag(key), entry);
+        int documentId = findDocumentId(key);
+        return codes.addResidualPlanes(documentId, getEntryTag(documentId, key), entry);
     }
 
+    /** The tags of the result are chunk tags, so several of its entries can have the same handle. */
     Shortlist findCandidates(
             QueryVector query, List<List<TermRange>> clauses, int candidateCount, double workspaceShare) {
-        return codes.findCandidates(query, candidateCount, postings.findDocuments(clauses), workspaceShare);
+        Shortlist shortlist =
+                codes.findCandidates(query, candidateCount, postings.findDocuments(clauses), workspaceShare);
+        if (!tagsByDocumentId.isEmpty()) {
+            Arrays.setAll(
+                    shortlist.chunkTags(),
+                    rank -> tagsByDocumentId
+                            .get(shortlist.documentIds()[rank])
+                            .getChunkTag(shortlist.chunkTags()[rank]));
+        }
+        return shortlist;
     }
 
     /** Returns the chunks of the documents that pass {@code clauses}, or null if there are over {@code maxCount}. */
@@ -118,9 +144,9 @@ final class IndexedDocuments {
                 .streamDocumentIds()
                 .takeWhile(_ -> handles.getCount() <= maxCount)
                 .forEach(documentId -> {
-                    for (int chunkTag : codes.listChunkTags(documentId)) {
-                        handles.documentHashes().add(documentHashesById.getLong(documentId));
-                        handles.chunkTags().add(chunkTag);
+                    for (int entryTag : codes.listChunkTags(documentId)) {
+                        handles.documentHashes().add(ids.getDocumentHash(documentId));
+                        handles.chunkTags().add(tagsByDocumentId.get(documentId).getChunkTag(entryTag));
                     }
                 });
         return handles.getCount() <= maxCount ? handles : null;
@@ -128,23 +154,16 @@ final class IndexedDocuments {
 
     long[] listDocumentHashes(Shortlist shortlist) {
         return Arrays.stream(shortlist.documentIds())
-                .mapToLong(documentHashesById::getLong)
+                .mapToLong(ids::getDocumentHash)
                 .toArray();
     }
 
-    private static void setElement(LongArrayList list, int index, long value) {
-        while (list.size() <= index) {
-            list.add(0);
-        }
-        list.set(index, value);
+    private int findDocumentId(byte[] vectorKey) {
+        return ids.findId(VectorRows.getDocumentKey(vectorKey));
     }
 
-    private static long getDocumentHash(byte[] key) {
-        return ChunkReader.getDocumentHash(UnsafeByteOperations.unsafeWrap(key));
-    }
-
-    private static int getChunkTag(byte[] key) {
-        return ChunkReader.getChunkTag(VectorRows.getKeyHash(key));
+    private int getEntryTag(int documentId, byte[] vectorKey) {
+        return tagsByDocumentId.get(documentId).getEntryTag(VectorRows.getKeyHash(vectorKey));
     }
 
     private static List<byte[]> listAccessTerms(DocumentAccess access) {

@@ -2,6 +2,7 @@ package com.worthwise.vector.search;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import com.worthwise.protocol.ChunkHash;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
 import com.worthwise.runtime.Futures;
@@ -36,6 +37,7 @@ public final class ReplicaIndexes {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaIndexes.class);
 
     private static final Duration REFUSAL_CHECK_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration FAILURE_RELOAD_DELAY = Duration.ofSeconds(5);
 
     /** After this many checks a refused workspace is tried anyway, because it may have shrunk. */
     private static final int MAX_REFUSAL_CHECK_COUNT = 30;
@@ -122,13 +124,13 @@ public final class ReplicaIndexes {
                 .build();
     }
 
-    /** Passes on the new {@code row} of a document, or null for its deletion. */
-    public void applyDocument(byte[] key, byte @Nullable [] row, PendingAge age) {
+    /** Passes on the new {@code row} of a document, or null for its deletion, and the chunks that have become pending. */
+    public void applyDocument(byte[] key, byte @Nullable [] row, List<ChunkHash> addedHashes, PendingAge age) {
         CachedWorkspace cached = workspaces.isEmpty()
                 ? null
                 : workspaces.get(Keys.getWorkspaceKey(UnsafeByteOperations.unsafeWrap(key)));
         if (cached != null) {
-            cached.applyDocument(key, row, age);
+            cached.applyDocument(key, row, addedHashes, age);
         }
     }
 
@@ -242,7 +244,13 @@ public final class ReplicaIndexes {
     /** Called on any thread. */
     private void handleDrop(ByteString workspaceKey, CachedWorkspace cached) {
         workspaces.remove(workspaceKey, cached);
-        if (cached.wasRefused() && cached.isEssential() && refusedWorkspaceKeys.add(workspaceKey)) {
+        if (cached.hasFailed() && refusedWorkspaceKeys.add(workspaceKey)) {
+            replica.getLoop().schedule(FAILURE_RELOAD_DELAY, () -> {
+                // The stored codebook or assignments can be the cause.
+                codebooks.deleteCodebook(workspaceKey);
+                scheduleReload(workspaceKey, cached.getSize(), MAX_REFUSAL_CHECK_COUNT);
+            });
+        } else if (cached.wasRefused() && cached.isEssential() && refusedWorkspaceKeys.add(workspaceKey)) {
             LOGGER.warn(
                     "node.memory or vector.index_cache_size is too small, so searches scan a large workspace from disk:"
                             + " replicaId={} workspaceKey={}",

@@ -5,6 +5,7 @@ import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.rpc.Transport;
 import com.worthwise.vector.metrics.VectorMetrics;
 import java.time.Duration;
+import java.util.function.BiConsumer;
 
 /**
  * What the replicas of one node share for searching.
@@ -12,6 +13,7 @@ import java.time.Duration;
  * @param cacheThreshold the chunk count from which a search gives a workspace an index
  * @param clusteringThreshold the chunk count from which a search reads only the nearest lists of an index
  * @param refinementThreshold the chunk count from which new vectors get refined codes
+ * @param defectReporter see {@link com.worthwise.runtime.NodeEnvironment#reportDefect}
  */
 public record SearchContext(
         VectorCodec codec,
@@ -24,4 +26,5 @@ public record SearchContext(
         BuildQueue loadQueue,
         Transport transport,
         Clock clock,
+        BiConsumer<String, RuntimeException> defectReporter,
         VectorMetrics metrics) {}

@@ -13,12 +13,22 @@ import com.worthwise.runtime.rpc.RpcStatus;
 import com.worthwise.vector.extent.ExtentDatabase;
 import com.worthwise.vector.extent.ScanTarget;
 import com.worthwise.vector.extent.WorkspaceView;
+import com.worthwise.vector.rows.ChunkReader;
+import com.worthwise.vector.rows.DocumentRow;
 import com.worthwise.vector.rows.StoredChunk;
+import com.worthwise.vector.rows.VectorTables;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /** One search of one workspace in one replica, on a worker thread. */
 public final class VectorSearch implements ScanTarget {
@@ -35,6 +45,9 @@ public final class VectorSearch implements ScanTarget {
     private final QueryVector query;
     private final AccessFilter filter;
     private final TopCandidates candidates;
+
+    /** The chunks that were offered by handle. Entries that share a handle would each offer all of its chunks. */
+    private final Set<Map.Entry<ByteString, ChunkHash>> offeredChunks = new HashSet<>();
 
     /** {@code request} must ask for at least one candidate. The search fails once {@code deadlineMillis} has passed. */
     public VectorSearch(
@@ -149,11 +162,37 @@ public final class VectorSearch implements ScanTarget {
 
     private void scoreBatch(long[] documentHashes, int[] chunkTags, int start, int end) {
         context.metrics().indexReranks.increment(end - start);
-        for (StoredChunk chunk :
-                database.readChunks(request.getWorkspaceKey(), documentHashes, chunkTags, start, end)) {
+        List<StoredChunk> chunks =
+                database.readChunks(request.getWorkspaceKey(), documentHashes, chunkTags, start, end);
+        LongSet sharedHashes = findSharedDocumentHashes(chunks);
+        for (StoredChunk chunk : chunks) {
             float score = query.scoreCode(chunk.code(), 0, chunk.code().length);
-            candidates.offerCandidate(score, chunk.documentKey(), chunk.hash(), chunk.version());
+            if (score >= candidates.getMinScore()
+                    && (!sharedHashes.contains(ChunkReader.getDocumentHash(chunk.documentKey()))
+                            || passesFilter(chunk.documentKey()))
+                    && offeredChunks.add(Map.entry(chunk.documentKey(), chunk.hash()))) {
+                candidates.offerCandidate(score, chunk.documentKey(), chunk.hash(), chunk.version());
+            }
         }
+    }
+
+    /** Returns the hashes that several documents of {@code chunks} have. The index may have selected only one of them. */
+    private static LongSet findSharedDocumentHashes(List<StoredChunk> chunks) {
+        Long2ObjectOpenHashMap<ByteString> keysByHash = new Long2ObjectOpenHashMap<>(chunks.size());
+        LongSet sharedHashes = new LongOpenHashSet(0);
+        for (StoredChunk chunk : chunks) {
+            long documentHash = ChunkReader.getDocumentHash(chunk.documentKey());
+            ByteString previousKey = keysByHash.put(documentHash, chunk.documentKey());
+            if (previousKey != null && !previousKey.equals(chunk.documentKey())) {
+                sharedHashes.add(documentHash);
+            }
+        }
+        return sharedHashes;
+    }
+
+    private boolean passesFilter(ByteString documentKey) {
+        byte[] row = database.getValue(VectorTables.DOCUMENTS, documentKey.toByteArray());
+        return row != null && filter.matchesAccess(new DocumentRow(row).getAccess());
     }
 
     @Override

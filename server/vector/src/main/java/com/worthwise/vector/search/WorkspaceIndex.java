@@ -9,6 +9,7 @@ import com.worthwise.index.QueryVector;
 import com.worthwise.index.Shortlist;
 import com.worthwise.index.StagedComputation;
 import com.worthwise.index.TermRange;
+import com.worthwise.protocol.ChunkHash;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.DocumentFilter;
 import com.worthwise.store.AccessTerms;
@@ -24,6 +25,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.StampedLock;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
@@ -57,6 +59,11 @@ final class WorkspaceIndex {
     private final IndexedDocuments documents;
     private boolean closed;
 
+    private final Consumer<RuntimeException> failureListener;
+
+    /** Set once an operation has failed, which can have left the index inconsistent. It then behaves as if closed. */
+    private volatile boolean failed;
+
     /** The first key that is not loaded yet, or null once all are. Written under the lock, as are the fields below. */
     private volatile @Nullable ByteString nextLoadKey;
 
@@ -64,7 +71,13 @@ final class WorkspaceIndex {
     private volatile Statistics statistics = new Statistics(0, IndexCache.Size.ZERO, false);
     private volatile boolean loaded;
 
-    WorkspaceIndex(ByteString workspaceKey, Codebook codebook, int clusteringThreshold) {
+    /** {@code failureListener} runs on any thread, under the lock. */
+    WorkspaceIndex(
+            ByteString workspaceKey,
+            Codebook codebook,
+            int clusteringThreshold,
+            Consumer<RuntimeException> failureListener) {
+        this.failureListener = failureListener;
         nextLoadKey = workspaceKey;
         this.codebook = codebook;
         documents = new IndexedDocuments(new CodeIndex(codebook, clusteringThreshold));
@@ -92,10 +105,13 @@ final class WorkspaceIndex {
 
     /** Frees the memory outside the heap, after the searches that have begun. Later changes have no effect. */
     void close() {
-        runLocked(() -> {
+        acquireWriteLock();
+        try {
             closed = true;
             documents.codes.close();
-        });
+        } finally {
+            lock.writeLock().unlock();
+        }
     }
 
     /** Call it on the replica's loop, in the task that takes the snapshot for {@link #loadBatch}. */
@@ -114,7 +130,7 @@ final class WorkspaceIndex {
     /** Adds the next documents in key order. Repeat until {@link #isLoaded}. */
     void loadBatch(IndexBatch batch) {
         runLocked(() -> {
-            batch.documents.forEach(row -> documents.putDocument(row.getKey(), row.getValue()));
+            batch.documents.forEach(row -> documents.putDocument(row.getKey(), row.getValue(), List.of()));
             for (int index = 0; index < batch.entries.length; index++) {
                 documents.addVector(batch.vectors.get(index).getKey(), batch.entries[index]);
             }
@@ -154,7 +170,7 @@ final class WorkspaceIndex {
         int[] assignments;
         lock.readLock().lock();
         try {
-            if (closed) {
+            if (closed || failed) {
                 return;
             }
             assigner = codebook;
@@ -188,15 +204,16 @@ final class WorkspaceIndex {
     int[] findAssignments(Codebook assigner, ChunkHandles handles) {
         lock.readLock().lock();
         try {
-            return closed || !codebook.equals(assigner) ? new int[0] : documents.findAssignments(handles);
+            return closed || failed || !codebook.equals(assigner) ? new int[0] : documents.findAssignments(handles);
         } finally {
             lock.readLock().unlock();
         }
     }
 
     /** Applies a new {@code row}, or the document's deletion if it is null. It retains the arrays. */
-    void applyDocument(byte[] key, byte @Nullable [] row, PendingAge age) {
-        applyChange(key, row == null ? 0 : row.length, () -> documents.putDocument(key, row), age);
+    void applyDocument(byte[] key, byte @Nullable [] row, List<ChunkHash> addedHashes, PendingAge age) {
+        int valueBytes = row == null ? 0 : row.length + addedHashes.size() * 2 * ChunkHash.BYTES;
+        applyChange(key, valueBytes, () -> documents.putDocument(key, row, addedHashes), age);
     }
 
     void applyVector(byte[] key, byte[] value, PendingAge age) {
@@ -255,7 +272,10 @@ final class WorkspaceIndex {
         }
         lock.readLock().lock();
         try {
-            return closed ? null : reader.apply(computeQueuedAge());
+            return closed || failed ? null : reader.apply(computeQueuedAge());
+        } catch (RuntimeException e) {
+            recordFailure(e);
+            return null;
         } finally {
             lock.readLock().unlock();
         }
@@ -265,12 +285,19 @@ final class WorkspaceIndex {
     private void runLocked(Runnable action) {
         acquireWriteLock();
         try {
-            if (!closed) {
+            if (!closed && !failed) {
                 action.run();
             }
+        } catch (RuntimeException e) {
+            recordFailure(e);
         } finally {
             lock.writeLock().unlock();
         }
+    }
+
+    private void recordFailure(RuntimeException failure) {
+        failed = true;
+        failureListener.accept(failure);
     }
 
     private void applyChange(byte[] key, int valueBytes, Runnable action, PendingAge age) {
@@ -309,7 +336,7 @@ final class WorkspaceIndex {
 
     private void runAndUnlock(Runnable action) {
         try {
-            if (closed) {
+            if (closed || failed) {
                 return;
             }
             int count = queuedCount.get();
@@ -323,6 +350,8 @@ final class WorkspaceIndex {
             queuedCount.addAndGet(-count);
             action.run();
             publishStatistics();
+        } catch (RuntimeException e) {
+            recordFailure(e);
         } finally {
             lock.writeLock().unlock();
         }

@@ -264,7 +264,8 @@ public final class LargeWorkspaceBenchmark {
                         0,
                         streamChunkNumbers(pageIndex)
                                 .mapToObj(LargeWorkspaceBenchmark::createHash)
-                                .toList()));
+                                .toList()),
+                List.of());
         return key;
     }
 

@@ -37,11 +37,15 @@ class WorkspaceIndexTest {
     private static final int DOCUMENT_COUNT = 6000;
 
     private final VectorCodec codec = new VectorCodec(128);
-    private final WorkspaceIndex index = new WorkspaceIndex(WORKSPACE_KEY, trainCodebook(), 1000);
+    private final WorkspaceIndex index = new WorkspaceIndex(WORKSPACE_KEY, trainCodebook(), 1000, failure -> {
+        throw failure;
+    });
     private final Database database = new Simulation(1)
             .startNode("node:1", Settings.DEFAULTS)
             .getDisk()
-            .openDatabase("replica", List.of(VectorTables.DOCUMENTS, VectorTables.VECTORS));
+            .openDatabase(
+                    "replica",
+                    List.of(VectorTables.DOCUMENTS, VectorTables.VECTORS, VectorTables.PENDING, VectorTables.REJECTED));
 
     @Test
     void searchSeesOrReportsEveryEarlierChangeBesideOtherSearchesAndMaintenance() throws Exception {
@@ -166,7 +170,7 @@ class WorkspaceIndexTest {
         batch.deleteRange(VectorTables.VECTORS, key.toByteArray(), VectorTables.getPrefixEnd(key));
         batch.put(VectorTables.VECTORS, VectorRows.createKey(key, hash), value);
         database.write(batch);
-        target.applyDocument(key.toByteArray(), row, new PendingAge(Math.abs(seed), 0));
+        target.applyDocument(key.toByteArray(), row, List.of(hash), new PendingAge(Math.abs(seed), 0));
         target.applyVector(VectorRows.createKey(key, hash), value, new PendingAge(Math.abs(seed), 0));
     }
 
