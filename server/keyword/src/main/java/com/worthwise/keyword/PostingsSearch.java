@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import org.apache.lucene.index.DirectoryReader;
+import org.apache.lucene.index.IndexReaderContext;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.StoredFields;
 import org.apache.lucene.index.Term;
@@ -42,7 +43,9 @@ public final class PostingsSearch {
     private static final int MIN_PARALLEL_CHUNK_COUNT = 500_000;
     private static final int MAX_PREFETCH_COUNT = 256;
 
-    private final DirectoryReader reader;
+    /** Read once: concurrent first calls of {@link DirectoryReader#getContext} return different objects. */
+    private final IndexReaderContext readerContext;
+
     private final Executor executor;
     private final int workspaceNumber;
     private final BooleanSupplier isExpired;
@@ -63,7 +66,7 @@ public final class PostingsSearch {
             QueryTerms queryTerms,
             BooleanSupplier isExpired)
             throws IOException {
-        this.reader = reader;
+        readerContext = reader.getContext();
         this.executor = executor;
         this.workspaceNumber = workspaceNumber;
         this.isExpired = isExpired;
@@ -73,8 +76,8 @@ public final class PostingsSearch {
         Term workspaceTerm =
                 new Term(ChunkFields.WORKSPACE, ChunkFields.createTerm(workspaceNumber, ChunkFields.EMPTY_TERM));
         TermStates workspace =
-                findTerms(List.of(workspaceTerm), reader.leaves()).getFirst();
-        for (LeafReaderContext leaf : reader.leaves()) {
+                findTerms(List.of(workspaceTerm), readerContext.leaves()).getFirst();
+        for (LeafReaderContext leaf : readerContext.leaves()) {
             if (workspace.get(leaf) != null) {
                 leaves.add(leaf);
             }
@@ -131,7 +134,7 @@ public final class PostingsSearch {
         List<TermStates> results = new ArrayList<>();
         List<Lookup> lookups = new ArrayList<>();
         for (Term term : soughtTerms) {
-            results.add(new TermStates(reader.getContext()));
+            results.add(new TermStates(readerContext));
             for (LeafReaderContext leaf : searchedLeaves) {
                 TermsEnum dictionary =
                         Terms.getTerms(leaf.reader(), term.field()).iterator();
@@ -162,7 +165,8 @@ public final class PostingsSearch {
 
     private IndexSearcher createSearcher(Bm25 bm25) {
         IndexSearcher searcher =
-                new IndexSearcher(reader, statistics.getChunkCount() >= MIN_PARALLEL_CHUNK_COUNT ? executor : null) {
+                new IndexSearcher(
+                        readerContext, statistics.getChunkCount() >= MIN_PARALLEL_CHUNK_COUNT ? executor : null) {
                     @Override
                     public CollectionStatistics collectionStatistics(String field) {
                         return bm25.getCollectionStatistics();
@@ -208,7 +212,7 @@ public final class PostingsSearch {
     private List<Candidate> readCandidates(
             ScoreDoc[] hits, Bm25 bm25, ByteString workspaceKey, Set<ByteString> excludedKeys, int count)
             throws IOException {
-        StoredFields storedFields = reader.storedFields();
+        StoredFields storedFields = readerContext.reader().storedFields();
         List<Candidate> candidates = new ArrayList<>();
         for (int index = 0, prefetchedCount = 0; index < hits.length && candidates.size() < count; index++) {
             requireNotExpired();
