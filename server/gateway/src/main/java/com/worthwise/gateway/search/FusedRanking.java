@@ -17,9 +17,9 @@ import java.util.concurrent.CompletableFuture;
 /**
  * The ranking of a hybrid search: a weighted mean of a chunk's scaled vector and keyword scores.
  *
- * <p>Both kinds of score end at 1 for a perfect match. Each is scaled so that 1 stays 1, and the lowest of its first candidates,
- * the baseline, becomes 0, which is also what a chunk outside those candidates gets. A ranking therefore decides only as far as
- * its best chunks stand out from its others. Candidates of later rounds are below the baselines, and so follow the first ones.
+ * <p>Both kinds of score end at 1 for a perfect match. Each is scaled so that 1 stays 1, and its baseline, the assumed score of a
+ * chunk outside its first candidates, becomes 0. A ranking therefore decides only as far as its best chunks stand out from its
+ * others. Candidates of later rounds are scaled from the lowest of the first round, and so follow those.
  */
 final class FusedRanking implements Ranking {
     /** The candidates of each source beyond the requested count. They set its baseline. */
@@ -40,7 +40,8 @@ final class FusedRanking implements Ranking {
         final ShardRanking ranking;
         final Set<ChunkKey> takenChunks = new HashSet<>();
         final float weight;
-        float baseline = Float.NaN;
+        /** The lowest score of the first round. */
+        float cutoffScore = Float.NaN;
 
         Source(ShardRanking ranking, float weight) {
             this.weight = weight;
@@ -114,18 +115,29 @@ final class FusedRanking implements Ranking {
     }
 
     private static List<Candidate> scaleScores(Source source, List<Candidate> candidates) {
-        if (Float.isNaN(source.baseline) && !candidates.isEmpty()) {
-            // Chunks that an exhausted keyword ranking lacks have no term of the query, and so a score of 0.
-            boolean hasAllMatches = source.ranking.isExhausted() && source.ranking.getStore() == Role.TEXT;
-            source.baseline = hasAllMatches ? 0 : Math.min(candidates.getLast().getScore(), 0.99f);
+        float baseline = source.cutoffScore;
+        if (Float.isNaN(baseline) && !candidates.isEmpty()) {
+            source.cutoffScore = Math.min(candidates.getLast().getScore(), 0.99f);
+            baseline = estimateMissingScore(source);
         }
         List<Candidate> scaled = new ArrayList<>(candidates.size());
         for (Candidate candidate : candidates) {
             source.takenChunks.add(ChunkKey.fromCandidate(candidate));
-            float score = (candidate.getScore() - source.baseline) / (1 - source.baseline);
+            float score = (candidate.getScore() - baseline) / (1 - baseline);
             scaled.add(candidate.toBuilder().setScore(score * source.weight).build());
         }
         return scaled;
+    }
+
+    /**
+     * A chunk that a keyword ranking lacks has a score from 0, without any term of the query, to the cutoff. Assuming the cutoff
+     * would give matches with equal scores no advantage over chunks that do not match.
+     */
+    private static float estimateMissingScore(Source source) {
+        if (source.ranking.getStore() != Role.TEXT) {
+            return source.cutoffScore;
+        }
+        return source.ranking.isExhausted() ? 0 : source.cutoffScore / 2;
     }
 
     private void fuseCandidates(List<List<Candidate>> scaledRankings) {

@@ -49,6 +49,21 @@ class KeywordSearchApiTest {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {39, 41, 200})
+    void hybridSearchRanksEqualKeywordMatchesFirst(int matchCount) {
+        workspace.writeOperations(
+                matchCount,
+                index -> workspace.createOperation(
+                        "put", "match" + index, "title", "Retrospective", "text", "What went well"));
+        workspace.writeOperations(
+                300, index -> workspace.createOperation("put", "other" + index, "text", "Note w" + index));
+
+        Reply reply = workspace.searchLatest(Map.of("mode", "hybrid", "query", "retrospective"));
+
+        assertThat(reply.listHitValues("document_id")).hasSize(10).allMatch(id -> id.startsWith("match"));
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"keyword", "hybrid"})
     void documentWithOnlyATitleGivesOneEmptyHit(String mode) {
         workspace
