@@ -19,6 +19,8 @@ final class BodyParser extends UTF8StreamJsonParser {
         Factory() {
             super(new JsonFactoryBuilder()
                     .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+                    // The symbol table would keep the names of finished requests, bounded by count and not by bytes.
+                    .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
                     .enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER)
                     .streamReadConstraints(StreamReadConstraints.builder()
                             .maxStringLength(HttpHandler.MAX_BODY_BYTES)
