@@ -10,13 +10,16 @@ import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 
 /**
  * Ties a data directory to one process, one cluster and one advertised address. The lines of its identity record are the
@@ -25,14 +28,15 @@ import java.util.Objects;
 final class DataDirectory {
     private static final String LOCK_PATH = "lock";
     private static final String IDENTITY_PATH = "identity";
+    private static final Set<PosixFilePermission> OWNER_PERMISSIONS = PosixFilePermissions.fromString("rwx------");
 
     private DataDirectory() {}
 
-    /** Creates {@code directory}, readable by its owner only, if it is missing. The caller must retain the lock. */
+    /** Creates {@code directory} if it is missing, and restricts it to its owner. The caller must retain the lock. */
     static FileLock lockDirectory(Path directory) {
         try {
-            DurableFiles.createDirectories(
-                    directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+            DurableFiles.createDirectories(directory, PosixFilePermissions.asFileAttribute(OWNER_PERMISSIONS));
+            restrictToOwner(directory);
             FileChannel channel =
                     FileChannel.open(directory.resolve(LOCK_PATH), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
             FileLock lock = channel.tryLock();
@@ -80,6 +84,20 @@ final class DataDirectory {
         }
         if (!identity.equals(currentIdentity)) {
             disk.writeRecord(IDENTITY_PATH, String.join("\n", currentIdentity).getBytes(StandardCharsets.UTF_8));
+        }
+    }
+
+    private static void restrictToOwner(Path directory) throws IOException {
+        if (OWNER_PERMISSIONS.containsAll(Files.getPosixFilePermissions(directory))) {
+            return;
+        }
+        try {
+            Files.setPosixFilePermissions(directory, OWNER_PERMISSIONS);
+        } catch (FileSystemException e) {
+            throw new IllegalArgumentException(
+                    "other users have access to data directory " + directory + ", and its mode cannot be set to 700 ("
+                            + e.getReason() + "): make the node's user its owner",
+                    e);
         }
     }
 
