@@ -24,6 +24,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Drives the server's pipeline byte by byte, in virtual time. The handler returns the target and the body. */
@@ -95,6 +96,42 @@ final class HttpConformanceTest implements HttpHandler {
     void namesUnsupportedAndMalformedEncodings() {
         assertThat(sendBytes(formatPost("br", "text"))).contains("415", "must be gzip");
         assertThat(sendBytes(formatPost("gzip", "this is not compressed"))).contains("400", "Content-Encoding");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"gzip, 1", "gzip, 8", "gzip, 9", "deflate, 1", "deflate, 4"})
+    void refusesCompressedBodyWithoutItsChecksum(String encoding, int missingBytes) throws IOException {
+        String body = compressText(encoding, "text");
+
+        assertThat(sendBytes(formatPost(encoding, body.substring(0, body.length() - missingBytes))))
+                .contains("400", "Content-Encoding");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"gzip", "deflate"})
+    void refusesBytesAfterCompressedBody(String encoding) throws IOException {
+        assertThat(sendBytes(formatPost(encoding, compressText(encoding, "text") + "x")))
+                .contains("400", "Content-Encoding");
+    }
+
+    @Test
+    void refusesMalformedChunkSizeAfterCompressedBody() throws IOException {
+        String body = compressText("gzip", "text");
+
+        assertThat(sendBytes("POST / HTTP/1.1\r\ncontent-encoding: gzip\r\ntransfer-encoding: chunked\r\n\r\n"
+                        + Integer.toHexString(body.length()) + "\r\n" + body + "\r\nzz\r\n"))
+                .contains("400", "malformed");
+    }
+
+    @Test
+    void inflatesConcatenatedGzipMembersAndAcceptsNoBody() throws IOException {
+        String request = formatPost("gzip", compressText("gzip", "one ") + compressText("gzip", "two"));
+        StringBuilder response = new StringBuilder();
+        request.chars().forEach(value -> response.append(sendBytes(Character.toString(value))));
+
+        assertThat(response).endsWith("</ one two>");
+        assertThat(sendBytes(request)).endsWith("</ one two>");
+        assertThat(sendBytes(formatPost("gzip", ""))).endsWith("</ >");
     }
 
     @ParameterizedTest
