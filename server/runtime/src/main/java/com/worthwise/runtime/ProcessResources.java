@@ -15,6 +15,8 @@ public final class ProcessResources {
             ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
 
     private static final String RESIDENT_PREFIX = "VmRSS:";
+    /** Several times what a connection takes, because the heap budgets leave little. */
+    private static final long HEAP_BYTES_PER_CONNECTION = 96 << 10;
 
     private ProcessResources() {}
 
@@ -28,6 +30,11 @@ public final class ProcessResources {
         long descriptorCount =
                 SYSTEM instanceof UnixOperatingSystemMXBean unix ? unix.getMaxFileDescriptorCount() : Integer.MAX_VALUE;
         return Math.clamp(descriptorCount / 2, 1, Integer.MAX_VALUE);
+    }
+
+    /** The same for a server, whose heap must also hold the buffers of each connection. */
+    public static int getMaxInboundConnectionCount() {
+        return Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CONNECTION, 1, getMaxConnectionCount());
     }
 
     /** The result is empty on a system without {@code /proc}, or while no file descriptor is free. */

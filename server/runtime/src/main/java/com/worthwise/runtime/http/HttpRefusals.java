@@ -21,6 +21,8 @@ final class HttpRefusals {
             415, "unsupported_encoding", "Content-Encoding must be gzip, deflate or identity", false);
     static final HttpResponse OVERLOADED =
             HttpResponse.ofProblem(429, "overloaded", "too many request bodies are in memory", true);
+    static final HttpResponse TOO_MANY_HEADS =
+            HttpResponse.ofProblem(429, "overloaded", "too many large request heads are in memory", true);
     static final HttpResponse TOO_MANY_CONNECTIONS =
             HttpResponse.ofProblem(429, "overloaded", "too many connections are open", true);
     static final HttpResponse FAILED =

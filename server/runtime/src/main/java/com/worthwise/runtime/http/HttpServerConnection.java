@@ -40,6 +40,7 @@ final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject>
 
     private final HttpServerConnections server;
     private final RequestDecompressor decompressor;
+    private final HeadMemory headMemory;
     private final ThreadLoad load;
     private final boolean admitted;
     private final Queue<Exchange> queuedExchanges = new ArrayDeque<>();
@@ -55,6 +56,7 @@ final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject>
     private static final class Exchange {
         final io.netty.handler.codec.http.HttpRequest head;
         final String uri;
+        final long headBytes;
         final FairPool.Lease memory;
         BodyBuffer body = new BodyBuffer(0);
         boolean screened;
@@ -63,7 +65,8 @@ final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject>
         @Nullable
         HttpResponse refusal;
 
-        Exchange(io.netty.handler.codec.http.HttpRequest head, FairPool.Lease memory) {
+        Exchange(io.netty.handler.codec.http.HttpRequest head, long headBytes, FairPool.Lease memory) {
+            this.headBytes = headBytes;
             this.head = head;
             this.memory = memory;
             uri = head.uri().startsWith("/")
@@ -79,9 +82,14 @@ final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject>
 
     /** A connection that is not {@code admitted} answers its first request with 429 and closes. */
     HttpServerConnection(
-            HttpServerConnections server, RequestDecompressor decompressor, ThreadLoad load, boolean admitted) {
+            HttpServerConnections server,
+            RequestDecompressor decompressor,
+            HeadMemory headMemory,
+            ThreadLoad load,
+            boolean admitted) {
         this.server = server;
         this.decompressor = decompressor;
+        this.headMemory = headMemory;
         this.load = load;
         this.admitted = admitted;
     }
@@ -90,7 +98,10 @@ final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject>
     protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
         trackBody(message);
         if (message instanceof io.netty.handler.codec.http.HttpRequest head) {
-            receivingExchange = new Exchange(head, server.getMemoryPool().openLease());
+            receivingExchange = new Exchange(
+                    head, headMemory.countHead(head), server.getMemoryPool().openLease());
+        } else if (message instanceof HttpContent content) {
+            headMemory.countParsedBytes(content.content().readableBytes());
         }
         Exchange exchange = receivingExchange;
         if (exchange == null) {
@@ -112,7 +123,11 @@ final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject>
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
-        if (insideBody && bodyDeadline == null) {
+        if (!admitted && !responding) {
+            closeConnection(context, HttpRefusals.TOO_MANY_CONNECTIONS);
+        } else if (!tryChargeHeads()) {
+            closeConnection(context, HttpRefusals.TOO_MANY_HEADS);
+        } else if (insideBody && bodyDeadline == null) {
             bodyDeadline = new TransferDeadline(
                     context.executor(), () -> receivedBodyBytes, () -> abortRequest(context, HttpRefusals.TOO_SLOW));
         }
@@ -151,6 +166,27 @@ final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject>
         } else {
             context.close();
         }
+    }
+
+    private boolean tryChargeHeads() {
+        long headBytes = receivingExchange == null ? 0 : receivingExchange.headBytes;
+        for (Exchange exchange : queuedExchanges) {
+            headBytes += exchange.headBytes;
+        }
+        return headMemory.tryUpdateCharge(headBytes);
+    }
+
+    /** Frees the memory at once, whether or not the client reads. It gets {@code refusal} unless another response is due. */
+    private void closeConnection(ChannelHandlerContext context, HttpResponse refusal) {
+        if (!responding) {
+            ResponseWriter.writeResponse(
+                    context,
+                    refusal,
+                    HttpVersion.HTTP_1_1,
+                    false,
+                    server.getMemoryPool().openLease());
+        }
+        context.close();
     }
 
     private void trackBody(HttpObject message) {
@@ -268,6 +304,13 @@ final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject>
         }
         responding = true;
         Exchange exchange = queuedExchanges.remove();
+        if (queuedExchanges.isEmpty()) {
+            // Releases the heads of the queue. The end of a read acts on a refusal.
+            tryChargeHeads();
+        }
+        if (exchange.headBytes > HeadMemory.UNCHARGED_BYTES) {
+            exchange.memory.setAmount(exchange.memory.getAmount() + exchange.headBytes);
+        }
         // The callback must not keep the body reachable.
         FairPool.Lease memory = exchange.memory;
         HttpVersion version = exchange.head.protocolVersion();

@@ -6,6 +6,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.timeout.IdleStateHandler;
@@ -22,12 +23,15 @@ import org.jspecify.annotations.Nullable;
 public final class HttpServerConnections {
     private static final int IDLE_TIMEOUT_SECONDS = 120;
     private static final int MAX_HEAD_BYTES = 32 << 10;
+    /** Unusually large heads share a pool of this fraction of the handler's, so that they take nothing from requests with a key. */
+    private static final int HEAD_POOL_DIVISOR = 4;
 
     private final HttpHandler handler;
     private final @Nullable EventExecutorGroup searchThreads;
     private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
     private final FairPool memoryPool;
-    private final int maxConnectionCount = ProcessResources.getMaxConnectionCount();
+    private final FairPool headPool;
+    private final int maxConnectionCount = ProcessResources.getMaxInboundConnectionCount();
     private final Map<EventExecutor, ThreadLoad> loadsByThread = new ConcurrentHashMap<>();
     private volatile boolean draining;
 
@@ -36,6 +40,7 @@ public final class HttpServerConnections {
         this.searchThreads = searchThreads;
         this.handler = handler;
         memoryPool = handler.getMemoryPool();
+        headPool = new FairPool(memoryPool.getCapacity() / HEAD_POOL_DIVISOR);
     }
 
     /** Makes {@code pipeline} serve an inbound HTTP connection. */
@@ -44,8 +49,12 @@ public final class HttpServerConnections {
         // A client may close its side after its last request, and still read the responses.
         pipeline.channel().config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
         RequestDecompressor decompressor = new RequestDecompressor();
+        HeadMemory headMemory = new HeadMemory(headPool);
         pipeline.addLast(
+                headMemory,
                 new HttpServerCodec(new HttpDecoderConfig()
+                        .setHeadersFactory(headMemory.observeFactory(DefaultHttpHeadersFactory.headersFactory()))
+                        .setTrailersFactory(headMemory.observeFactory(DefaultHttpHeadersFactory.trailersFactory()))
                         .setMaxInitialLineLength(MAX_HEAD_BYTES)
                         .setMaxHeaderSize(MAX_HEAD_BYTES)
                         .setMaxChunkSize(HttpHandler.MAX_BODY_BYTES)),
@@ -55,6 +64,7 @@ public final class HttpServerConnections {
                 new HttpServerConnection(
                         this,
                         decompressor,
+                        headMemory,
                         loadsByThread.computeIfAbsent(pipeline.channel().eventLoop(), _ -> new ThreadLoad()),
                         channels.size() <= maxConnectionCount));
     }

@@ -45,6 +45,10 @@ public final class FairPool {
         return new Lease();
     }
 
+    public long getCapacity() {
+        return capacity;
+    }
+
     public synchronized long getUsedAmount() {
         return usedAmount;
     }

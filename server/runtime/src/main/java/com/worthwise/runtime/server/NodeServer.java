@@ -1,5 +1,6 @@
 package com.worthwise.runtime.server;
 
+import com.worthwise.runtime.ProcessResources;
 import com.worthwise.runtime.http.HttpHandler;
 import com.worthwise.runtime.http.HttpServerConnections;
 import com.worthwise.runtime.network.NetworkThreads;
@@ -15,6 +16,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +28,10 @@ public final class NodeServer implements AutoCloseable {
 
     private final HttpServerConnections httpConnections;
     private final @Nullable NettyTransport transport;
+    private final int maxPendingConnectionCount = Math.max(1, ProcessResources.getMaxInboundConnectionCount() / 2);
+    /** The connections before their first byte or in their TLS handshake, oldest first. Guarded by itself. */
+    private final SequencedSet<Channel> pendingChannels = new LinkedHashSet<>();
+
     private final Channel listener;
 
     /** Starts listening. {@code tls} is null for plaintext, and {@code transport} is null to serve HTTP only. */
@@ -88,6 +95,15 @@ public final class NodeServer implements AutoCloseable {
         ProtocolSelector(Channel channel) {
             timeoutTask =
                     channel.eventLoop().schedule(() -> channel.close(), FIRST_BYTE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+            Channel oldest;
+            synchronized (pendingChannels) {
+                pendingChannels.add(channel);
+                oldest = pendingChannels.size() > maxPendingConnectionCount ? pendingChannels.removeFirst() : null;
+            }
+            // Closing the new connection instead would keep other nodes out.
+            if (oldest != null) {
+                oldest.close();
+            }
         }
 
         @Override
@@ -105,6 +121,9 @@ public final class NodeServer implements AutoCloseable {
         @Override
         public void handlerRemoved(ChannelHandlerContext context) {
             timeoutTask.cancel(false);
+            synchronized (pendingChannels) {
+                pendingChannels.remove(context.channel());
+            }
         }
 
         @Override

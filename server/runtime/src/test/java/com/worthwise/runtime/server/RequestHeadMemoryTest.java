@@ -1,0 +1,118 @@
+package com.worthwise.runtime.server;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.worthwise.runtime.http.HttpHandler;
+import com.worthwise.runtime.http.HttpRequest;
+import com.worthwise.runtime.http.HttpResponse;
+import com.worthwise.runtime.http.HttpServerConnections;
+import com.worthwise.runtime.memory.FairPool;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** What connections hold before the handler sees their requests is bounded. The handler never answers {@code /wait}. */
+final class RequestHeadMemoryTest implements HttpHandler {
+    private static final int POOL_BYTES = 16 << 20;
+    private static final int CONNECTION_COUNT = 300;
+    private static final String SHORT_HEADERS = "a:\r\n".repeat(8000);
+
+    private final HttpServerConnections server = new HttpServerConnections(this, null);
+    private final List<EmbeddedChannel> channels = new ArrayList<>();
+
+    @Override
+    public CompletableFuture<HttpResponse> handleRequest(HttpRequest request) {
+        return request.uri().equals("/wait")
+                ? new CompletableFuture<>()
+                : CompletableFuture.completedFuture(HttpResponse.ofText(200, "done"));
+    }
+
+    @Override
+    public FairPool getMemoryPool() {
+        return new FairPool(POOL_BYTES);
+    }
+
+    @AfterEach
+    void closeChannels() {
+        channels.forEach(EmbeddedChannel::finishAndReleaseAll);
+        channels.clear();
+    }
+
+    static Stream<Named<String>> listRetainedInputs() {
+        return Stream.of(
+                Named.of("unfinished headers", "GET / HTTP/1.1\r\n" + SHORT_HEADERS),
+                Named.of("unfinished line", "GET / HTTP/1.1\r\n\r\nGET /" + "x".repeat(32_000)),
+                Named.of("missing body", "POST / HTTP/1.1\r\ncontent-length: 1\r\n" + SHORT_HEADERS + "\r\n"),
+                Named.of(
+                        "unfinished trailers",
+                        "POST / HTTP/1.1\r\ntransfer-encoding: chunked\r\n\r\n0\r\n" + SHORT_HEADERS),
+                Named.of("pipelined requests", ("GET /wait HTTP/1.1\r\n" + "a:\r\n".repeat(70) + "\r\n").repeat(100)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listRetainedInputs")
+    void closesConnectionsBeyondTheBudgetAndServesOthers(String input) {
+        long openCount = countAcceptedConnections(input);
+
+        assertThat(openCount * input.length()).isBetween(1L, POOL_BYTES / 4L);
+        EmbeddedChannel ordinary = openChannel("POST / HTTP/1.1\r\ncontent-length: 1\r\n");
+        sendBytes(ordinary, "\r\n");
+        sendBytes(ordinary, "x");
+        assertThat(readResponseHead(ordinary)).startsWith("HTTP/1.1 200");
+        closeChannels();
+        assertThat(countAcceptedConnections(input)).isEqualTo(openCount);
+    }
+
+    @Test
+    void refusalIsRetryable() {
+        countAcceptedConnections("GET / HTTP/1.1\r\n" + SHORT_HEADERS);
+
+        assertThat(readResponseHead(channels.getLast())).startsWith("HTTP/1.1 429");
+    }
+
+    @Test
+    void servesLargestHeadsOneAfterAnother() {
+        EmbeddedChannel channel = openChannel("");
+        for (int count = 0; count < 50; count++) {
+            sendBytes(channel, "GET / HTTP/1.1\r\n" + SHORT_HEADERS);
+            sendBytes(channel, "\r\n");
+            assertThat(readResponseHead(channel)).startsWith("HTTP/1.1 200");
+        }
+    }
+
+    private long countAcceptedConnections(String input) {
+        for (int count = 0; count < CONNECTION_COUNT; count++) {
+            openChannel(input);
+        }
+        return channels.stream().filter(EmbeddedChannel::isOpen).count();
+    }
+
+    private EmbeddedChannel openChannel(String input) {
+        EmbeddedChannel channel = new EmbeddedChannel();
+        channels.add(channel);
+        server.addServerHandlers(channel.pipeline());
+        sendBytes(channel, input);
+        return channel;
+    }
+
+    private static void sendBytes(EmbeddedChannel channel, String bytes) {
+        channel.writeInbound(Unpooled.copiedBuffer(bytes, ISO_8859_1));
+        channel.runPendingTasks();
+    }
+
+    private static String readResponseHead(EmbeddedChannel channel) {
+        String head = channel.outboundMessages().peek() instanceof ByteBuf bytes ? bytes.toString(ISO_8859_1) : "";
+        channel.releaseOutbound();
+        return head;
+    }
+}
