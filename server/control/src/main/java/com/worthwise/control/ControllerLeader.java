@@ -11,6 +11,7 @@ import com.worthwise.control.planner.Planner;
 import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.ApiKey;
+import com.worthwise.protocol.message.ApiKeyHolders;
 import com.worthwise.protocol.message.ApiKeyList;
 import com.worthwise.protocol.message.ClusterDirectory;
 import com.worthwise.protocol.message.ClusterStatus;
@@ -40,8 +41,6 @@ final class ControllerLeader {
     private static final Duration ANNOUNCEMENT_INTERVAL = Duration.ofSeconds(2);
     /** How long a status request is refused for want of a partition's first report. */
     private static final long FIRST_REPORT_TIMEOUT_MILLIS = 2000;
-    /** Every gateway holds all keys, and a state copy sends them in one message. */
-    private static final long MAX_API_KEY_BYTES = 4 << 20;
 
     private final LeaderContext context;
     private final ClusterObserver cluster;
@@ -50,6 +49,7 @@ final class ControllerLeader {
     private final ClusterBootstrap bootstrap;
     private final OperationManager operations;
     private final StepRunner steps;
+    private final ApiKeyRegistry apiKeys;
     private final long spreadDelayMillis;
     private final OptimizationBudget budget;
     private long overloadEndMillis;
@@ -63,6 +63,7 @@ final class ControllerLeader {
         bootstrap = new ClusterBootstrap(context, registry, partitions);
         operations = new OperationManager(cluster);
         steps = new StepRunner(context, partitions, cluster.controllerGroup(), operations);
+        apiKeys = new ApiKeyRegistry(context);
         budget = new OptimizationBudget(context.limits.loadWindowMillis());
         spreadDelayMillis = context.settings.get(ControlSettings.SPREAD_DELAY).toMillis();
     }
@@ -90,6 +91,7 @@ final class ControllerLeader {
             });
         }
         registry.recordHeartbeat(heartbeat);
+        apiKeys.recordHeartbeat(node);
         bootstrap.recordHeartbeat(heartbeat);
         context.metrics.heartbeats.increment();
         if (heartbeat.getOverloaded()) {
@@ -138,20 +140,8 @@ final class ControllerLeader {
         return context.readLinearizably(() -> operations.getStatus(request.getOperationId()));
     }
 
-    CompletableFuture<Empty> putApiKey(ApiKey key) {
-        if (key.getKeyId().isEmpty()) {
-            throw new RpcException(RpcStatus.REJECTED, "key_id is empty");
-        }
-        long storedBytes = context.state.getApiKeys().stream()
-                .mapToLong(ApiKey::getSerializedSize)
-                .sum();
-        if (!key.getRevoked() && storedBytes + key.getSerializedSize() > MAX_API_KEY_BYTES) {
-            throw new RpcException(
-                    RpcStatus.REJECTED,
-                    "the API keys would exceed their limit of " + MAX_API_KEY_BYTES + " bytes in all");
-        }
-        return context.proposeCommand(ControllerCommand.newBuilder().setApiKey(key))
-                .thenApply(_ -> Empty.getDefaultInstance());
+    CompletableFuture<ApiKeyHolders> putApiKey(ApiKey key) {
+        return apiKeys.putApiKey(key);
     }
 
     CompletableFuture<RegisterNodeResponse> registerNode(RegisterNodeRequest request) {

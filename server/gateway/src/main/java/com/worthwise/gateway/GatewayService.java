@@ -31,12 +31,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Serves the HTTP API: it authenticates, routes, authorizes and admits each request, in that order. Thread-safe. */
 public final class GatewayService implements RoleService, HttpHandler {
-    private static final Logger LOGGER = LoggerFactory.getLogger(GatewayService.class);
     private static final String API_PREFIX = "/v1/";
     private static final String OPENAPI_PATH = "/openapi.json";
 
@@ -66,7 +63,7 @@ public final class GatewayService implements RoleService, HttpHandler {
         this.directory = directory;
         directory.setKeyListener(authenticator::replaceKeys);
         memoryPool = new FairPool(context.environment().getMemoryPlan().getBytes(HeapBudget.REQUESTS));
-        routes = new RouteTable(context, embedder, authenticator, metrics);
+        routes = new RouteTable(context, embedder, directory, metrics);
     }
 
     @Override
@@ -98,9 +95,10 @@ public final class GatewayService implements RoleService, HttpHandler {
     @Override
     public @Nullable HttpResponse screenRequest(HttpRequest head) {
         Route route = null;
+        Permissions permissions = null;
         try {
             String[] path = splitApiPath(head.uri());
-            Permissions permissions = authenticator.authenticateRequest(head.headers());
+            permissions = authenticator.authenticateRequest(head.headers());
             route = routes.findRoute(head.method(), path);
             if (route == null) {
                 return refuseUnknownRoute(head.method(), path);
@@ -113,7 +111,7 @@ public final class GatewayService implements RoleService, HttpHandler {
             }
             return null;
         } catch (ApiException e) {
-            return createErrorResponse(route, e);
+            return AuditLog.recordResponse(route, head.uri(), permissions, createErrorResponse(route, e));
         }
     }
 
@@ -154,9 +152,10 @@ public final class GatewayService implements RoleService, HttpHandler {
             return CompletableFuture.completedFuture(consoleFile);
         }
         Route route = null;
+        Permissions permissions = null;
         try {
             String[] path = splitApiPath(request.uri());
-            Permissions permissions = authenticator.authenticateRequest(request.headers());
+            permissions = authenticator.authenticateRequest(request.headers());
             route = routes.findRoute(method, path);
             if (route == null) {
                 return CompletableFuture.completedFuture(refuseUnknownRoute(request.method(), path));
@@ -169,7 +168,8 @@ public final class GatewayService implements RoleService, HttpHandler {
             }
             return runHandler(route, apiRequest, permissions, route.pool().admitRequest(workspaceId, memory));
         } catch (ApiException e) {
-            return CompletableFuture.completedFuture(createErrorResponse(route, e));
+            return CompletableFuture.completedFuture(
+                    AuditLog.recordResponse(route, request.uri(), permissions, createErrorResponse(route, e)));
         }
     }
 
@@ -178,7 +178,8 @@ public final class GatewayService implements RoleService, HttpHandler {
         request.setAdmission(permit);
         long startNanos = clock.getMonotonicNanos();
         Executor executor = request.getBody().length > MAX_INLINE_BODY_BYTES ? routes.getBodyExecutor() : Runnable::run;
-        String auditEntry = route.isAudited() ? formatAuditEntry(route, request, permissions) : null;
+        // The callback must not keep the body reachable.
+        String uri = request.getUri();
         return CompletableFuture.completedFuture(request)
                 .thenComposeAsync(admitted -> route.handler().handleRequest(admitted, permissions), executor)
                 .handle((result, failure) -> {
@@ -186,18 +187,8 @@ public final class GatewayService implements RoleService, HttpHandler {
                     route.timer().record(clock.getMonotonicNanos() - startNanos, TimeUnit.NANOSECONDS);
                     HttpResponse response =
                             failure == null ? result : createErrorResponse(route, ApiException.fromFailure(failure));
-                    if (auditEntry != null) {
-                        LOGGER.info("audit: {} status={}", auditEntry, response.status());
-                    }
-                    return response;
+                    return AuditLog.recordResponse(route, uri, permissions, response);
                 });
-    }
-
-    private static String formatAuditEntry(Route route, ApiRequest request, Permissions permissions) {
-        String workspaceId = request.findParameter("workspace_id");
-        return route.method() + " " + request.getUri()
-                + (workspaceId == null ? "" : " workspace_id=\"" + workspaceId + "\"") + " key_id="
-                + permissions.keyId();
     }
 
     private HttpResponse refuseUnknownRoute(String method, String[] path) {

@@ -3,7 +3,6 @@ package com.worthwise.gateway;
 import com.worthwise.embedder.Embedder;
 import com.worthwise.gateway.admin.ClusterApi;
 import com.worthwise.gateway.admin.KeyApi;
-import com.worthwise.gateway.auth.Authenticator;
 import com.worthwise.gateway.document.BatchApi;
 import com.worthwise.gateway.document.ListingApi;
 import com.worthwise.gateway.document.LogReader;
@@ -14,6 +13,7 @@ import com.worthwise.gateway.http.ApiRequest;
 import com.worthwise.gateway.metrics.GatewayMetrics;
 import com.worthwise.gateway.search.SearchApi;
 import com.worthwise.protocol.message.ApiKey;
+import com.worthwise.routing.DirectoryCache;
 import com.worthwise.routing.NodeContext;
 import com.worthwise.runtime.http.HttpResponse;
 import com.worthwise.runtime.memory.FairPool;
@@ -47,7 +47,7 @@ final class RouteTable {
     private final AdmissionPool readPool;
     private final AdmissionPool adminPool;
 
-    RouteTable(NodeContext context, Embedder embedder, Authenticator authenticator, GatewayMetrics metrics) {
+    RouteTable(NodeContext context, Embedder embedder, DirectoryCache directory, GatewayMetrics metrics) {
         this.metrics = metrics;
         bodyExecutor = context.environment().createWorkerPool(0.75);
         Settings settings = context.environment().getSettings();
@@ -73,7 +73,7 @@ final class RouteTable {
                 search,
                 new ReadApi(context, logReader, search.createFreshnessReader(), bodyExecutor),
                 new ListingApi(context, logReader, bodyExecutor));
-        addAdminRoutes(new ClusterApi(context), new KeyApi(context, authenticator));
+        addAdminRoutes(new ClusterApi(context), new KeyApi(context, directory));
     }
 
     @Nullable

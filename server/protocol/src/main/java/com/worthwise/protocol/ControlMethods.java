@@ -2,6 +2,7 @@ package com.worthwise.protocol;
 
 import com.google.protobuf.Empty;
 import com.worthwise.protocol.message.ApiKey;
+import com.worthwise.protocol.message.ApiKeyHolders;
 import com.worthwise.protocol.message.ApiKeyList;
 import com.worthwise.protocol.message.ClusterStatus;
 import com.worthwise.protocol.message.CreatePartitionReplicaRequest;
@@ -45,9 +46,13 @@ public final class ControlMethods {
     public static final RpcMethod<GetOperationRequest, OperationStatus> GET_OPERATION =
             new RpcMethod<>(304, "get_operation", GetOperationRequest.parser(), OperationStatus.parser());
 
-    /** Creates or replaces the key with that ID. A revoked key stays revoked. */
-    public static final RpcMethod<ApiKey, Empty> PUT_API_KEY =
-            new RpcMethod<>(305, "put_api_key", ApiKey.parser(), Empty.parser());
+    /** Creates or replaces the key with that ID. A revoked key stays revoked. Any node outside the result learns the new state first. */
+    public static final RpcMethod<ApiKey, ApiKeyHolders> PUT_API_KEY =
+            new RpcMethod<>(305, "put_api_key", ApiKey.parser(), ApiKeyHolders.parser());
+
+    /** Any node: a key that the controller has stored. It is in effect and on the node's disk on return. */
+    public static final RpcMethod<ApiKey, Empty> CACHE_API_KEY =
+            new RpcMethod<>(701, "cache_api_key", ApiKey.parser(), Empty.parser());
 
     /** Any node: the keys that it last learned. It needs no controller. */
     public static final RpcMethod<Empty, ApiKeyList> LIST_CACHED_API_KEYS =

@@ -3,6 +3,7 @@ package com.worthwise.routing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.worthwise.protocol.ApiKeys;
 import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.message.ApiKey;
 import com.worthwise.protocol.message.ApiKeyList;
@@ -54,7 +55,10 @@ public final class DirectoryCache implements ControllerLink.Participant {
     private long version;
 
     private boolean saving;
-    private boolean dirty;
+    /** Completes when the changes since the start of the last save are durable. Null if there are none. */
+    private @Nullable CompletableFuture<Empty> nextSave;
+
+    private record PendingSave(ClusterDirectory directory, CompletableFuture<Empty> result) {}
 
     public DirectoryCache(NodeContext context) {
         this.context = context;
@@ -72,6 +76,7 @@ public final class DirectoryCache implements ControllerLink.Participant {
                 .getTransport()
                 .registerHandler(
                         ControlMethods.LIST_CACHED_API_KEYS, _ -> CompletableFuture.completedFuture(listKeys()));
+        context.environment().getTransport().registerHandler(ControlMethods.CACHE_API_KEY, this::cacheKey);
     }
 
     private void loadDirectory() {
@@ -155,11 +160,16 @@ public final class DirectoryCache implements ControllerLink.Participant {
     }
 
     /** Without a majority of some partition, too few nodes vouch for the keys, and no request could be served. */
-    private synchronized boolean includesLogMajority(Set<String> addresses) {
+    public synchronized boolean includesLogMajority(Set<String> addresses) {
         return locationsById.values().stream()
                 .map(PartitionLocation::getMemberAddressesList)
                 .anyMatch(members ->
                         2 * members.stream().filter(addresses::contains).count() > members.size());
+    }
+
+    private synchronized CompletableFuture<Empty> cacheKey(ApiKey key) {
+        mergePeerKeys(ApiKeyList.newBuilder().addApiKeys(key).build());
+        return requestSave().copy();
     }
 
     private synchronized void mergePeerKeys(ApiKeyList keys) {
@@ -177,19 +187,21 @@ public final class DirectoryCache implements ControllerLink.Participant {
         for (ApiKey key : keys) {
             ApiKey known = keysById.get(key.getKeyId());
             if (known == null || (key.getRevoked() && !known.getRevoked())) {
-                keysById.put(key.getKeyId(), key);
+                keysById.put(key.getKeyId(), key.getRevoked() ? ApiKeys.createTombstone(key) : key);
                 changed = true;
             }
         }
         return changed;
     }
 
-    private void requestSave() {
-        dirty = true;
+    private CompletableFuture<Empty> requestSave() {
+        CompletableFuture<Empty> save = nextSave == null ? new CompletableFuture<>() : nextSave;
+        nextSave = save;
         if (!saving) {
             saving = true;
             context.environment().getBackgroundExecutor().execute(this::saveWhileDirty);
         }
+        return save;
     }
 
     private synchronized void mergeDirectory(ClusterDirectory directory) {
@@ -218,26 +230,30 @@ public final class DirectoryCache implements ControllerLink.Participant {
     }
 
     private void saveWhileDirty() {
-        for (ClusterDirectory directory = takeUnsavedDirectory();
-                directory != null;
-                directory = takeUnsavedDirectory()) {
+        for (PendingSave save = takeUnsavedDirectory(); save != null; save = takeUnsavedDirectory()) {
             try {
-                context.environment().getDisk().writeRecord(PATH, directory.toByteArray());
+                context.environment().getDisk().writeRecord(PATH, save.directory.toByteArray());
+                save.result.complete(Empty.getDefaultInstance());
             } catch (DiskException e) {
                 LOGGER.warn("cannot save the directory: {}", e.getMessage());
+                save.result.completeExceptionally(
+                        new RpcException(RpcStatus.UNAVAILABLE, "cannot save the directory: " + e.getMessage()));
             }
         }
     }
 
-    private synchronized @Nullable ClusterDirectory takeUnsavedDirectory() {
-        saving = dirty;
-        dirty = false;
-        return saving
-                ? ClusterDirectory.newBuilder()
-                        .addAllPartitions(locationsById.values())
-                        .addAllApiKeys(keysById.values())
-                        .addAllNodeAddresses(nodeAddresses)
-                        .build()
-                : null;
+    private synchronized @Nullable PendingSave takeUnsavedDirectory() {
+        CompletableFuture<Empty> result = nextSave;
+        nextSave = null;
+        saving = result != null;
+        return result == null
+                ? null
+                : new PendingSave(
+                        ClusterDirectory.newBuilder()
+                                .addAllPartitions(locationsById.values())
+                                .addAllApiKeys(keysById.values())
+                                .addAllNodeAddresses(nodeAddresses)
+                                .build(),
+                        result);
     }
 }

@@ -10,41 +10,35 @@ import com.worthwise.gateway.http.ErrorCode;
 import com.worthwise.gateway.http.Identifiers;
 import com.worthwise.gateway.http.JsonInput;
 import com.worthwise.gateway.http.JsonOutput;
+import com.worthwise.protocol.ApiKeys;
 import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.message.ApiKey;
 import com.worthwise.protocol.message.ApiKeyList;
-import com.worthwise.routing.ControllerLink;
+import com.worthwise.routing.DirectoryCache;
 import com.worthwise.routing.NodeContext;
-import com.worthwise.runtime.EventLoop;
-import com.worthwise.runtime.Futures;
+import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.http.HttpResponse;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Creates, lists and revokes API keys. Gateways learn of keys from heartbeat responses, so a change is answered only
- * after this gateway has learned of it and the others have had time for a further heartbeat.
- */
+/** Creates, lists and revokes API keys. A change is answered once a {@link KeyDistributor} has finished. */
 public final class KeyApi {
     private static final int MAX_NAME_BYTES = 256;
     private static final int MAX_WORKSPACE_COUNT = 1000;
     private static final int MAX_SCOPE_COUNT = 100;
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
-    private static final int MAX_POLL_COUNT = 60;
     private static final List<ApiKey.Scope> SCOPES = List.of(ApiKey.Scope.READ, ApiKey.Scope.WRITE, ApiKey.Scope.ADMIN);
 
     private final ControllerCalls controller;
-    private final Authenticator authenticator;
-    private final EventLoop timer;
+    private final NodeEnvironment environment;
+    private final DirectoryCache directory;
 
-    public KeyApi(NodeContext context, Authenticator authenticator) {
-        this.authenticator = authenticator;
+    public KeyApi(NodeContext context, DirectoryCache directory) {
+        this.directory = directory;
         controller = new ControllerCalls(context);
-        timer = context.environment().getTimer();
+        environment = context.environment();
     }
 
     public CompletableFuture<HttpResponse> createKey(ApiRequest request) {
@@ -72,7 +66,14 @@ public final class KeyApi {
         request.requireEmptyBody();
         return fetchKeys()
                 .thenApply(keys -> JsonOutput.createResponse(
-                        200, json -> JsonOutput.writeObjectsField(json, "keys", keys, KeyApi::writeKey)));
+                        200,
+                        json -> JsonOutput.writeObjectsField(
+                                json,
+                                "keys",
+                                keys.stream()
+                                        .filter(key -> !ApiKeys.isTombstone(key))
+                                        .toList(),
+                                KeyApi::writeKey)));
     }
 
     public CompletableFuture<HttpResponse> revokeKey(ApiRequest request) {
@@ -100,14 +101,8 @@ public final class KeyApi {
     private CompletableFuture<@Nullable Void> storeKey(ApiKey key) {
         return controller
                 .changeState(ControlMethods.PUT_API_KEY, key)
-                .thenCompose(_ -> waitForGateways(key, MAX_POLL_COUNT));
-    }
-
-    private CompletableFuture<@Nullable Void> waitForGateways(ApiKey key, int remainingPollCount) {
-        if (remainingPollCount == 0 || authenticator.isAccepted(key.getKeyHash()) != key.getRevoked()) {
-            return Futures.createDelay(timer, ControllerLink.HEARTBEAT_INTERVAL.multipliedBy(2));
-        }
-        return Futures.createDelay(timer, POLL_INTERVAL).thenCompose(_ -> waitForGateways(key, remainingPollCount - 1));
+                .thenCompose(holders ->
+                        new KeyDistributor(environment, directory, key).distributeKey(holders.getNodesList()));
     }
 
     private static void readField(JsonInput input, String name, ApiKey.Builder key) throws IOException {

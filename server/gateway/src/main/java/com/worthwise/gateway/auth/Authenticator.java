@@ -82,11 +82,6 @@ public final class Authenticator {
         permissionsByHash = replacement;
     }
 
-    public boolean isAccepted(ByteString keyHash) {
-        Map<ByteString, Permissions> known = permissionsByHash;
-        return known != null && known.containsKey(keyHash);
-    }
-
     public Permissions authenticateRequest(HttpHeaders headers) {
         String authorization = headers.get(HttpHeaderNames.AUTHORIZATION);
         if (authorization == null || !authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {

@@ -30,14 +30,19 @@ final class SimulatedApi {
     SimulatedApi(long seed, String topology, String gatewayName, Map<String, String> settings) {
         cluster = new SimulatedCluster(seed, topology, settings);
         simulation = cluster.getSimulation();
+        client = connectToGateway(gatewayName, "api-client:1");
+        workspace = new TestWorkspace(client, "workspace-" + seed);
+    }
+
+    /** Starts a client process at {@code clientAddress}. */
+    ApiClient connectToGateway(String gatewayName, String clientAddress) {
         HttpClient connection = simulation
-                .startNode("api-client:1", Settings.DEFAULTS)
+                .startNode(clientAddress, Settings.DEFAULTS)
                 .createHttpClient(URI.create("http://" + SimulatedCluster.getAddress(gatewayName)));
-        client = ApiClient.createClient(
+        return ApiClient.createClient(
                 request -> connection.sendRequest(request, ApiClient.TIMEOUT),
                 simulation::waitForResult,
                 SimulatedCluster.API_KEY);
-        workspace = new TestWorkspace(client, "workspace-" + seed);
     }
 
     /** Drops the messages that {@code selector} accepts. It replaces any earlier interceptor. */

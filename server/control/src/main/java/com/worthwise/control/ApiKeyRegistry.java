@@ -1,0 +1,98 @@
+package com.worthwise.control;
+
+import com.worthwise.control.message.ControllerCommand;
+import com.worthwise.control.message.NodeRecord;
+import com.worthwise.protocol.ApiKeys;
+import com.worthwise.protocol.message.ApiKey;
+import com.worthwise.protocol.message.ApiKeyHolders;
+import com.worthwise.protocol.message.NodeDescriptor;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Predicate;
+
+/** Stores API keys within their limit, and knows the nodes that have copies of them. Call it on the leader's loop. */
+final class ApiKeyRegistry {
+    /** Every gateway holds all keys, and a state copy sends them in one message. */
+    private static final long MAX_API_KEY_BYTES = 4 << 20;
+    /** A drained node that has been silent for this long counts as stopped. */
+    private static final long UNREGISTERED_TIMEOUT_MILLIS = 10_000;
+
+    private final LeaderContext context;
+    /** Nodes that get the keys without being in the stored registry: they have just joined, or were drained and still run. */
+    private final Map<String, Heartbeat> unregisteredNodesByAddress = new ConcurrentSkipListMap<>();
+
+    private record Heartbeat(NodeDescriptor node, long receivedMillis) {}
+
+    ApiKeyRegistry(LeaderContext context) {
+        this.context = context;
+    }
+
+    void recordHeartbeat(NodeDescriptor node) {
+        NodeRecord record = context.state.findNode(node.getAddress());
+        if (record == null
+                || record.getDrained()
+                || !record.getNode().getRolesList().equals(node.getRolesList())) {
+            unregisteredNodesByAddress.put(node.getAddress(), new Heartbeat(node, context.getNowMillis()));
+        }
+        unregisteredNodesByAddress
+                .values()
+                .removeIf(heartbeat -> context.getNowMillis() - heartbeat.receivedMillis > UNREGISTERED_TIMEOUT_MILLIS);
+    }
+
+    CompletableFuture<ApiKeyHolders> putApiKey(ApiKey key) {
+        if (key.getKeyId().isEmpty()) {
+            throw new RpcException(RpcStatus.REJECTED, "key_id is empty");
+        }
+        if (!key.getRevoked()) {
+            reserveBytes(key);
+        }
+        return context.proposeCommand(ControllerCommand.newBuilder().setApiKey(key))
+                .thenApply(_ -> listHolders());
+    }
+
+    private ApiKeyHolders listHolders() {
+        Map<String, NodeDescriptor> nodesByAddress = new TreeMap<>();
+        context.state.getNodes().stream()
+                .filter(record -> !record.getDrained())
+                .forEach(record -> nodesByAddress.put(record.getNode().getAddress(), record.getNode()));
+        unregisteredNodesByAddress.forEach((address, heartbeat) -> nodesByAddress.put(address, heartbeat.node));
+        return ApiKeyHolders.newBuilder().addAllNodes(nodesByAddress.values()).build();
+    }
+
+    /** Replaces the largest revoked keys by tombstones until {@code key} fits. Throws REJECTED if that cannot suffice. */
+    private void reserveBytes(ApiKey key) {
+        if (sumBytes(key, other -> !other.getRevoked()) > MAX_API_KEY_BYTES) {
+            throw new RpcException(
+                    RpcStatus.REJECTED,
+                    "the API keys would exceed their limit of " + MAX_API_KEY_BYTES
+                            + " bytes in all: revoke one first");
+        }
+        long excessBytes = sumBytes(key, other -> !ApiKeys.isTombstone(other)) - MAX_API_KEY_BYTES;
+        List<ApiKey> revokedKeys = context.state.getApiKeys().stream()
+                .filter(ApiKey::getRevoked)
+                .sorted(Comparator.comparingInt(ApiKey::getSerializedSize).reversed())
+                .toList();
+        for (ApiKey revoked : revokedKeys) {
+            if (excessBytes <= 0) {
+                return;
+            }
+            context.proposeCommand(ControllerCommand.newBuilder().setApiKey(ApiKeys.createTombstone(revoked)));
+            excessBytes -= revoked.getSerializedSize();
+        }
+    }
+
+    /** Returns the size of {@code key} and of the other keys that {@code filter} accepts. */
+    private long sumBytes(ApiKey key, Predicate<ApiKey> filter) {
+        return key.getSerializedSize()
+                + context.state.getApiKeys().stream()
+                        .filter(other -> !other.getKeyId().equals(key.getKeyId()) && filter.test(other))
+                        .mapToLong(ApiKey::getSerializedSize)
+                        .sum();
+    }
+}

@@ -1,0 +1,128 @@
+package com.worthwise.system.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.worthwise.protocol.ControlMethods;
+import com.worthwise.system.simulation.SimulatedCluster;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Keys are changed at one gateway and used at another. All times are virtual. */
+class ApiKeySimulationTest {
+    private static final String OTHER_GATEWAY = "gateway-2";
+
+    private final SimulatedApi api = new SimulatedApi(1, Map.of());
+    private final ApiClient otherClient = api.connectToGateway(OTHER_GATEWAY, "api-client:2");
+
+    @Test
+    void changesReachAGatewayThatIsCutOffFromTheController() {
+        api.workspace.putText("page", "apple");
+        api.dropMessages(message -> ControlMethods.HEARTBEAT.equals(message.method())
+                && message.sender().startsWith(OTHER_GATEWAY));
+
+        JsonNode key = createKey();
+        putAtOtherGateway(key).requireSuccess();
+        api.client.waitForReply(startRevocation(key)).requireSuccess();
+
+        putAtOtherGateway(key).requireProblem(401, "unauthorized");
+    }
+
+    @Test
+    void revocationWaitsForAPausedGateway() {
+        JsonNode key = createKey();
+        api.cluster.pauseNode(OTHER_GATEWAY);
+
+        CompletableFuture<Reply> revocation = startRevocation(key);
+        api.simulation.runFor(Duration.ofSeconds(3));
+
+        assertThat(revocation).isNotDone();
+        api.cluster.resumeNode(OTHER_GATEWAY);
+        api.client.waitForReply(revocation).requireSuccess();
+        putAtOtherGateway(key).requireProblem(401, "unauthorized");
+    }
+
+    @Test
+    void revocationNamesAnUnreachableGatewayAndCanBeRepeated() {
+        JsonNode key = createKey();
+        api.simulation.getNetwork().isolateMachine(SimulatedCluster.getAddress(OTHER_GATEWAY));
+
+        api.client.waitForReply(startRevocation(key)).requireProblem(504, "outcome_unknown", OTHER_GATEWAY);
+
+        putDocument(api.client, key).requireProblem(401, "unauthorized");
+        api.cluster.healPartitions();
+        api.client.waitForReply(startRevocation(key)).requireSuccess();
+        putAtOtherGateway(key).requireProblem(401, "unauthorized");
+    }
+
+    @Test
+    void revocationNeedsNeitherADrainedGatewayNorEveryLogNode() {
+        JsonNode key = createKey();
+        api.cluster.killNode(OTHER_GATEWAY);
+        api.client
+                .sendRequest("POST", "/v1/admin/drains", Map.of("node", OTHER_GATEWAY))
+                .requireStatus(202);
+        api.cluster.killNode("log-1");
+        api.cluster.killNode("text-1");
+        api.simulation.runFor(Duration.ofSeconds(20));
+
+        api.client.waitForReply(startRevocation(key)).requireSuccess();
+    }
+
+    @Test
+    void revokedKeysDoNotUseUpTheLimit() {
+        Map<String, Object> largeKey = Map.of(
+                "scopes",
+                List.of("write"),
+                "workspace_ids",
+                IntStream.range(0, 1000)
+                        .mapToObj(index -> index == 0 ? api.workspace.id() : index + "w".repeat(250))
+                        .toList());
+        List<JsonNode> keys = new ArrayList<>();
+        for (int count = 0; count < 16; count++) {
+            keys.add(api.client.sendRequest("POST", "/v1/admin/keys", largeKey).requireStatus(201));
+        }
+        api.client.sendRequest("POST", "/v1/admin/keys", largeKey).requireInvalid("limit");
+
+        for (JsonNode key : keys) {
+            api.client.waitForReply(startRevocation(key)).requireSuccess();
+            JsonNode replacement =
+                    api.client.sendRequest("POST", "/v1/admin/keys", largeKey).requireStatus(201);
+            putAtOtherGateway(replacement).requireSuccess();
+            putAtOtherGateway(key).requireProblem(401, "unauthorized");
+        }
+
+        assertThat(api.client
+                        .sendRequest("GET", "/v1/admin/keys")
+                        .requireSuccess()
+                        .path("keys"))
+                .hasSize(16);
+        api.client.waitForReply(startRevocation(keys.getFirst())).requireSuccess();
+    }
+
+    private JsonNode createKey() {
+        return api.client
+                .sendRequest("POST", "/v1/admin/keys", "{'scopes': ['write']}")
+                .requireStatus(201);
+    }
+
+    private CompletableFuture<Reply> startRevocation(JsonNode key) {
+        return api.client.startRequest(
+                "DELETE", "/v1/admin/keys/" + key.path("key_id").asText(), "");
+    }
+
+    private Reply putAtOtherGateway(JsonNode key) {
+        return putDocument(otherClient, key);
+    }
+
+    private Reply putDocument(ApiClient client, JsonNode key) {
+        return new TestWorkspace(
+                        client.withAuthorization("Bearer " + key.path("key").asText()), api.workspace.id())
+                .putDocument("page", "{'text': 'pear'}");
+    }
+}
