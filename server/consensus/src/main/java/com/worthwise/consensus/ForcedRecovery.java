@@ -8,6 +8,7 @@ import com.worthwise.consensus.replica.LogContent;
 import com.worthwise.consensus.replica.Positions;
 import com.worthwise.consensus.replica.ReplicaContext;
 import com.worthwise.consensus.replica.ReplicaLog;
+import java.util.List;
 
 /** Rewrites the log of a replica that continues without the other voters. The replica must take no part in Raft. */
 final class ForcedRecovery {
@@ -16,19 +17,22 @@ final class ForcedRecovery {
 
     private ForcedRecovery() {}
 
-    /** Durably commits the whole log, followed by the recovery command and a membership of this replica alone. */
+    /**
+     * Durably commits the whole log, followed by the recovery command, the intact commands after a gap in a damaged WAL, and a
+     * membership of this replica alone.
+     */
     static void makeSoleVoter(ReplicaContext context, ReplicaState state, int highestKnownTerm) {
         ReplicaLog log = context.log();
+        List<Entry> salvagedEntries = log.listSalvagedEntries();
         int term = highestKnownTerm + TERM_INCREMENT;
         log.storeTerm(term, context.self().getReplicaId());
         extendLogOverState(context, state);
-        ByteString command = state.machine.createRecoveryCommand();
-        if (!command.isEmpty()) {
-            log.appendEntry(Entry.newBuilder()
-                    .setTerm(term)
-                    .setIndex(context.getContent().getLastIndex() + 1)
-                    .setCommand(command)
-                    .build());
+        long coveredIndex = context.getContent().getLastIndex();
+        appendCommand(context, term, state.machine.createRecoveryCommand());
+        for (Entry entry : salvagedEntries) {
+            if (entry.getIndex() > coveredIndex) {
+                appendCommand(context, term, entry.getCommand());
+            }
         }
         long index = context.getContent().getLastIndex() + 1;
         log.appendEntry(Entry.newBuilder()
@@ -40,6 +44,17 @@ final class ForcedRecovery {
                 .build());
         log.storeCommitIndex(index);
         log.syncNow();
+    }
+
+    private static void appendCommand(ReplicaContext context, int term, ByteString command) {
+        if (!command.isEmpty()) {
+            context.log()
+                    .appendEntry(Entry.newBuilder()
+                            .setTerm(term)
+                            .setIndex(context.getContent().getLastIndex() + 1)
+                            .setCommand(command)
+                            .build());
+        }
     }
 
     /** Without other voters, nothing can supply the entries that the state has and the log has lost. */

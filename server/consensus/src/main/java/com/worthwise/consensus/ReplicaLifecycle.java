@@ -17,6 +17,7 @@ import com.worthwise.consensus.replica.PeerContacts;
 import com.worthwise.consensus.replica.PeerLinks;
 import com.worthwise.consensus.replica.Positions;
 import com.worthwise.consensus.replica.ReplicaContext;
+import com.worthwise.consensus.restart.LostEntryCheck;
 import com.worthwise.consensus.restart.MemberReports;
 import com.worthwise.consensus.restart.MemberSurvey;
 import com.worthwise.consensus.restart.RestartRule;
@@ -24,6 +25,7 @@ import com.worthwise.protocol.message.Replica;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import com.worthwise.runtime.timing.RetryPolicy;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -56,6 +58,7 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaLifecycle.class);
     private static final long STANDING_CHECK_INTERVAL_MILLIS = 1000;
+    private static final Duration LOST_ENTRY_CHECK_INTERVAL = Duration.ofSeconds(1);
     private static final long WAIT_WARNING_INTERVAL_MILLIS = 30_000;
     private static final long OVERLOAD_HANDOVER_INTERVAL_MILLIS = 10_000;
     /** How long a new learner is kept although the leader does not know it. */
@@ -78,6 +81,7 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
     private final boolean startedWithLostLog;
     private final Set<String> lostAddresses = new HashSet<>();
     private List<String> hintedAddresses = List.of();
+    private String lostEntryReason = "";
     private @Nullable RestartRule restartRule;
     private @Nullable CatchUp catchUp;
     private @Nullable RaftEngine engine;
@@ -265,7 +269,9 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
                 .setReport(createReport())
                 .setWaiting(restartRule != null)
                 .setComplete(hasCompleteState())
-                .setLogLost(startedWithLostLog && !trusted)
+                .setLogLost((startedWithLostLog && !trusted)
+                        || context.log().getLostPosition().getIndex() > 0)
+                .setSalvagedEntryCount(context.log().listSalvagedEntries().size())
                 .setAppliedIndex(hasCompleteState() ? state.machine.getAppliedIndex() : 0)
                 .build();
     }
@@ -357,6 +363,11 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
             return;
         }
         String bestAddress = reports.findBestAddress();
+        LostEntryCheck lostEntries = new LostEntryCheck(reports, context.self().getAddress());
+        if (reports.getReport(context.self().getAddress()).getLast().getIndex() == 0) {
+            // With the copied log, this replica would otherwise count as one that never had those entries.
+            context.log().storeLostPosition(lostEntries.getLostPosition());
+        }
         Runnable onCopied = () -> {
             content.raiseCommitIndex(Math.min(reports.getHighestCommitIndex(), content.getLastIndex()));
             int salvagedCount = context.log().appendSalvagedEntries();
@@ -368,14 +379,34 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
             }
             if (Memberships.isSoleVoter(content.getLatestMembership(), context.self())) {
                 ForcedRecovery.extendLogOverState(context, state);
+                context.log().appendSalvagedEntries();
             }
-            markTrusted();
-            resumeRaft();
+            resumeUnlessEntriesLost(lostEntries);
         };
         startCatchUp(bestAddress, reports.getReport(bestAddress).getLast(), onCopied, this::startRestartRule);
         if (catchUp != null) {
             catchUp.addStateSources(reports.listKnownAddresses());
         }
+    }
+
+    /** Asks again while entries are missing, because another replica's salvaged entries can fill the gap. */
+    private void resumeUnlessEntriesLost(LostEntryCheck lostEntries) {
+        String reason = lostEntries.findWaitReason(context.groupId(), content.getLastPosition());
+        if (reason.isEmpty()) {
+            markTrusted();
+            resumeRaft();
+            return;
+        }
+        if (!reason.equals(lostEntryReason)) {
+            LOGGER.error("not serving: {}: {}", context.describeReplica(), reason);
+        }
+        lostEntryReason = reason;
+        CatchUp finished = catchUp;
+        context.loop().schedule(LOST_ENTRY_CHECK_INTERVAL, () -> {
+            if (finished != null && finished.equals(catchUp)) {
+                startRestartRule();
+            }
+        });
     }
 
     private boolean hasCompleteState() {
@@ -384,6 +415,8 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
 
     private void markTrusted() {
         trusted = true;
+        lostEntryReason = "";
+        context.log().releaseSalvage();
         recoveredIndex = content.getLastIndex();
         observer.handleTrusted();
     }
@@ -471,6 +504,7 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
         return ReplicaReport.newBuilder()
                 .setTerm(content.getTerm())
                 .setLast(content.getLastPosition())
+                .setLostPosition(context.log().getLostPosition())
                 .setCommitIndex(content.getCommitIndex())
                 .setCommittedMembership(
                         Memberships.selectNewer(content.getCommittedMembership(), record.getMembershipAtDeletion()))
@@ -494,6 +528,9 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
     }
 
     private String describeWait() {
+        if (!lostEntryReason.isEmpty()) {
+            return lostEntryReason;
+        }
         if (restartRule != null) {
             return restartRule.describeWait();
         }

@@ -9,18 +9,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import com.worthwise.runtime.disk.Disk;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.DiskFile;
 import com.worthwise.runtime.rpc.RpcStatus;
-import com.worthwise.runtime.settings.Settings;
 import com.worthwise.simulator.SimulatedDisk;
-import com.worthwise.simulator.SimulatedNode;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -68,7 +63,7 @@ final class DiskFaultTest {
         FOUNDERS.forEach(address -> cluster.getNode(address).kill());
         int offset = cluster.simulation.getRandom().nextInt(3);
         for (int index = 0; index < 3; index++) {
-            damageWal(FOUNDERS.get(index), names.get((index + offset) % 3));
+            cluster.damageWal(FOUNDERS.get(index), names.get((index + offset) % 3));
         }
         FOUNDERS.forEach(cluster::startNode);
 
@@ -81,7 +76,7 @@ final class DiskFaultTest {
         for (String address : FOUNDERS) {
             cluster.simulation.waitForResult(cluster.getReplicas(address).stopGracefully());
             cluster.getNode(address).kill();
-            changeDisk(address, disk -> disk.deletePath("raft/wal"));
+            cluster.changeDisk(address, disk -> disk.deletePath("raft/wal"));
         }
         FOUNDERS.forEach(cluster::startNode);
         cluster.writeCommands(GROUP, 1);
@@ -242,27 +237,5 @@ final class DiskFaultTest {
         return disk.listPaths().stream()
                 .filter(path -> path.startsWith("raft/wal/"))
                 .toList();
-    }
-
-    /** Flips a bit in each copy of {@code text} in the WAL of a stopped node. */
-    private void damageWal(String address, String text) {
-        changeDisk(address, disk -> {
-            for (String name : disk.listDirectory("raft/wal")) {
-                try (DiskFile file = disk.openFile("raft/wal/" + name)) {
-                    byte[] bytes = new byte[(int) file.getSizeBytes()];
-                    file.read(0, ByteBuffer.wrap(bytes));
-                    String damaged = new String(bytes, StandardCharsets.ISO_8859_1)
-                            .replace(text, (char) (text.charAt(0) ^ 1) + text.substring(1));
-                    file.write(0, ByteBuffer.wrap(damaged.getBytes(StandardCharsets.ISO_8859_1)));
-                    file.sync();
-                }
-            }
-        });
-    }
-
-    private void changeDisk(String address, Consumer<Disk> change) {
-        SimulatedNode node = cluster.simulation.startNode(address, Settings.DEFAULTS);
-        change.accept(node.getDisk());
-        node.kill();
     }
 }

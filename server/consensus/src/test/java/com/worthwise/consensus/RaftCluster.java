@@ -10,6 +10,8 @@ import com.worthwise.protocol.copy.FileTransfers;
 import com.worthwise.protocol.message.ChangeMembershipRequest.Action;
 import com.worthwise.protocol.message.Replica;
 import com.worthwise.runtime.disk.Database;
+import com.worthwise.runtime.disk.Disk;
+import com.worthwise.runtime.disk.DiskFile;
 import com.worthwise.runtime.disk.Table;
 import com.worthwise.runtime.format.RowFormat;
 import com.worthwise.runtime.format.RowMigration;
@@ -21,6 +23,8 @@ import com.worthwise.simulator.SimulatedDisk;
 import com.worthwise.simulator.SimulatedNetwork;
 import com.worthwise.simulator.SimulatedNode;
 import com.worthwise.simulator.Simulation;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -33,6 +37,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -158,6 +164,32 @@ final class RaftCluster {
     void restartEmpty(String address) {
         restartWithDisk(address, new SimulatedDisk());
         getReplicas(address).createInitialReplica(GROUP, createMembers(FOUNDERS));
+    }
+
+    /** Flips a bit in each copy of {@code text} in the WAL of a stopped node. */
+    void damageWal(String address, String text) {
+        rewriteWal(address, bytes -> bytes.replace(text, (char) (text.charAt(0) ^ 1) + text.substring(1)));
+    }
+
+    /** Passes each WAL segment of a stopped node through {@code change}, with one character for each byte. */
+    void rewriteWal(String address, UnaryOperator<String> change) {
+        changeDisk(address, disk -> {
+            for (String name : disk.listDirectory("raft/wal")) {
+                try (DiskFile file = disk.openFile("raft/wal/" + name)) {
+                    byte[] bytes = new byte[(int) file.getSizeBytes()];
+                    file.read(0, ByteBuffer.wrap(bytes));
+                    String damaged = change.apply(new String(bytes, StandardCharsets.ISO_8859_1));
+                    file.write(0, ByteBuffer.wrap(damaged.getBytes(StandardCharsets.ISO_8859_1)));
+                    file.sync();
+                }
+            }
+        });
+    }
+
+    void changeDisk(String address, Consumer<Disk> change) {
+        SimulatedNode node = simulation.startNode(address, Settings.DEFAULTS);
+        change.accept(node.getDisk());
+        node.kill();
     }
 
     SimulatedNode getNode(String address) {

@@ -57,10 +57,15 @@ record GroupSummary(long groupId, List<ReplicaSummary> replicas, Set<String> rea
                 .allMatch(membership -> 2 * countIntactVoters(membership) >= membership.getVotersCount());
     }
 
-    /** Returns the complete replica with the most up-to-date log, which includes the entries that it has not applied. */
+    /**
+     * Returns the complete replica with the most up-to-date log, which includes the entries that it has not applied. Among
+     * equal logs, it is the one with the most salvaged entries.
+     */
     Optional<ReplicaSummary> findBestReplica() {
         return replicas.stream()
                 .filter(ReplicaSummary::getComplete)
+                .sorted(Comparator.comparingInt(ReplicaSummary::getSalvagedEntryCount)
+                        .reversed())
                 .reduce((best, other) -> isAhead(other, best) ? other : best);
     }
 

@@ -1,10 +1,13 @@
 package com.worthwise.consensus.replica;
 
 import com.worthwise.consensus.message.Entry;
+import com.worthwise.consensus.message.LogPosition;
 import com.worthwise.consensus.message.SnapshotManifest;
 import com.worthwise.consensus.message.WalRecord;
+import com.worthwise.consensus.wal.SalvagedLog;
 import com.worthwise.consensus.wal.WriteAheadLog;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 
@@ -23,16 +26,26 @@ public final class ReplicaLog {
     private final LogContent content;
     private final Deque<UnsyncedEntry> unsyncedEntries = new ArrayDeque<>();
     private SnapshotManifest storedSnapshot;
+    private SalvagedLog salvaged;
     private long lastSequence;
     private long votedReplicaId;
 
-    /** Pins the WAL from {@code firstSegment}, which must hold all records that {@code content} was built from. */
+    /**
+     * Pins the WAL from {@code firstSegment}, which must hold all records that {@code content} was built from, and appends the
+     * salvaged records that continue it.
+     */
     public ReplicaLog(WriteAheadLog wal, long logId, LogContent content, long firstSegment) {
         this.wal = wal;
         this.logId = logId;
         this.content = content;
         this.storedSnapshot = content.getSnapshot();
+        this.salvaged = wal.getSalvage().getLog(logId);
         wal.addPin(logId, firstSegment);
+        storeTerm(salvaged.getTerm(), 0);
+        if (!content.coversPosition(salvaged.getSnapshot().getPosition())) {
+            installSnapshot(salvaged.getSnapshot());
+        }
+        appendSalvagedEntries();
     }
 
     public long getLogId() {
@@ -41,9 +54,20 @@ public final class ReplicaLog {
 
     /** Replaces this log by its durable form, which also has the entries that were only freed from the heap. */
     public ReplicaLog reloadLog(LogContent emptyContent) {
-        content.discardAllEntries();
         wal.replayLog(logId, emptyContent::applyRecord);
         emptyContent.finishReplay();
+        if (!emptyContent.coversPosition(content.getLastPosition())) {
+            // The WAL has been damaged since the start, so the heap has the only local copy of the log's end.
+            List<WalRecord> records = new ArrayList<>();
+            records.add(WalRecord.newBuilder()
+                    .setSnapshot(content.getSnapshot())
+                    .setHardState(createHardState(content.getTerm()))
+                    .build());
+            content.listEntriesAfter(content.getSnapshotIndex())
+                    .forEach(entry -> records.add(createEntryRecord(entry).build()));
+            wal.getSalvage().storeRecords(logId, records);
+        }
+        content.discardAllEntries();
         return new ReplicaLog(wal, logId, emptyContent, wal.getPinnedSegment(logId));
     }
 
@@ -76,7 +100,7 @@ public final class ReplicaLog {
             throw new IllegalStateException("cannot append a log entry: index=" + index + " commitIndex="
                     + content.getCommitIndex() + " lastIndex=" + content.getLastIndex());
         }
-        appendRecord(WalRecord.newBuilder().setEntry(entry));
+        appendRecord(createEntryRecord(entry));
         forgetSyncedEntries();
         while (!unsyncedEntries.isEmpty() && unsyncedEntries.getLast().index() >= index) {
             unsyncedEntries.removeLast();
@@ -86,12 +110,49 @@ public final class ReplicaLog {
 
     /** Appends the entries that followed damage in the WAL and that now continue the log. Returns their count. */
     public int appendSalvagedEntries() {
-        List<Entry> entries = wal.getSalvage().takeEntries(logId, content.getLastPosition());
-        for (Entry entry : entries) {
-            storeTerm(entry.getTerm(), votedReplicaId);
+        int entryCount = 0;
+        Entry entry;
+        while ((entry = salvaged.findSuccessor(content.getLastPosition())) != null) {
+            if (entry.hasMembership()) {
+                // A leader changes the membership only after the previous change has committed.
+                storeCommitIndex(content.getLatestMembership().getPosition().getIndex());
+            }
             appendEntry(entry);
+            entryCount++;
         }
-        return entries.size();
+        return entryCount;
+    }
+
+    /** Returns the position at which the log ended before damage shortened it, or the default instance. */
+    public LogPosition getLostPosition() {
+        return Positions.isAfter(salvaged.getLastPosition(), content.getLastPosition())
+                ? salvaged.getLastPosition()
+                : LogPosition.getDefaultInstance();
+    }
+
+    /** Blocks until it is durable that this replica may have acknowledged the entries through {@code position}. */
+    public void storeLostPosition(LogPosition position) {
+        if (Positions.isAfter(position, salvaged.getLastPosition())) {
+            wal.getSalvage()
+                    .storeRecords(
+                            logId,
+                            List.of(WalRecord.newBuilder()
+                                    .setLostPosition(position)
+                                    .build()));
+            salvaged = wal.getSalvage().getLog(logId);
+        }
+    }
+
+    /** Returns the intact entries that a gap separates from the log. */
+    public List<Entry> listSalvagedEntries() {
+        return salvaged.listEntriesAfter(content.getLastPosition());
+    }
+
+    /** Discards the lost position and the salvaged entries. Call it once the log has every committed entry. */
+    public void releaseSalvage() {
+        SalvagedLog released = salvaged;
+        salvaged = SalvagedLog.EMPTY;
+        runWhenDurable(() -> wal.getSalvage().releaseLog(logId, released));
     }
 
     /** Replaces the whole log with {@code snapshot}, whose state must be flushed. */
@@ -136,8 +197,7 @@ public final class ReplicaLog {
     public Checkpoint beginCheckpoint(SnapshotManifest snapshot) {
         Checkpoint checkpoint = new Checkpoint(snapshot, wal.getCurrentSegment());
         for (Entry entry : content.listEntriesAfter(snapshot.getPosition().getIndex())) {
-            wal.appendRecord(
-                    WalRecord.newBuilder().setLogId(logId).setEntry(entry).build());
+            wal.appendRecord(createEntryRecord(entry).build());
         }
         return checkpoint;
     }
@@ -161,6 +221,13 @@ public final class ReplicaLog {
         wal.removePin(logId);
     }
 
+    private WalRecord.Builder createEntryRecord(Entry entry) {
+        return WalRecord.newBuilder()
+                .setLogId(logId)
+                .setEntry(entry)
+                .setPreviousTerm(content.getTermAt(entry.getIndex() - 1));
+    }
+
     private WalRecord.HardState createHardState(int term) {
         return WalRecord.HardState.newBuilder()
                 .setTerm(term)
@@ -171,7 +238,7 @@ public final class ReplicaLog {
     private void appendRecord(WalRecord.Builder builder) {
         WalRecord record = builder.setLogId(logId).build();
         content.applyRecord(record);
-        lastSequence = wal.appendRecord(record);
+        lastSequence = wal.appendRecord(record, content.getLastPosition());
     }
 
     private void forgetSyncedEntries() {

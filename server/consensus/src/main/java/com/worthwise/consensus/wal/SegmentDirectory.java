@@ -8,7 +8,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
-import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,7 +22,7 @@ final class SegmentDirectory {
     private static final int BUFFER_BYTES = 512 << 10;
 
     private final Disk disk;
-    private final RandomGenerator random;
+    private final WalManifest manifest;
     private final int maxSpareCount;
     private final ByteBuffer buffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
     private final Deque<String> sparePaths = new ArrayDeque<>();
@@ -31,9 +30,9 @@ final class SegmentDirectory {
     private long lastNumber;
     private long minReusableNumber;
 
-    SegmentDirectory(Disk disk, RandomGenerator random, int maxSpareCount) {
+    SegmentDirectory(Disk disk, WalManifest manifest, int maxSpareCount) {
         this.disk = disk;
-        this.random = random;
+        this.manifest = manifest;
         this.maxSpareCount = maxSpareCount;
     }
 
@@ -46,9 +45,8 @@ final class SegmentDirectory {
     }
 
     /**
-     * Replays the records before the first damage, seals the segment that has the last of them, and deletes the later
-     * segments, whose valid records go to {@code salvage}.
-     * Returns false if the damage cannot be a torn write, since a later segment exists.
+     * Replays the records before the first invalid frame, seals the segment that has the last of them, and deletes the later
+     * segments. Returns false if durable records were cut off. {@code salvage} then has what is left of them.
      */
     boolean replaySegments(Consumer<WalRecord> consumer, WalSalvage salvage) {
         disk.deletePath(SPARE_DIRECTORY);
@@ -56,40 +54,38 @@ final class SegmentDirectory {
                 .filter(name -> name.matches("\\d{16}"))
                 .map(Long::valueOf)
                 .toList();
-        if (numbers.isEmpty()) {
-            return true;
+        firstNumber = manifest.getFirstSegment();
+        if (!numbers.isEmpty() && (!manifest.wasFound() || numbers.getFirst() < firstNumber)) {
+            firstNumber = numbers.getFirst();
         }
-        firstNumber = numbers.getFirst();
-        lastNumber = firstNumber - 1;
-        for (long number : numbers) {
-            if (number != lastNumber + 1) {
-                break;
-            }
-            try (SegmentFile segment = openSegment(number)) {
-                SegmentFile.Ending ending = segment.replayRecords(consumer);
-                if (ending == SegmentFile.Ending.SEALED) {
-                    // A process that was killed can leave writes that are readable but not yet durable.
-                    segment.sync();
-                    lastNumber = number;
-                    continue;
+        SalvageScan scan = new SalvageScan();
+        manifest.getPositionsByLogId()
+                .forEach((logId, last) -> scan.addLog(logId)
+                        .addRecord(WalRecord.newBuilder().setLostPosition(last).build()));
+        for (lastNumber = firstNumber - 1; numbers.contains(lastNumber + 1); lastNumber++) {
+            try (SegmentFile segment = openSegment(lastNumber + 1)) {
+                SegmentFile.Ending ending = segment.replayRecords(record -> {
+                    scan.addLog(record.getLogId());
+                    consumer.accept(
+                            record.getFollowsSync()
+                                    ? record.toBuilder().clearFollowsSync().build()
+                                    : record);
+                });
+                if (ending != SegmentFile.Ending.SEALED) {
+                    boolean intact =
+                            removeTail(numbers, segment.getSizeBytes(), segment.salvageRecords(scan), scan, salvage);
+                    // The later segments go first: after the seal, they would look like a valid continuation.
+                    if (ending == SegmentFile.Ending.UNSEALED) {
+                        segment.seal();
+                        lastNumber++;
+                    }
+                    return intact;
                 }
-                if (ending == SegmentFile.Ending.UNSEALED) {
-                    segment.salvageRecords(salvage);
-                }
-                salvageSegmentsAfter(numbers, number, salvage);
-                // The later segments go first: after the seal, they would look like a valid continuation.
-                boolean tornWrite = number == numbers.getLast();
-                deleteSegmentsAfter(numbers, ending == SegmentFile.Ending.UNSEALED ? number : number - 1, tornWrite);
-                if (ending == SegmentFile.Ending.UNSEALED) {
-                    segment.seal();
-                    lastNumber = number;
-                }
-                return tornWrite;
+                // A process that was killed can leave writes that are readable but not yet durable.
+                segment.sync();
             }
         }
-        salvageSegmentsAfter(numbers, lastNumber, salvage);
-        deleteSegmentsAfter(numbers, lastNumber, false);
-        return lastNumber == numbers.getLast();
+        return removeTail(numbers, 0, false, scan, salvage);
     }
 
     /** Reads a segment without changing it. */
@@ -107,8 +103,7 @@ final class SegmentDirectory {
             disk.renamePath(sparePath, formatPath(SEGMENT_DIRECTORY, lastNumber));
         }
         SegmentFile segment = openSegment(lastNumber);
-        // An odd salt keeps a run of zero bytes from being a valid seal.
-        segment.writeHeader(random.nextInt() | 1);
+        segment.writeHeader();
         return segment;
     }
 
@@ -131,28 +126,45 @@ final class SegmentDirectory {
         }
     }
 
-    private void salvageSegmentsAfter(List<Long> numbers, long keptNumber, WalSalvage salvage) {
-        long continuingNumber = 0;
-        for (long number :
-                numbers.stream().filter(number -> number > keptNumber).toList()) {
+    /**
+     * Deletes the segments without a replayed record, and returns true if only a torn write is lost with them.
+     *
+     * @param endOffset where replay ended in the segment after {@code lastNumber}, or 0 if nothing of it was replayed
+     * @param sealReached whether {@code scan} has reached the seal of that segment
+     */
+    private boolean removeTail(
+            List<Long> numbers, long endOffset, boolean sealReached, SalvageScan scan, WalSalvage salvage) {
+        long endNumber = lastNumber + 1;
+        List<Long> laterNumbers =
+                numbers.stream().filter(number -> number > endNumber).toList();
+        long continuingNumber = sealReached ? endNumber + 1 : 0;
+        for (long number : laterNumbers) {
             if (number != continuingNumber) {
-                salvage.recordGap();
+                scan.recordGap();
             }
             try (SegmentFile segment = openSegment(number)) {
-                switch (segment.replayRecords(salvage::addRecord)) {
-                    case SEALED -> continuingNumber = number + 1;
-                    case UNSEALED -> segment.salvageRecords(salvage);
-                    case NO_HEADER -> {}
-                }
+                continuingNumber = segment.salvageAllRecords(scan) ? number + 1 : 0;
             }
         }
+        boolean damaged = !laterNumbers.isEmpty()
+                || scan.hasLaterSync()
+                || (manifest.wasFound() ? manifest.endsAfter(endNumber, endOffset) : scan.hasRecords());
+        if (damaged) {
+            LOGGER.error(
+                    "durable records of the WAL are damaged or missing: segment={} offset={}", endNumber, endOffset);
+            scan.getLogsById().forEach((logId, log) -> salvage.storeRecords(logId, log.listRecords(logId)));
+        }
+        deleteSegmentsAfter(numbers, endOffset == 0 ? lastNumber : endNumber, !damaged);
+        return !damaged;
     }
 
     private void deleteSegmentsAfter(List<Long> numbers, long keptNumber, boolean tornWrite) {
         for (long number : numbers.reversed()) {
             if (number > keptNumber) {
                 if (!tornWrite) {
-                    LOGGER.error("deleting WAL segment {}: it is corrupt or follows a corrupt or missing one", number);
+                    LOGGER.error(
+                            "replacing WAL segment {} by its salvaged records: it is corrupt or follows a corrupt or missing one",
+                            number);
                 }
                 disk.deletePath(retireSegment(number));
             }
@@ -167,7 +179,8 @@ final class SegmentDirectory {
     }
 
     private SegmentFile openSegment(long number) {
-        return new SegmentFile(disk.openFile(formatPath(SEGMENT_DIRECTORY, number)), number, buffer);
+        return new SegmentFile(
+                disk.openFile(formatPath(SEGMENT_DIRECTORY, number)), number, manifest.computeSalt(number), buffer);
     }
 
     private static String formatPath(String directory, long number) {

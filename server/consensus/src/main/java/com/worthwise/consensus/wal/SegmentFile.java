@@ -3,12 +3,14 @@ package com.worthwise.consensus.wal;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
+import com.google.protobuf.WireFormat;
 import com.worthwise.consensus.message.WalRecord;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.DiskFile;
 import com.worthwise.runtime.format.StoredFormat;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -21,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * frame:  payload length (4) | CRC32C of the payload, XOR length, XOR salt (4) | WalRecord
  * </pre>
  *
- * A frame of length 0 seals the segment. The salt is random, so the frames that a recycled file still holds are invalid.
- * Zeros can follow the last frame.
+ * A frame of length 0 seals the segment. Each segment has another salt, so the frames that a recycled file still holds are
+ * invalid. Zeros can follow the last frame.
  */
 final class SegmentFile implements AutoCloseable {
     /** How the valid part of a segment ends. */
@@ -35,6 +37,12 @@ final class SegmentFile implements AutoCloseable {
     private static final int MAGIC = 0x5757414c;
     private static final int HEADER_BYTES = 24;
     private static final int FRAME_HEADER_BYTES = 8;
+    private static final int SCAN_BUFFER_BYTES = 64 << 10;
+
+    /** A record starts with this tag of {@code log_id}, and then its 8 little-endian bytes. */
+    private static final byte LOG_ID_TAG = WalRecord.LOG_ID_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_FIXED64;
+
+    private static final int FRAME_PREFIX_BYTES = FRAME_HEADER_BYTES + 1 + Long.BYTES;
     private static final byte[] ZERO_BLOCK = new byte[4096];
 
     private final DiskFile file;
@@ -44,8 +52,12 @@ final class SegmentFile implements AutoCloseable {
     private int salt;
     private long fileOffset;
 
-    /** {@code buffer} collects frames between writes. It must be empty, and is empty again after {@link #sync}. */
-    SegmentFile(DiskFile file, long number, ByteBuffer buffer) {
+    /**
+     * @param salt is written to a new header, and stands in for a damaged one
+     * @param buffer collects frames between writes. It must be empty, and is empty again after {@link #sync}
+     */
+    SegmentFile(DiskFile file, long number, int salt, ByteBuffer buffer) {
+        this.salt = salt;
         this.file = file;
         this.number = number;
         this.buffer = buffer;
@@ -55,10 +67,9 @@ final class SegmentFile implements AutoCloseable {
         return fileOffset + buffer.position();
     }
 
-    void writeHeader(int newSalt) {
+    void writeHeader() {
         // A replay caches the file in large folios, and each fsync would then scan the whole of one.
         file.dropCachedPages();
-        salt = newSalt;
         buffer.putInt(MAGIC)
                 .putInt(StoredFormat.WRITE_AHEAD_LOG.getCurrentVersion())
                 .putLong(number)
@@ -101,19 +112,31 @@ final class SegmentFile implements AutoCloseable {
 
     /** Passes the records before the first invalid frame to {@code consumer}. */
     Ending replayRecords(Consumer<WalRecord> consumer) {
-        if (!readHeader()) {
+        if (!readHeader() && readPayload(HEADER_BYTES, file.getSizeBytes()) == null) {
             return Ending.NO_HEADER;
         }
+        fileOffset = HEADER_BYTES;
         return replayFrames(consumer);
     }
 
-    /** Passes the valid records that follow the invalid frame at which {@link #replayRecords} ended to {@code salvage}. */
-    void salvageRecords(WalSalvage salvage) {
+    /**
+     * Passes the valid records that follow the damage at which {@link #replayRecords} ended to {@code scan}. Returns true
+     * if the last of them is followed by the seal.
+     */
+    boolean salvageRecords(SalvageScan scan) {
         long validEndOffset = fileOffset;
-        do {
-            salvage.recordGap();
-        } while (skipFrame() && replayFrames(salvage::addRecord) == Ending.UNSEALED);
+        boolean sealed = false;
+        while (!sealed && seekNextFrame(scan)) {
+            scan.recordGap();
+            sealed = replayFrames(scan::addRecord) == Ending.SEALED;
+        }
         fileOffset = validEndOffset;
+        return sealed;
+    }
+
+    /** Like {@link #salvageRecords}, from the start of the file. */
+    boolean salvageAllRecords(SalvageScan scan) {
+        return replayRecords(scan::addRecord) == Ending.SEALED || salvageRecords(scan);
     }
 
     private Ending replayFrames(Consumer<WalRecord> consumer) {
@@ -130,17 +153,20 @@ final class SegmentFile implements AutoCloseable {
         return Ending.UNSEALED;
     }
 
-    /** Moves past an invalid frame if a valid one follows it. One bit of its length can be wrong. */
-    private boolean skipFrame() {
-        ByteBuffer length = ByteBuffer.allocate(Integer.BYTES);
-        file.read(fileOffset, length);
-        for (int bitIndex = -1; bitIndex < Integer.SIZE; bitIndex++) {
-            long nextOffset = fileOffset
-                    + FRAME_HEADER_BYTES
-                    + Integer.toUnsignedLong(length.getInt(0) ^ (bitIndex < 0 ? 0 : 1 << bitIndex));
-            if (readPayload(nextOffset, file.getSizeBytes()) != null) {
-                fileOffset = nextOffset;
-                return true;
+    /** Moves to the next valid frame of a known log. The log's ID selects the few offsets that are worth a checksum. */
+    private boolean seekNextFrame(SalvageScan scan) {
+        long fileBytes = file.getSizeBytes();
+        ByteBuffer window =
+                ByteBuffer.allocate(SCAN_BUFFER_BYTES + FRAME_PREFIX_BYTES).order(ByteOrder.LITTLE_ENDIAN);
+        for (long windowOffset = fileOffset + 1; windowOffset < fileBytes; windowOffset += SCAN_BUFFER_BYTES) {
+            int lastIndex = file.read(windowOffset, window.clear()) - FRAME_PREFIX_BYTES;
+            for (int index = 0; index <= lastIndex; index++) {
+                if (window.get(index + FRAME_HEADER_BYTES) == LOG_ID_TAG
+                        && scan.isKnownLog(window.getLong(index + FRAME_HEADER_BYTES + 1))
+                        && readPayload(windowOffset + index, fileBytes) != null) {
+                    fileOffset = windowOffset + index;
+                    return true;
+                }
             }
         }
         return false;
@@ -179,7 +205,6 @@ final class SegmentFile implements AutoCloseable {
             return false;
         }
         salt = header.getInt();
-        fileOffset = HEADER_BYTES;
         return true;
     }
 

@@ -1,65 +1,90 @@
 package com.worthwise.consensus.wal;
 
-import com.worthwise.consensus.message.Entry;
-import com.worthwise.consensus.message.LogPosition;
 import com.worthwise.consensus.message.WalRecord;
-import java.util.ArrayList;
-import java.util.HashMap;
+import com.worthwise.runtime.disk.Disk;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Objects;
-import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * The entries that a start found after damage in the WAL. They follow a gap, so they count only once a peer has supplied
- * the missing ones. They are the last copies if the other replicas' logs are damaged at later entries. Thread-safe.
+ * The {@link SalvagedLog} of each log that damage may have shortened. Each has a file in the format of a segment until its
+ * replica has recovered, because its entries can be the last copies. Thread-safe.
  */
 public final class WalSalvage {
-    private final Map<Long, NavigableMap<Long, SalvagedEntry>> entriesByLogId = new HashMap<>();
-    private int gapCount;
+    private static final String DIRECTORY = "raft/wal-salvage";
+    private static final int BUFFER_BYTES = 64 << 10;
 
-    private record SalvagedEntry(Entry entry, int gapCount) {}
+    private final Disk disk;
+    private final WalManifest manifest;
+    private final Map<Long, SalvagedLog> logsById = new ConcurrentHashMap<>();
+    private final Set<Long> storedLogIds = new TreeSet<>();
 
-    synchronized void recordGap() {
-        gapCount++;
-    }
-
-    synchronized void addRecord(WalRecord record) {
-        // An installed snapshot replaces the predecessor of the next entry.
-        gapCount += record.getDiscardEntries() ? 1 : 0;
-        if (!record.hasEntry()) {
-            return;
-        }
-        Entry entry = record.getEntry();
-        NavigableMap<Long, SalvagedEntry> entries =
-                entriesByLogId.computeIfAbsent(record.getLogId(), _ -> new TreeMap<>());
-        SalvagedEntry existing = entries.get(entry.getIndex());
-        if (existing == null || existing.entry().getTerm() != entry.getTerm()) {
-            entries.tailMap(entry.getIndex()).clear();
-            entries.put(entry.getIndex(), new SalvagedEntry(entry, gapCount));
-        }
-    }
-
-    /** Returns the entries that provably continue the log {@code logId} after {@code last}, and discards its others. */
-    public synchronized List<Entry> takeEntries(long logId, LogPosition last) {
-        Map<Long, SalvagedEntry> entries = Objects.requireNonNullElse(entriesByLogId.remove(logId), Map.of());
-        List<Entry> continuation = new ArrayList<>();
-        int term = last.getTerm();
-        for (long index = last.getIndex(); ; index++) {
-            SalvagedEntry next = entries.get(index + 1);
-            if (next == null || !followsTerm(next, entries.get(index), term)) {
-                return continuation;
+    /** Reads the files that earlier processes left. */
+    WalSalvage(Disk disk, WalManifest manifest) {
+        this.disk = disk;
+        this.manifest = manifest;
+        for (String name : disk.listDirectory(DIRECTORY)) {
+            if (name.matches("\\d+")) {
+                long logId = Long.parseUnsignedLong(name);
+                SalvageScan scan = new SalvageScan();
+                logsById.put(logId, scan.addLog(logId));
+                storedLogIds.add(logId);
+                try (SegmentFile file = openFile(formatPath(logId), logId)) {
+                    file.salvageAllRecords(scan);
+                }
             }
-            continuation.add(next.entry());
-            term = next.entry().getTerm();
         }
     }
 
-    /** Entries of one term come from one leader. Across terms, a gap can hide that the predecessor was replaced. */
-    private static boolean followsTerm(SalvagedEntry next, @Nullable SalvagedEntry previous, int term) {
-        return next.entry().getTerm() == term
-                || (previous != null && previous.entry().getTerm() == term && previous.gapCount() == next.gapCount());
+    /** Returns a log without records if damage has taken nothing from {@code logId}. */
+    public SalvagedLog getLog(long logId) {
+        return logsById.getOrDefault(logId, SalvagedLog.EMPTY);
+    }
+
+    /** Adds {@code records} to the salvaged log {@code logId}, and blocks until that is durable. */
+    public synchronized void storeRecords(long logId, List<WalRecord> records) {
+        SalvagedLog merged = new SalvagedLog();
+        getLog(logId).listRecords(logId).forEach(merged::addRecord);
+        records.forEach(merged::addRecord);
+        String temporaryPath = formatPath(logId) + ".tmp";
+        try (SegmentFile file = openFile(temporaryPath, logId)) {
+            file.writeHeader();
+            merged.listRecords(logId).forEach(file::appendRecord);
+            file.seal();
+        }
+        disk.renamePath(temporaryPath, formatPath(logId));
+        storedLogIds.add(logId);
+        logsById.put(logId, merged);
+    }
+
+    /** Discards {@code log}, unless records were added since {@link #getLog} returned it. Does not block. */
+    public void releaseLog(long logId, SalvagedLog log) {
+        logsById.remove(logId, log);
+    }
+
+    /** Deletes the files of released logs and of those not in {@code liveLogIds}. Returns true if no file remains. */
+    synchronized boolean deleteUnusedFiles(Set<Long> liveLogIds) {
+        logsById.keySet().retainAll(liveLogIds);
+        for (long logId : List.copyOf(storedLogIds)) {
+            if (!logsById.containsKey(logId)) {
+                // Only a rename is durable.
+                disk.renamePath(formatPath(logId), formatPath(logId) + ".tmp");
+                disk.deletePath(formatPath(logId) + ".tmp");
+                storedLogIds.remove(logId);
+            }
+        }
+        return storedLogIds.isEmpty();
+    }
+
+    private SegmentFile openFile(String path, long logId) {
+        return new SegmentFile(
+                disk.openFile(path), logId, manifest.computeSalt(logId), ByteBuffer.allocate(BUFFER_BYTES));
+    }
+
+    private static String formatPath(long logId) {
+        return DIRECTORY + "/" + Long.toUnsignedString(logId);
     }
 }

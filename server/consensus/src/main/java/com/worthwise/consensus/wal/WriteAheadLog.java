@@ -1,5 +1,6 @@
 package com.worthwise.consensus.wal;
 
+import com.worthwise.consensus.message.LogPosition;
 import com.worthwise.consensus.message.WalRecord;
 import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.NodeEnvironment;
@@ -8,6 +9,7 @@ import com.worthwise.runtime.disk.DiskException;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -39,12 +41,13 @@ public final class WriteAheadLog {
     private final NodeEnvironment environment;
     private final EventLoop loop;
     private final long maxSegmentBytes;
-    private final WalSalvage salvage = new WalSalvage();
+    private final WalSalvage salvage;
     private final Timer syncTimer;
     private final boolean intactAtStart;
     private final Map<Long, Long> pinnedSegmentsByLogId = new ConcurrentHashMap<>();
 
     private final Object fileLock = new Object();
+    private final WalManifest manifest;
     private final SegmentDirectory directory;
     private SegmentFile segment;
     private boolean failed;
@@ -53,6 +56,7 @@ public final class WriteAheadLog {
     private final Object queueLock = new Object();
     private final List<Waiter> waiters = new ArrayList<>();
     private List<WalRecord> queue = new ArrayList<>();
+    private Map<Long, LogPosition> queuedPositionsByLogId = new HashMap<>();
     private long appendedSequence;
     private long queuedBytes;
     private boolean syncScheduled;
@@ -82,16 +86,19 @@ public final class WriteAheadLog {
         this.maxSegmentBytes = checkpointBytes / SEGMENTS_PER_CHECKPOINT;
         this.segmentBytes = maxSegmentBytes;
         this.syncTimer = syncTimer;
-        this.directory =
-                new SegmentDirectory(environment.getDisk(), environment.createRandom(), SEGMENTS_PER_CHECKPOINT);
+        this.manifest = new WalManifest(environment.getDisk(), environment.createRandom());
+        this.salvage = new WalSalvage(environment.getDisk(), manifest);
+        this.directory = new SegmentDirectory(environment.getDisk(), manifest, SEGMENTS_PER_CHECKPOINT);
         this.intactAtStart = directory.replaySegments(replayConsumer, salvage);
         this.segment = directory.createSegment();
         this.firstSegment = directory.getFirstNumber();
         this.currentSegment = directory.getLastNumber();
+        manifest.recordSync(currentSegment, 0, Map.of());
+        manifest.syncManifest(firstSegment);
         this.loop = environment.createEventLoop("raft-wal");
     }
 
-    /** Returns false if replay found damage before the last segment. Damage in the last one looks like a torn write. */
+    /** Returns false if this start found records damaged or missing that had been durable. */
     public boolean wasIntactAtStart() {
         return intactAtStart;
     }
@@ -114,11 +121,19 @@ public final class WriteAheadLog {
 
     /** Queues {@code record} and returns its sequence number, which starts at 1 in each process. */
     public long appendRecord(WalRecord record) {
+        return appendRecord(record, null);
+    }
+
+    /** The same for a record after which its log ends at {@code last}, unless that is null. */
+    public long appendRecord(WalRecord record, @Nullable LogPosition last) {
         int recordBytes = record.getSerializedSize();
         long sequence;
         boolean schedule;
         synchronized (queueLock) {
-            queue.add(record);
+            queue.add(queue.isEmpty() ? record.toBuilder().setFollowsSync(true).build() : record);
+            if (last != null) {
+                queuedPositionsByLogId.put(record.getLogId(), last);
+            }
             queuedBytes += recordBytes;
             queueFull = queuedBytes > MAX_QUEUED_BYTES;
             sequence = ++appendedSequence;
@@ -156,11 +171,14 @@ public final class WriteAheadLog {
     public void syncNow() {
         synchronized (fileLock) {
             List<WalRecord> records;
+            Map<Long, LogPosition> positionsByLogId;
             long lastSequence;
             synchronized (queueLock) {
                 records = queue;
                 lastSequence = appendedSequence;
+                positionsByLogId = queuedPositionsByLogId;
                 queue = new ArrayList<>();
+                queuedPositionsByLogId = new HashMap<>();
                 queuedBytes = 0;
                 queueFull = false;
             }
@@ -168,7 +186,7 @@ public final class WriteAheadLog {
                 throw new DiskException(DiskException.Kind.IO_ERROR, "an earlier WAL write failed", null);
             }
             if (!records.isEmpty()) {
-                writeRecords(records);
+                writeRecords(records, positionsByLogId);
                 durableSequence = lastSequence;
             }
         }
@@ -283,7 +301,7 @@ public final class WriteAheadLog {
         callbacks.forEach(Runnable::run);
     }
 
-    private void writeRecords(List<WalRecord> records) {
+    private void writeRecords(List<WalRecord> records, Map<Long, LogPosition> positionsByLogId) {
         long startNanos = environment.getClock().getMonotonicNanos();
         syncStartNanos = startNanos;
         try {
@@ -294,6 +312,7 @@ public final class WriteAheadLog {
                 segment.appendRecord(record);
             }
             segment.sync();
+            manifest.recordSync(currentSegment, segment.getSizeBytes(), positionsByLogId);
         } catch (DiskException e) {
             failed = true;
             environment.halt("cannot write the WAL: segment=" + currentSegment, e);
@@ -307,14 +326,17 @@ public final class WriteAheadLog {
     private void runMaintenance() {
         Disk disk = environment.getDisk();
         diskNearlyFull = disk.getFreeBytes() < Math.min(MAX_RESERVED_DISK_BYTES, disk.getTotalBytes() / 50);
+        boolean salvageDeleted = salvage.deleteUnusedFiles(pinnedSegmentsByLogId.keySet());
         synchronized (fileLock) {
             long oldestNeeded = currentSegment;
             for (long pinned : pinnedSegmentsByLogId.values()) {
                 oldestNeeded = Math.min(oldestNeeded, pinned);
             }
+            manifest.retainLogs(pinnedSegmentsByLogId.keySet());
+            manifest.syncManifest(Math.max(oldestNeeded, firstSegment));
             directory.reclaimSegmentsBefore(oldestNeeded);
             firstSegment = directory.getFirstNumber();
-            while (!erasuresBySegment.isEmpty() && erasuresBySegment.firstKey() <= firstSegment) {
+            while (salvageDeleted && !erasuresBySegment.isEmpty() && erasuresBySegment.firstKey() <= firstSegment) {
                 erasuresBySegment.pollFirstEntry().getValue().complete(null);
             }
         }

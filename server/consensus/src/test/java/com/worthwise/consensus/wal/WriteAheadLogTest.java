@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.consensus.message.Entry;
+import com.worthwise.consensus.message.LogPosition;
 import com.worthwise.consensus.message.WalRecord;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.DiskFile;
@@ -102,6 +103,32 @@ final class WriteAheadLogTest {
     }
 
     @Test
+    void keepsTheRecordsAfterAMissingSegmentWhenTheRepairCrashesAtAnyOperation() {
+        boolean crashed = true;
+        for (int operationCount = 1; crashed; operationCount++) {
+            simulation = new Simulation(operationCount);
+            WriteAheadLog wal = openWal();
+            for (WalRecord record : createRecords(1, 60)) {
+                wal.appendRecord(record);
+                wal.syncNow();
+            }
+            node.getDisk().deletePath("raft/wal/0000000000000002");
+            node.kill();
+            node = simulation.startNode(ADDRESS, Settings.DEFAULTS);
+            node.crashAtDiskOperation(operationCount);
+            node.getBackgroundExecutor().execute(this::createWal);
+            simulation.runFor(Duration.ofSeconds(1));
+            crashed = !node.isRunning();
+            node.crash();
+
+            assertThat(openWal().getSalvage().getLog(LOG_ID).listEntriesAfter(LogPosition.getDefaultInstance()))
+                    .containsAll(createRecords(40, 60).stream()
+                            .map(WalRecord::getEntry)
+                            .toList());
+        }
+    }
+
+    @Test
     void refusesASegmentOfAnotherFormatVersionAndKeepsIt() {
         WriteAheadLog wal = openWal();
         wal.appendRecord(createRecord(1));
@@ -136,6 +163,10 @@ final class WriteAheadLogTest {
 
     private WriteAheadLog openWal() {
         node = simulation.startNode(ADDRESS, Settings.DEFAULTS);
+        return createWal();
+    }
+
+    private WriteAheadLog createWal() {
         replayedRecords.clear();
         return new WriteAheadLog(node, CHECKPOINT_BYTES, node.getMeterRegistry().timer("syncs"), replayedRecords::add);
     }

@@ -142,6 +142,8 @@ public final class PartitionState {
         WriteBatch batch = new WriteBatch();
         batch.put(LogTables.CONTROL, LogTables.PARTITION_KEY, partition.toByteArray());
         writeBatch(database, batch, skipped);
+        // The hints of a command that was salvaged from a damaged WAL can show rows that a lost entry wrote.
+        versionMap.invalidateEarlierReads(skipped.getAppliedVersion());
         listener.onVersionsAssigned(afterVersion, skipped, List.of());
         publishState(skipped, partition);
     }
