@@ -110,6 +110,7 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
                 content.getCommitIndex(),
                 content.getLastPosition(),
                 Membership.fromRecord(content.getCommittedMembership()),
+                content.getCommittedMembership().getPosition().getTerm(),
                 List.of(),
                 List.of(),
                 false,

@@ -21,6 +21,7 @@ import com.worthwise.consensus.replica.SealFile;
 import com.worthwise.consensus.wal.WriteAheadLog;
 import com.worthwise.protocol.copy.FileTransfers;
 import com.worthwise.protocol.message.DatabaseSelector;
+import com.worthwise.protocol.message.GroupMembership;
 import com.worthwise.protocol.message.RecoverLostNodeResponse;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.NodeEnvironment;
@@ -38,6 +39,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 
 /** Hosts the Raft groups of a node on one write-ahead log. Thread-safe. */
 public final class RaftHost {
@@ -114,6 +116,16 @@ public final class RaftHost {
     /** Takes the controller's recent epochs of this node and of the log nodes that are silent, which leaders fence. */
     public void observeNodeEpochs(long ownEpoch, Map<String, Long> silentEpochsByAddress) {
         host.epochs.observeEpochs(ownEpoch, silentEpochsByAddress);
+    }
+
+    /** Takes the membership that a leader of the controller group has just reported. */
+    public void observeControllerMembership(GroupMembership membership) {
+        host.epochs.recordedMemberships.setControllerMembership(membership);
+    }
+
+    /** Sets how an operator's recovery reads the partitions' memberships from the controller's directory. */
+    public void setDirectoryReader(Supplier<CompletableFuture<List<GroupMembership>>> reader) {
+        host.epochs.recordedMemberships.setDirectoryReader(reader);
     }
 
     /**
@@ -214,7 +226,9 @@ public final class RaftHost {
         if (record != null && record.getState() == ReplicaRecord.State.LIVE) {
             return getReplica(request.getGroupId()).getReport(request);
         }
-        ReplicaReport.Builder report = ReplicaReport.newBuilder().setIncarnation(request.getIncarnation());
+        ReplicaReport.Builder report = ReplicaReport.newBuilder()
+                .setIncarnation(request.getIncarnation())
+                .setRecordedMembership(host.epochs.recordedMemberships.getMembership(request.getGroupId()));
         if (record != null) {
             report.setCommittedMembership(record.getMembershipAtDeletion());
         }

@@ -186,8 +186,11 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
                 engine.discardResponsesOf(request.getStartingReplicaId());
             }
         }
-        ReplicaReport report =
-                createReport().setIncarnation(request.getIncarnation()).build();
+        ReplicaReport report = createReport()
+                .setIncarnation(request.getIncarnation())
+                .setRecordedMembership(context.getRecordedMembership())
+                .setTrusted(trusted)
+                .build();
         context.log().runWhenDurable(() -> response.complete(report));
     }
 
@@ -556,6 +559,7 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
                 content.getCommitIndex(),
                 content.getLastPosition(),
                 Membership.fromRecord(membership),
+                membership.getPosition().getTerm(),
                 caughtUpMembers,
                 content.listFencesAt(content.getCommitIndex()),
                 stateImport.isRunning(),

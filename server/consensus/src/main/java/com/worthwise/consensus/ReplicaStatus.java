@@ -12,6 +12,7 @@ import java.util.List;
  *
  * @param lastPosition the last entry of the log, applied or not
  * @param membership the committed membership
+ * @param membershipTerm the term of the entry that produced {@code membership}
  * @param caughtUpMembers at the leader, the members that are within its log and keeping up, itself included
  * @param waitReason why the replica is not serving, for operators, or an empty string
  */
@@ -24,6 +25,7 @@ public record ReplicaStatus(
         long commitIndex,
         LogPosition lastPosition,
         Membership membership,
+        int membershipTerm,
         List<Replica> caughtUpMembers,
         List<Fence> committedFences,
         boolean copyingFiles,
@@ -40,6 +42,7 @@ public record ReplicaStatus(
                 .setTerm(term)
                 .setLogTerm(lastPosition.getTerm())
                 .setLogIndex(lastPosition.getIndex())
+                .setMembershipTerm(membershipTerm)
                 .setMembershipIndex(membership.index());
         for (Replica member : membership.listMembers()) {
             status.addMembersBuilder()

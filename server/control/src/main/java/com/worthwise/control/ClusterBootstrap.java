@@ -155,7 +155,7 @@ final class ClusterBootstrap {
         if (current == null || current.getAbandoned()) {
             PartitionRecord published = context.state.findPartition(planned.getPartitionId());
             if (published != null) {
-                partitions.trackPartition(published.getLocation(), published.getMembersList());
+                partitions.trackPartition(published);
             }
             return;
         }

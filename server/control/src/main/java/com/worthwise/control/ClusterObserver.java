@@ -6,6 +6,7 @@ import com.worthwise.consensus.RaftHost;
 import com.worthwise.control.planner.Transitions;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.message.Assignment;
+import com.worthwise.protocol.message.GroupMembership;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.ShardDescriptor;
 import com.worthwise.protocol.message.ShardTransition;
@@ -28,8 +29,10 @@ record ClusterObserver(
                 new NodeRegistry(context),
                 new PartitionTracker(context),
                 new TrackedGroup(
-                        RaftHost.CONTROLLER_GROUP_ID,
-                        context.group.getMembership().listMembers(),
+                        GroupMembership.newBuilder()
+                                .setGroupId(RaftHost.CONTROLLER_GROUP_ID)
+                                .addAllMembers(context.group.getMembership().listMembers())
+                                .build(),
                         context));
     }
 

@@ -2,6 +2,7 @@ package com.worthwise.control;
 
 import com.google.protobuf.Empty;
 import com.worthwise.consensus.Membership;
+import com.worthwise.consensus.ReplicaStatus;
 import com.worthwise.control.message.ControllerCommand;
 import com.worthwise.control.message.PartitionRecord;
 import com.worthwise.control.planner.ClusterView;
@@ -15,8 +16,10 @@ import com.worthwise.protocol.message.ApiKeyHolders;
 import com.worthwise.protocol.message.ApiKeyList;
 import com.worthwise.protocol.message.ClusterDirectory;
 import com.worthwise.protocol.message.ClusterStatus;
+import com.worthwise.protocol.message.DeclareNodeLostRequest;
 import com.worthwise.protocol.message.GetClusterStatusRequest;
 import com.worthwise.protocol.message.GetOperationRequest;
+import com.worthwise.protocol.message.GroupMembership;
 import com.worthwise.protocol.message.HeartbeatRequest;
 import com.worthwise.protocol.message.HeartbeatResponse;
 import com.worthwise.protocol.message.KeyRange;
@@ -98,12 +101,16 @@ final class ControllerLeader {
             overloadEndMillis = context.getNowMillis() + context.limits.loadWindowMillis();
         }
         heartbeat.getPartitionReplicasList().forEach(status -> partitions.recordStatus(node.getAddress(), status));
-        Membership controllers = context.group.getMembership();
+        ReplicaStatus controllerStatus = context.group.getStatus();
+        Membership controllers = controllerStatus.membership();
         HeartbeatResponse.Builder response = HeartbeatResponse.newBuilder()
                 .addAllAssignments(partitions.getAssignments(node.getAddress()))
                 .addAllControllerAddresses(controllers.listAddresses());
         if (node.getRolesList().contains(Role.LOG)) {
-            response.addAllControllerMembers(controllers.listMembers())
+            response.setControllerMembership(GroupMembership.newBuilder()
+                            .setTerm(controllerStatus.membershipTerm())
+                            .setIndex(controllers.index())
+                            .addAllMembers(controllers.listMembers()))
                     .setNodeEpoch(context.state.getEpochs().getEpoch(node.getAddress()))
                     .putAllSilentNodeEpochs(silentNodeEpochs);
         }
@@ -149,10 +156,23 @@ final class ControllerLeader {
             throw new RpcException(RpcStatus.REJECTED, "node " + request.getAddress() + " was declared lost");
         }
         return context.proposeCommand(EpochTable.createCommand(request, context.getWallClockMillis()))
-                .thenApply(_ -> context.state.getEpochs().createResponse(request));
+                .thenApply(_ -> context.state.getEpochs().createResponse(request).toBuilder()
+                        .addAllPartitionMemberships(context.state.listPartitionMemberships())
+                        .build());
     }
 
-    CompletableFuture<Empty> declareNodeLost(NodeDescriptor node) {
+    CompletableFuture<Empty> declareNodeLost(DeclareNodeLostRequest request) {
+        NodeDescriptor node = request.getNode();
+        // The recovery can have read the directory from a lagging replica.
+        for (TrackedPartition partition : partitions.getPartitions()) {
+            if (!request.getAcceptDataLoss()
+                    && partition.location.getMemberAddressesList().contains(node.getAddress())) {
+                throw new RpcException(
+                        RpcStatus.REJECTED,
+                        "partition " + partition.partitionId + " has not reported the removal of node " + node.getName()
+                                + ": start its other members, and run the command again");
+            }
+        }
         ControllerCommand.Builder command = ControllerCommand.newBuilder();
         command.addNodesBuilder().setNode(node).setDrained(true).setLost(true);
         return context.proposeCommand(command).thenApply(_ -> {

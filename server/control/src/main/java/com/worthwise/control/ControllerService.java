@@ -180,7 +180,8 @@ public final class ControllerService implements RoleService {
             implements StateMachineFactory<ControllerStateMachine>, ControllerStateMachine.LeadershipListener {
         @Override
         public RowFormat getRowFormat() {
-            return new RowFormat(StoredFormat.CONTROLLER_ROWS, Map.of(1, RowMigration.COMPATIBLE));
+            return new RowFormat(
+                    StoredFormat.CONTROLLER_ROWS, Map.of(1, RowMigration.COMPATIBLE, 2, RowMigration.COMPATIBLE));
         }
 
         @Override
@@ -233,7 +234,8 @@ public final class ControllerService implements RoleService {
         @Override
         public void handleHeartbeatResponse(HeartbeatResponse response) {
             host.observeNodeEpochs(response.getNodeEpoch(), response.getSilentNodeEpochsMap());
-            List<Replica> members = response.getControllerMembersList();
+            host.observeControllerMembership(response.getControllerMembership());
+            List<Replica> members = response.getControllerMembership().getMembersList();
             getReplicas().recoverReplica(GROUP_ID, members);
             List<ReplicaStatus> statuses = getReplicas().listStatuses();
             long nowMillis = environment.getClock().getMonotonicMillis();

@@ -12,6 +12,7 @@ import com.worthwise.control.message.StateRow;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.ApiKey;
+import com.worthwise.protocol.message.GroupMembership;
 import com.worthwise.protocol.message.OperationStatus;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DatabaseReader;
@@ -140,6 +141,19 @@ final class ControllerState {
 
     Collection<PartitionRecord> getPartitions() {
         return partitionsById.values();
+    }
+
+    List<GroupMembership> listPartitionMemberships() {
+        return getPartitions().stream().map(ControllerState::toMembership).toList();
+    }
+
+    static GroupMembership toMembership(PartitionRecord partition) {
+        return GroupMembership.newBuilder()
+                .setGroupId(partition.getLocation().getPartitionId())
+                .setTerm(partition.getMembershipTerm())
+                .setIndex(partition.getMembershipIndex())
+                .addAllMembers(partition.getMembersList())
+                .build();
     }
 
     Collection<PartitionRecord> getPartitionsChangedAfter(long version) {

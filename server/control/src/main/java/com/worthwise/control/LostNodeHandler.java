@@ -1,15 +1,19 @@
 package com.worthwise.control;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import com.worthwise.consensus.LocalReplicas;
 import com.worthwise.consensus.RaftHost;
+import com.worthwise.control.message.ControllerCommand;
 import com.worthwise.control.message.NodeRecord;
 import com.worthwise.protocol.ControlMethods;
+import com.worthwise.protocol.message.DeclareNodeLostRequest;
 import com.worthwise.protocol.message.KnownNodes;
 import com.worthwise.protocol.message.NodeDescriptor;
 import com.worthwise.protocol.message.RecoverLostNodeRequest;
 import com.worthwise.protocol.message.RecoverLostNodeResponse;
 import com.worthwise.protocol.message.Role;
+import com.worthwise.routing.ControllerLink;
 import com.worthwise.routing.NodeContext;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.rpc.RpcException;
@@ -27,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 final class LostNodeHandler {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration DECLARATION_TIMEOUT = Duration.ofSeconds(20);
+    private static final int MAX_DECLARATION_RETRY_COUNT = 60;
 
     private final NodeContext context;
     private final RaftHost host;
@@ -39,6 +44,7 @@ final class LostNodeHandler {
     }
 
     void registerHandlers() {
+        host.setDirectoryReader(() -> fetchKnownNodes().thenApply(KnownNodes::getPartitionMembershipsList));
         context.environment().getTransport().registerHandler(ControlMethods.LIST_KNOWN_NODES, _ -> listKnownNodes());
         context.environment().getTransport().registerHandler(ControlMethods.RECOVER_LOST_NODE, this::recoverLostNode);
     }
@@ -56,20 +62,34 @@ final class LostNodeHandler {
                     .filter(node -> node.getRolesList().contains(Role.LOG))
                     .forEach(node -> logAddresses.add(node.getAddress()));
             return host.recoverFromLostNode(lost.getAddress(), logAddresses, request.getAcceptDataLoss())
-                    .thenCompose(response -> declareIfRecovered(lost, response));
+                    .thenCompose(response -> declareIfRecovered(
+                            DeclareNodeLostRequest.newBuilder()
+                                    .setNode(lost)
+                                    .setAcceptDataLoss(request.getAcceptDataLoss())
+                                    .build(),
+                            response));
         });
     }
 
     /** A node stays able to return while a group still needs its replica. */
     private CompletableFuture<RecoverLostNodeResponse> declareIfRecovered(
-            NodeDescriptor lost, RecoverLostNodeResponse response) {
+            DeclareNodeLostRequest declaration, RecoverLostNodeResponse response) {
         if (response.getRefusedGroupIdsCount() + response.getPendingGroupIdsCount() > 0) {
             return CompletableFuture.completedFuture(response);
         }
+        return sendDeclaration(declaration, MAX_DECLARATION_RETRY_COUNT).thenApply(_ -> response);
+    }
+
+    /** The controller rejects {@code declaration} until heartbeats have reported the node's removal from every partition. */
+    private CompletableFuture<Empty> sendDeclaration(DeclareNodeLostRequest declaration, int retryCount) {
         return context.controllerLink()
                 .getController()
-                .callLeader(ControlMethods.DECLARE_NODE_LOST, lost, CALL_TIMEOUT, DECLARATION_TIMEOUT)
-                .thenApply(_ -> response);
+                .callLeader(ControlMethods.DECLARE_NODE_LOST, declaration, CALL_TIMEOUT, DECLARATION_TIMEOUT)
+                .exceptionallyCompose(failure -> retryCount > 0
+                                && RpcException.fromFailure(failure).getStatus() == RpcStatus.REJECTED
+                        ? Futures.createDelay(context.environment().getTimer(), ControllerLink.HEARTBEAT_INTERVAL)
+                                .thenCompose(_ -> sendDeclaration(declaration, retryCount - 1))
+                        : CompletableFuture.failedFuture(failure));
     }
 
     private CompletableFuture<KnownNodes> fetchKnownNodes() {
@@ -95,15 +115,21 @@ final class LostNodeHandler {
         return replicas.listRecentCommands(RaftHost.CONTROLLER_GROUP_ID).thenApply(commands -> {
             Map<String, NodeRecord> recordsByAddress = new TreeMap<>();
             ControllerStateMachine machine = replicas.findStateMachine(RaftHost.CONTROLLER_GROUP_ID);
+            KnownNodes.Builder known = KnownNodes.newBuilder();
             if (machine != null) {
+                known.addAllPartitionMemberships(machine.getState().listPartitionMemberships());
                 machine.getState()
                         .getNodes()
                         .forEach(record -> recordsByAddress.put(record.getNode().getAddress(), record));
             }
-            commands.stream()
-                    .flatMap(command -> ControllerStateMachine.parseCommand(command).getNodesList().stream())
-                    .forEach(record -> recordsByAddress.put(record.getNode().getAddress(), record));
-            KnownNodes.Builder known = KnownNodes.newBuilder();
+            for (ByteString bytes : commands) {
+                ControllerCommand command = ControllerStateMachine.parseCommand(bytes);
+                command.getNodesList()
+                        .forEach(record -> recordsByAddress.put(record.getNode().getAddress(), record));
+                if (command.hasPartition()) {
+                    known.addPartitionMemberships(ControllerState.toMembership(command.getPartition()));
+                }
+            }
             for (NodeRecord record : recordsByAddress.values()) {
                 if (record.getDrained()) {
                     known.addRemovedNodes(record.getNode());

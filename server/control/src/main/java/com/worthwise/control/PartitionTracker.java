@@ -47,7 +47,7 @@ final class PartitionTracker {
     PartitionTracker(LeaderContext context) {
         this.context = context;
         loadWindowMillis = context.settings.get(ControlSettings.LOAD_WINDOW).toMillis();
-        context.state.getPartitions().forEach(record -> trackPartition(record.getLocation(), record.getMembersList()));
+        context.state.getPartitions().forEach(this::trackPartition);
     }
 
     /** Returns the partitions in key order. */
@@ -94,11 +94,12 @@ final class PartitionTracker {
                 .values();
     }
 
-    /** Returns the tracked partition of {@code location}, which must have been initialized. */
-    TrackedPartition trackPartition(PartitionLocation location, List<Replica> members) {
+    /** Returns the tracked partition of {@code record}, which must have been initialized. */
+    TrackedPartition trackPartition(PartitionRecord record) {
+        PartitionLocation location = record.getLocation();
         TrackedPartition partition = partitionsById.get(location.getPartitionId());
         if (partition == null) {
-            partition = new TrackedPartition(location, members, context, loadWindowMillis);
+            partition = new TrackedPartition(record, context, loadWindowMillis);
             partitionsById.put(partition.partitionId, partition);
             partitionsByStartKey.put(location.getRange().getStartKey(), partition);
             highestKnownId = Math.max(highestKnownId, partition.partitionId);
@@ -116,12 +117,11 @@ final class PartitionTracker {
                     || context.state.getPlannedPartitions().containsKey(status.getPartitionId())) {
                 return;
             }
-            partition = trackPartition(
-                    PartitionLocation.newBuilder()
+            partition = trackPartition(PartitionRecord.newBuilder()
+                    .setLocation(PartitionLocation.newBuilder()
                             .setPartitionId(status.getPartitionId())
-                            .setRange(status.getPartition().getRange())
-                            .build(),
-                    List.of());
+                            .setRange(status.getPartition().getRange()))
+                    .build());
         }
         if (partition.group.recordStatus(address, status)) {
             partition.recordLoad(status);
@@ -184,23 +184,33 @@ final class PartitionTracker {
         }
     }
 
-    private void publishPartition(TrackedPartition partition) {
+    /** Completes once the directory has the range and the membership that {@code partition} has now. */
+    CompletableFuture<?> savePartition(TrackedPartition partition) {
+        return isPublished(partition)
+                ? CompletableFuture.completedFuture(0L)
+                : context.proposeCommand(ControllerCommand.newBuilder()
+                        .setPartition(PartitionRecord.newBuilder()
+                                .setLocation(partition.location.toBuilder().clearLeaderAddress())
+                                .addAllMembers(partition.members)
+                                .setMembershipTerm(partition.group.getStatus().getMembershipTerm())
+                                .setMembershipIndex(partition.group.getMembershipIndex())));
+    }
+
+    private boolean isPublished(TrackedPartition partition) {
         PartitionRecord record = context.state.findPartition(partition.partitionId);
-        if (partition.publishing
-                || partition.location.getMemberAddressesCount() == 0
-                || (record != null
-                        && record.getLocation().getRange().equals(partition.location.getRange())
-                        && record.getMembersList().equals(partition.members))) {
+        return record != null
+                && record.getLocation().getRange().equals(partition.location.getRange())
+                && record.getMembersList().equals(partition.members)
+                && record.getMembershipIndex() == partition.group.getMembershipIndex();
+    }
+
+    private void publishPartition(TrackedPartition partition) {
+        if (partition.publishing || partition.location.getMemberAddressesCount() == 0 || isPublished(partition)) {
             return;
         }
         partition.publishing = true;
         context.handleOutcome(
-                context.proposeCommand(ControllerCommand.newBuilder()
-                        .setPartition(PartitionRecord.newBuilder()
-                                .setLocation(partition.location.toBuilder().clearLeaderAddress())
-                                .addAllMembers(partition.members))),
-                _ -> partition.publishing = false,
-                _ -> partition.publishing = false);
+                savePartition(partition), _ -> partition.publishing = false, _ -> partition.publishing = false);
     }
 
     private void fetchDescriptor(TrackedPartition partition) {
@@ -232,7 +242,10 @@ final class PartitionTracker {
                 .setEpoch(descriptor.getEpoch())
                 .setRange(descriptor.getRange())
                 .build();
-        descriptor.getChildrenList().forEach(child -> trackPartition(child, List.of()));
+        descriptor
+                .getChildrenList()
+                .forEach(child -> trackPartition(
+                        PartitionRecord.newBuilder().setLocation(child).build()));
         Stream.concat(
                         descriptor.getShardsList().stream(),
                         descriptor.getTransitionsList().stream()

@@ -128,16 +128,19 @@ final class StepRunner {
                     .changeMembership(action, replica, group.membershipIndex())
                     .thenApply(_ -> Empty.getDefaultInstance()));
         }
-        return context.callNode(
-                group.leaderAddress(),
-                LogMethods.CHANGE_MEMBERSHIP,
-                ChangeMembershipRequest.newBuilder()
-                        .setPartitionId(group.groupId())
-                        .setAction(action)
-                        .setReplica(replica)
-                        .setExpectedMembershipIndex(group.membershipIndex())
-                        .build(),
-                LeaderContext.CALL_TIMEOUT);
+        // The restart rule relies on a directory that is at most one change behind.
+        return partitions
+                .savePartition(partitions.getPartition(group.groupId()))
+                .thenCompose(_ -> context.callNode(
+                        group.leaderAddress(),
+                        LogMethods.CHANGE_MEMBERSHIP,
+                        ChangeMembershipRequest.newBuilder()
+                                .setPartitionId(group.groupId())
+                                .setAction(action)
+                                .setReplica(replica)
+                                .setExpectedMembershipIndex(group.membershipIndex())
+                                .build(),
+                        LeaderContext.CALL_TIMEOUT));
     }
 
     private BooleanSupplier createObservationCheck(GroupView before) {

@@ -2,55 +2,68 @@ package com.worthwise.control;
 
 import com.worthwise.control.planner.ClusterView.GroupView;
 import com.worthwise.control.planner.ClusterView.MemberView;
+import com.worthwise.protocol.message.GroupMembership;
 import com.worthwise.protocol.message.PartitionReplicaStatus;
 import com.worthwise.protocol.message.Replica;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /** The membership and leader of a Raft group, from the reports of its replicas, which can be late or reordered. */
 final class TrackedGroup {
+    private static final Comparator<PartitionReplicaStatus> MEMBERSHIP_ORDER = Comparator.comparingInt(
+                    PartitionReplicaStatus::getMembershipTerm)
+            .thenComparingLong(PartitionReplicaStatus::getMembershipIndex);
+
     private final long groupId;
     private final LeaderContext context;
     private PartitionReplicaStatus membership;
+    private boolean reported;
     private long membershipMillis;
     private String leaderAddress = "";
     private long leaderReportMillis;
 
-    /** {@code members} is a guess that the first report replaces. */
-    TrackedGroup(long groupId, List<Replica> members, LeaderContext context) {
-        this.groupId = groupId;
+    /** A report replaces {@code recorded} only with the same membership or a later one. */
+    TrackedGroup(GroupMembership recorded, LeaderContext context) {
+        this.groupId = recorded.getGroupId();
         this.context = context;
-        PartitionReplicaStatus.Builder guess = PartitionReplicaStatus.newBuilder();
-        members.forEach(member -> guess.addMembersBuilder().setReplica(member));
+        PartitionReplicaStatus.Builder guess = PartitionReplicaStatus.newBuilder()
+                .setMembershipTerm(recorded.getTerm())
+                .setMembershipIndex(recorded.getIndex());
+        recorded.getMembersList().forEach(member -> guess.addMembersBuilder().setReplica(member));
         membership = guess.build();
     }
 
     /** Records the report of the replica at {@code address}, and returns true if it is that of the current leader. */
     boolean recordStatus(String address, PartitionReplicaStatus status) {
         boolean leaderless = getLeaderAddress().isEmpty();
+        boolean outdated = isMembershipOutdated(status);
         // Without a current leader a lower term is accepted too, since a forced recovery can lower it.
-        boolean fromLeader = status.getLeader()
-                && (leaderless
-                        || status.getTerm() > membership.getTerm()
-                        || (status.getTerm() == membership.getTerm()
-                                && status.getMembershipIndex() >= membership.getMembershipIndex()));
+        boolean fromLeader =
+                status.getLeader() && !outdated && (leaderless || status.getTerm() >= membership.getTerm());
         if (fromLeader) {
             leaderAddress = address;
             leaderReportMillis = context.getNowMillis();
         } else if (!status.getLeader() && address.equals(leaderAddress)) {
             leaderAddress = "";
         }
-        if (fromLeader
-                || (leaderless
-                        && status.getMembersCount() > 0
-                        && (membership.getMembersCount() == 0
-                                || status.getMembershipIndex() > membership.getMembershipIndex()))) {
-            if (status.getMembershipIndex() != membership.getMembershipIndex()) {
+        boolean changed = !reported || MEMBERSHIP_ORDER.compare(status, membership) != 0;
+        if (fromLeader || (leaderless && status.getMembersCount() > 0 && !outdated && changed)) {
+            if (changed) {
                 membershipMillis = context.getNowMillis();
             }
             membership = status;
+            reported = true;
         }
         return fromLeader;
+    }
+
+    /** Recorded members without a position yield only to a replica that has satisfied the restart rule. */
+    private boolean isMembershipOutdated(PartitionReplicaStatus status) {
+        if (membership.getMembershipIndex() == 0 && membership.getMembersCount() > 0) {
+            return !status.getServing();
+        }
+        return MEMBERSHIP_ORDER.compare(status, membership) < 0;
     }
 
     /** Returns the address of the leader, or an empty string if none has reported within the failure timeout. */

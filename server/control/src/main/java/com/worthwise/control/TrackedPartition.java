@@ -1,6 +1,7 @@
 package com.worthwise.control;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.control.message.PartitionRecord;
 import com.worthwise.control.planner.ClusterView.PartitionView;
 import com.worthwise.control.planner.ClusterView.ReplicaView;
 import com.worthwise.protocol.message.PartitionDescriptor;
@@ -47,14 +48,14 @@ final class TrackedPartition {
     /** Bounds both averages, so that a load that has ended splits nothing. */
     private long latestWritesPerSecond;
 
-    TrackedPartition(PartitionLocation location, List<Replica> members, LeaderContext context, long loadWindowMillis) {
-        this.location = location;
-        this.members = members;
+    TrackedPartition(PartitionRecord record, LeaderContext context, long loadWindowMillis) {
+        this.location = record.getLocation();
+        this.members = record.getMembersList();
         this.context = context;
         // Longer than that of the store replicas, whose splits are more urgent.
         writeWindowMillis = 3 * loadWindowMillis;
         partitionId = location.getPartitionId();
-        group = new TrackedGroup(partitionId, members, context);
+        group = new TrackedGroup(ControllerState.toMembership(record), context);
         createdMillis = context.getNowMillis();
         writeRate = new MovingAverage(writeWindowMillis, createdMillis);
         busiestWorkspaceWriteRate = new MovingAverage(writeWindowMillis, createdMillis);

@@ -7,13 +7,13 @@ import com.worthwise.protocol.message.ApiKeyList;
 import com.worthwise.protocol.message.ClusterStatus;
 import com.worthwise.protocol.message.CreatePartitionReplicaRequest;
 import com.worthwise.protocol.message.CreatePartitionReplicaResponse;
+import com.worthwise.protocol.message.DeclareNodeLostRequest;
 import com.worthwise.protocol.message.GetClusterStatusRequest;
 import com.worthwise.protocol.message.GetOperationRequest;
 import com.worthwise.protocol.message.HeartbeatRequest;
 import com.worthwise.protocol.message.HeartbeatResponse;
 import com.worthwise.protocol.message.KnownNodes;
 import com.worthwise.protocol.message.LocatePartitionRequest;
-import com.worthwise.protocol.message.NodeDescriptor;
 import com.worthwise.protocol.message.OperationStatus;
 import com.worthwise.protocol.message.PartitionLocation;
 import com.worthwise.protocol.message.RecoverLostNodeRequest;
@@ -79,8 +79,8 @@ public final class ControlMethods {
             new RpcMethod<>(320, "list_known_nodes", Empty.parser(), KnownNodes.parser());
 
     /** Removes the node from the registry. Its address can only join again without replicas. */
-    public static final RpcMethod<NodeDescriptor, Empty> DECLARE_NODE_LOST =
-            new RpcMethod<>(321, "declare_node_lost", NodeDescriptor.parser(), Empty.parser());
+    public static final RpcMethod<DeclareNodeLostRequest, Empty> DECLARE_NODE_LOST =
+            new RpcMethod<>(321, "declare_node_lost", DeclareNodeLostRequest.parser(), Empty.parser());
 
     /** Idempotent, and durable on return. */
     public static final RpcMethod<RegisterNodeRequest, RegisterNodeResponse> REGISTER_NODE =

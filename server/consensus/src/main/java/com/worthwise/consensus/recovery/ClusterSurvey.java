@@ -1,6 +1,7 @@
 package com.worthwise.consensus.recovery;
 
 import com.google.protobuf.Empty;
+import com.worthwise.consensus.message.MembershipRecord;
 import com.worthwise.consensus.message.ReplicaSummaries;
 import com.worthwise.consensus.message.ReplicaSummary;
 import com.worthwise.consensus.replica.ConsensusMethods;
@@ -26,9 +27,12 @@ final class ClusterSurvey {
 
     private final Transport transport;
     private final Set<String> visitedAddresses;
+    private final Map<Long, MembershipRecord> recordedMemberships;
     private final Map<String, ReplicaSummaries> summariesByAddress = new ConcurrentSkipListMap<>();
 
-    private ClusterSurvey(Transport transport, Set<String> excludedAddresses) {
+    private ClusterSurvey(
+            Transport transport, Set<String> excludedAddresses, Map<Long, MembershipRecord> recordedMemberships) {
+        this.recordedMemberships = recordedMemberships;
         this.transport = transport;
         this.visitedAddresses = new TreeSet<>(excludedAddresses);
     }
@@ -36,10 +40,15 @@ final class ClusterSurvey {
     /**
      * Returns the groups in the order of their IDs. Fails with UNAVAILABLE if a node runs but cannot list its replicas
      * yet, because that node may have the best log.
+     *
+     * @param recordedMemberships by group ID; these groups are returned even without a reachable replica
      */
     static CompletableFuture<List<GroupSummary>> surveyGroups(
-            Transport transport, Collection<String> addresses, Set<String> excludedAddresses) {
-        return new ClusterSurvey(transport, excludedAddresses).askNodes(addresses);
+            Transport transport,
+            Collection<String> addresses,
+            Set<String> excludedAddresses,
+            Map<Long, MembershipRecord> recordedMemberships) {
+        return new ClusterSurvey(transport, excludedAddresses, recordedMemberships).askNodes(addresses);
     }
 
     private CompletableFuture<List<GroupSummary>> askNodes(Collection<String> addresses) {
@@ -73,6 +82,7 @@ final class ClusterSurvey {
 
     private List<GroupSummary> listGroups() {
         Map<Long, List<ReplicaSummary>> replicasByGroupId = new TreeMap<>();
+        recordedMemberships.keySet().forEach(groupId -> replicasByGroupId.put(groupId, new ArrayList<>()));
         for (ReplicaSummaries summaries : summariesByAddress.values()) {
             for (ReplicaSummary replica : summaries.getReplicasList()) {
                 replicasByGroupId
@@ -81,7 +91,11 @@ final class ClusterSurvey {
             }
         }
         return replicasByGroupId.entrySet().stream()
-                .map(entry -> new GroupSummary(entry.getKey(), entry.getValue(), summariesByAddress.keySet()))
+                .map(entry -> new GroupSummary(
+                        entry.getKey(),
+                        entry.getValue(),
+                        summariesByAddress.keySet(),
+                        recordedMemberships.getOrDefault(entry.getKey(), MembershipRecord.getDefaultInstance())))
                 .toList();
     }
 }

@@ -28,8 +28,11 @@ public final class GroupRecovery {
 
     /** Runs {@link #forceBestReplica} for a group that has a replica on this node or on one of its peers. */
     public static CompletableFuture<Empty> forceGroup(HostContext host, long groupId) {
-        return ClusterSurvey.surveyGroups(
-                        host.environment.getTransport(), List.of(host.environment.getAddress()), Set.of())
+        return host.epochs
+                .recordedMemberships
+                .fetchPartitionMemberships()
+                .thenCompose(recorded -> ClusterSurvey.surveyGroups(
+                        host.environment.getTransport(), List.of(host.environment.getAddress()), Set.of(), recorded))
                 .thenCompose(groups -> groups.stream()
                         .filter(group -> group.groupId() == groupId)
                         .findFirst()

@@ -2,6 +2,7 @@ package com.worthwise.consensus.recovery;
 
 import com.worthwise.consensus.message.Member;
 import com.worthwise.consensus.message.MembershipRecord;
+import com.worthwise.consensus.message.ReplicaReport;
 import com.worthwise.consensus.message.ReplicaSummary;
 import com.worthwise.consensus.replica.Memberships;
 import com.worthwise.consensus.replica.Positions;
@@ -9,12 +10,23 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
-/** The reachable replicas of one group, as an operator's recovery sees them. */
-record GroupSummary(long groupId, List<ReplicaSummary> replicas, Set<String> reachableAddresses) {
+/**
+ * The reachable replicas of one group, as an operator's recovery sees them.
+ *
+ * @param recordedMembership the group's entry in the controller's directory, or the default instance
+ */
+record GroupSummary(
+        long groupId,
+        List<ReplicaSummary> replicas,
+        Set<String> reachableAddresses,
+        MembershipRecord recordedMembership) {
     /** Returns the members of the newest committed membership and of all later ones. */
     List<Member> listMembers() {
-        return listCurrentMemberships().stream()
+        return Stream.concat(
+                        listCurrentMemberships().stream(),
+                        isMembershipKnown() ? Stream.empty() : Stream.of(recordedMembership))
                 .flatMap(membership -> Memberships.listMembers(membership).stream())
                 .distinct()
                 .toList();
@@ -41,20 +53,21 @@ record GroupSummary(long groupId, List<ReplicaSummary> replicas, Set<String> rea
     int getHighestTerm() {
         return replicas.stream()
                 .mapToInt(replica -> replica.getReport().getTerm())
-                .max()
-                .orElse(0);
+                .reduce(recordedMembership.getPosition().getTerm(), Math::max);
     }
 
     /** Returns true if the reachable voters that have their state can elect a leader. */
     boolean hasIntactMajority() {
-        return listCurrentMemberships().stream()
-                .allMatch(membership -> 2 * countIntactVoters(membership) > membership.getVotersCount());
+        return isMembershipKnown()
+                && listCurrentMemberships().stream()
+                        .allMatch(membership -> 2 * countIntactVoters(membership) > membership.getVotersCount());
     }
 
     /** Returns true if every possible quorum includes a reachable voter that has its state. */
     boolean hasAllCommittedEntries() {
-        return listCurrentMemberships().stream()
-                .allMatch(membership -> 2 * countIntactVoters(membership) >= membership.getVotersCount());
+        return isMembershipKnown()
+                && listCurrentMemberships().stream()
+                        .allMatch(membership -> 2 * countIntactVoters(membership) >= membership.getVotersCount());
     }
 
     /**
@@ -89,8 +102,17 @@ record GroupSummary(long groupId, List<ReplicaSummary> replicas, Set<String> rea
                 .count();
     }
 
+    /** Returns false if every reachable replica is empty, or lacks a change that the controller has recorded. */
+    private boolean isMembershipKnown() {
+        return Memberships.findNewestCommitted(listReports()).getVotersCount() > 0
+                && !Memberships.isAfterAllReported(recordedMembership, listReports());
+    }
+
     private List<MembershipRecord> listCurrentMemberships() {
-        return Memberships.listCurrent(
-                replicas.stream().map(ReplicaSummary::getReport).toList());
+        return Memberships.listCurrent(listReports());
+    }
+
+    private List<ReplicaReport> listReports() {
+        return replicas.stream().map(ReplicaSummary::getReport).toList();
     }
 }

@@ -1,6 +1,7 @@
 package com.worthwise.consensus.recovery;
 
 import com.google.protobuf.Empty;
+import com.worthwise.consensus.message.MembershipRecord;
 import com.worthwise.consensus.replica.ConsensusMethods;
 import com.worthwise.consensus.replica.HostContext;
 import com.worthwise.consensus.replica.ReplicaContext;
@@ -12,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -41,6 +43,7 @@ public final class LostNodeRecovery {
     private final long deadlineMillis;
     private final Set<Long> affectedGroupIds = new TreeSet<>();
     private final Set<Long> lossyGroupIds = new TreeSet<>();
+    private Map<Long, MembershipRecord> recordedMemberships = Map.of();
     private int settledRoundCount;
 
     public LostNodeRecovery(
@@ -65,12 +68,17 @@ public final class LostNodeRecovery {
                                 RpcStatus.REJECTED,
                                 "the node at " + lostAddress + " is running; to remove it, drain it");
                     }
+                    return host.epochs.recordedMemberships.fetchPartitionMemberships();
+                })
+                .thenCompose(memberships -> {
+                    recordedMemberships = memberships;
                     return runRound();
                 });
     }
 
     private CompletableFuture<RecoverLostNodeResponse> runRound() {
-        return ClusterSurvey.surveyGroups(host.environment.getTransport(), logAddresses, Set.of(lostAddress))
+        return ClusterSurvey.surveyGroups(
+                        host.environment.getTransport(), logAddresses, Set.of(lostAddress), recordedMemberships)
                 .handle((groups, failure) -> {
                     if (failure == null) {
                         return advanceGroups(groups.stream()
@@ -94,7 +102,8 @@ public final class LostNodeRecovery {
                 .orElse(groups);
         settledRoundCount = nextGroups.stream().anyMatch(LostNodeRecovery::hasQuorum) ? 0 : settledRoundCount + 1;
         boolean settled = settledRoundCount >= SETTLING_ROUND_COUNT;
-        if ((settled && nextGroups.stream().allMatch(this::isRefused)) || host.getNowMillis() >= deadlineMillis) {
+        if ((settled && nextGroups.stream().allMatch(group -> isRefused(group) || isAbandoned(group)))
+                || host.getNowMillis() >= deadlineMillis) {
             return CompletableFuture.completedFuture(createResponse(groups));
         }
         List<CompletableFuture<Empty>> steps = new ArrayList<>();
@@ -104,7 +113,7 @@ public final class LostNodeRecovery {
                 steps.add(recovery.releaseWaitingReplicas()
                         .thenCompose(_ -> recovery.removeMember(
                                 group.findMember(lostAddress).orElseThrow())));
-            } else if (settled && !isRefused(group)) {
+            } else if (settled && !isRefused(group) && !isAbandoned(group)) {
                 if (!group.hasAllCommittedEntries()) {
                     lossyGroupIds.add(group.groupId());
                 }
@@ -136,6 +145,13 @@ public final class LostNodeRecovery {
         return !dataLossAccepted && !hasQuorum(group) && !group.hasAllCommittedEntries();
     }
 
+    /** Returns true if the operator accepts the loss of a partition that has nothing to continue from. */
+    private boolean isAbandoned(GroupSummary group) {
+        return dataLossAccepted
+                && group.replicas().stream()
+                        .allMatch(replica -> replica.getReport().getLast().getIndex() == 0);
+    }
+
     private RecoverLostNodeResponse createResponse(List<GroupSummary> remainingGroups) {
         RecoverLostNodeResponse.Builder response =
                 RecoverLostNodeResponse.newBuilder().setAddress(lostAddress);
@@ -143,6 +159,8 @@ public final class LostNodeRecovery {
             affectedGroupIds.remove(group.groupId());
             if (isRefused(group)) {
                 response.addRefusedGroupIds(group.groupId());
+            } else if (isAbandoned(group)) {
+                lossyGroupIds.add(group.groupId());
             } else {
                 response.addPendingGroupIds(group.groupId());
             }

@@ -81,6 +81,13 @@ public final class Memberships {
                 .toList();
     }
 
+    /** Returns true if {@code membership} is after a group's first one, and after every one in {@code reports}. */
+    public static boolean isAfterAllReported(MembershipRecord membership, Collection<ReplicaReport> reports) {
+        return Positions.isAfter(membership.getPosition(), Positions.FIRST)
+                && listReported(reports).stream()
+                        .allMatch(reported -> Positions.isAfter(membership.getPosition(), reported.getPosition()));
+    }
+
     /** Returns a mutable list of every membership in {@code reports}. */
     public static List<MembershipRecord> listReported(Collection<ReplicaReport> reports) {
         List<MembershipRecord> memberships = new ArrayList<>();

@@ -16,6 +16,9 @@ import org.slf4j.LoggerFactory;
 public final class NodeEpochs {
     private static final Logger LOGGER = LoggerFactory.getLogger(NodeEpochs.class);
 
+    /** A registration updates them before it takes effect. */
+    public final RecordedMemberships recordedMemberships = new RecordedMemberships();
+
     private final NodeEnvironment environment;
     private final EpochRegistry registry;
     private final RandomGenerator random;
@@ -101,6 +104,7 @@ public final class NodeEpochs {
         if (!isRegistered()) {
             epochBeforeStart = response.getPreviousNodeEpoch();
         }
+        recordedMemberships.setPartitionMemberships(response.getPartitionMembershipsList());
         registration = response;
         registering = false;
     }

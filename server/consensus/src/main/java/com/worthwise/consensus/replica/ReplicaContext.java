@@ -1,6 +1,7 @@
 package com.worthwise.consensus.replica;
 
 import com.worthwise.consensus.message.Member;
+import com.worthwise.consensus.message.MembershipRecord;
 import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.rpc.Transport;
 import java.util.random.RandomGenerator;
@@ -22,6 +23,10 @@ public record ReplicaContext(
     /** Returns false for the controller group, which assigns the node epochs and so cannot wait for one. */
     public boolean usesNodeEpochs() {
         return groupId != CONTROLLER_GROUP_ID;
+    }
+
+    public MembershipRecord getRecordedMembership() {
+        return host.epochs.recordedMemberships.getMembership(groupId);
     }
 
     public Transport getTransport() {

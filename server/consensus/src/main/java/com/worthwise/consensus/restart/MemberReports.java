@@ -7,6 +7,7 @@ import com.worthwise.consensus.message.ReplicaReport;
 import com.worthwise.consensus.replica.Fences;
 import com.worthwise.consensus.replica.Memberships;
 import com.worthwise.consensus.replica.Positions;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -52,6 +53,10 @@ public final class MemberReports {
 
     public ReplicaReport getReport(String address) {
         return reportsByAddress.getOrDefault(address, ReplicaReport.getDefaultInstance());
+    }
+
+    Collection<ReplicaReport> listReports() {
+        return reportsByAddress.values();
     }
 
     /** Returns the default instance if nobody has heard of the group. */

@@ -36,6 +36,7 @@ public final class RestartRule {
     private final Set<String> lostAddresses;
     private final MemberReports reports;
     private final MemberSurvey survey;
+    private final MembershipEvidence evidence;
     private final Consumer<MemberReports> resultListener;
     private final long startMillis;
     private boolean finished;
@@ -57,6 +58,7 @@ public final class RestartRule {
         this.initialMembers = initialMembers;
         this.lostAddresses = lostAddresses;
         this.resultListener = resultListener;
+        this.evidence = new MembershipEvidence(context, reports);
         this.survey = new MemberSurvey(context, reports, true, this::evaluateReports);
     }
 
@@ -79,14 +81,17 @@ public final class RestartRule {
         if (!missingAddresses.isEmpty()) {
             return "waiting for the log position of " + String.join(", ", missingAddresses);
         }
-        return awaitsRegistration()
-                ? "waiting for the controller to register this node"
-                : "no member knows this replica yet";
+        if (awaitsRegistration()) {
+            return "waiting for the controller to register this node";
+        }
+        String reason = evidence.findWaitReason();
+        return reason.isEmpty() ? "no member knows this replica yet" : reason;
     }
 
     /** Nodes that have answered are asked again, since they may since have replaced a voter that is gone. */
     private void runRound(long roundNumber) {
         if (!finished) {
+            reports.addHints(evidence.listRecordedAddresses());
             survey.startRound();
             context.loop().schedule(RETRY_POLICY.getDelay(roundNumber), () -> runRound(roundNumber + 1));
             evaluateReports();
@@ -101,6 +106,9 @@ public final class RestartRule {
         }
         List<String> missingAddresses = reports.listMissingAddresses();
         if (awaitsRegistration() || !maySkip(missingAddresses)) {
+            return;
+        }
+        if (!evidence.findWaitReason().isEmpty()) {
             return;
         }
         boolean founding = !initialMembers.isEmpty()

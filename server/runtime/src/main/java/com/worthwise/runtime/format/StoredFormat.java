@@ -19,7 +19,7 @@ public enum StoredFormat {
     BLOB_FILE(1, 1),
 
     /** The rows of a controller replica. */
-    CONTROLLER_ROWS(1, 2),
+    CONTROLLER_ROWS(1, 3),
 
     /** The rows of a partition replica. */
     LOG_ROWS(1, 2),
