@@ -18,6 +18,7 @@ import com.worthwise.consensus.replica.NodeEpochs;
 import com.worthwise.consensus.replica.ReplicaContext;
 import com.worthwise.consensus.replica.ReplicaLog;
 import com.worthwise.consensus.replica.SealFile;
+import com.worthwise.consensus.replica.SoleVoterGuard;
 import com.worthwise.consensus.wal.WriteAheadLog;
 import com.worthwise.protocol.copy.FileTransfers;
 import com.worthwise.protocol.message.DatabaseSelector;
@@ -99,7 +100,9 @@ public final class RaftHost {
     }
 
     /** Starts the stored replica of the controller group, if any. Call it once. */
-    public <S extends StateMachine> LocalReplicas<S> openControllerReplicas(StateMachineFactory<S> factory) {
+    public <S extends StateMachine> LocalReplicas<S> openControllerReplicas(
+            StateMachineFactory<S> factory, SoleVoterGuard guard) {
+        host.soleVoterGuard = guard;
         return openReplicas(groupId -> groupId == CONTROLLER_GROUP_ID, factory);
     }
 

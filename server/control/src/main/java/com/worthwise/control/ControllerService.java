@@ -57,22 +57,29 @@ public final class ControllerService implements RoleService {
     private final RaftHost host;
     private final EventLoop loop;
     private final ControlMetrics metrics;
+    private final SeedHistory seedHistory;
+    private final SoleSeedGuard seedGuard;
     private volatile @Nullable LocalReplicas<ControllerStateMachine> replicas;
 
     // Confined to the loop.
     private @Nullable ControllerLeader leader;
 
-    public ControllerService(NodeContext context, RaftHost host) {
+    public ControllerService(NodeContext context, RaftHost host, SeedHistory seedHistory) {
+        this.seedHistory = seedHistory;
         this.context = context;
         this.host = host;
         environment = context.environment();
         loop = environment.createEventLoop("controller");
         metrics = new ControlMetrics(environment.getMeterRegistry());
+        seedGuard = new SoleSeedGuard(
+                environment.getAddress(),
+                environment.getSettings().get(ControlSettings.EXPECTED_NODE_COUNT),
+                seedHistory);
     }
 
     @Override
     public void start() {
-        replicas = host.openControllerReplicas(new Factory());
+        replicas = host.openControllerReplicas(new Factory(), seedGuard);
         createSeedReplica();
         context.controllerLink().addParticipant(new MembershipFollower());
         registerLeaderHandler(ControlMethods.HEARTBEAT, ControllerLeader::handleHeartbeat);
@@ -136,6 +143,9 @@ public final class ControllerService implements RoleService {
             loop.execute(() -> {
                 try {
                     if (leader == null) {
+                        if (request instanceof HeartbeatRequest heartbeat) {
+                            seedGuard.recordHeartbeat(heartbeat);
+                        }
                         throw createRedirect();
                     }
                     Futures.forwardOutcome(handler.apply(leader, request), response);
@@ -236,6 +246,8 @@ public final class ControllerService implements RoleService {
             host.observeNodeEpochs(response.getNodeEpoch(), response.getSilentNodeEpochsMap());
             host.observeControllerMembership(response.getControllerMembership());
             List<Replica> members = response.getControllerMembership().getMembersList();
+            seedHistory.recordGrowth(
+                    members.stream().anyMatch(member -> !member.getAddress().equals(environment.getAddress())));
             getReplicas().recoverReplica(GROUP_ID, members);
             List<ReplicaStatus> statuses = getReplicas().listStatuses();
             long nowMillis = environment.getClock().getMonotonicMillis();

@@ -109,7 +109,8 @@ final class FakeCluster {
         if (roles.contains(Role.LOG)) {
             new ControllerService(
                             context,
-                            new RaftHost(node, context.fileTransfers(), context.controllerLink()::registerNode))
+                            new RaftHost(node, context.fileTransfers(), context.controllerLink()::registerNode),
+                            SeedHistory.NONE)
                     .start();
         }
         registerHandlers(node);

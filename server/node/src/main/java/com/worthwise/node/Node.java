@@ -2,6 +2,7 @@ package com.worthwise.node;
 
 import com.worthwise.consensus.RaftHost;
 import com.worthwise.control.ControllerService;
+import com.worthwise.control.SeedHistory;
 import com.worthwise.embedder.OpenAiEmbedder;
 import com.worthwise.gateway.GatewayService;
 import com.worthwise.log.LogService;
@@ -44,6 +45,7 @@ public final class Node {
             NodeEnvironment environment,
             NodeDescriptor descriptor,
             List<String> seedAddresses,
+            SeedHistory seedHistory,
             String administratorKey) {
         context = NodeContext.createContext(
                 environment,
@@ -58,7 +60,7 @@ public final class Node {
         if (roles.contains(Role.LOG)) {
             RaftHost raftHost =
                     new RaftHost(environment, context.fileTransfers(), context.controllerLink()::registerNode);
-            services.add(new ControllerService(context, raftHost));
+            services.add(new ControllerService(context, raftHost, seedHistory));
             services.add(new LogService(context, raftHost));
         }
         List<StoreFactory> stores = new ArrayList<>();

@@ -1,5 +1,6 @@
 package com.worthwise.node;
 
+import com.worthwise.control.SeedHistory;
 import com.worthwise.protocol.message.NodeDescriptor;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.runtime.ClusterSecret;
@@ -75,7 +76,12 @@ public final class NodeProcess {
                     .start(() -> VectorStoreFactory.selectKernels(
                             environment, () -> LockSupport.parkNanos(KERNEL_POLL_INTERVAL.toNanos())));
         }
-        Node node = new Node(environment, descriptor, options.seedAddresses(), secret.deriveAdministratorKey(settings));
+        SeedHistory seedHistory = options.seedAddresses().equals(List.of(options.advertiseAddress()))
+                ? new SeedHistoryFiles(
+                        resolveSecretFile(settings), nodeSecret.deriveClusterId(), options.advertiseAddress())
+                : SeedHistory.NONE;
+        Node node = new Node(
+                environment, descriptor, options.seedAddresses(), seedHistory, secret.deriveAdministratorKey(settings));
         ProcessMetrics.registerMeters(environment, disk, node);
         node.addHeartbeatParticipant(new TrafficReporter(environment.getMeterRegistry(), environment.getClock()));
         disk.registerMeters(environment.getMeterRegistry());
@@ -103,11 +109,14 @@ public final class NodeProcess {
 
     /** Returns the secret that {@code settings} name, and creates it if it is missing. */
     public static ClusterSecret loadSecret(Settings settings) {
+        return ClusterSecret.loadOrCreate(resolveSecretFile(settings));
+    }
+
+    private static Path resolveSecretFile(Settings settings) {
         String file = settings.get(RuntimeSettings.SECRET_FILE);
-        return ClusterSecret.loadOrCreate(
-                file.isEmpty()
-                        ? Path.of(System.getProperty("user.home"), ".worthwise", "cluster-secret")
-                        : Path.of(file));
+        return file.isEmpty()
+                ? Path.of(System.getProperty("user.home"), ".worthwise", "cluster-secret")
+                : Path.of(file);
     }
 
     private static MemoryPlan planMemory(NodeOptions options) {

@@ -96,6 +96,7 @@ public final class ControllerLink {
     private void sendHeartbeat() {
         HeartbeatRequest.Builder heartbeat = HeartbeatRequest.newBuilder()
                 .setNode(node)
+                .setNeverJoined(controllerAddresses.isEmpty())
                 .setFreeDiskBytes(environment.getDisk().getFreeBytes())
                 .setTotalDiskBytes(environment.getDisk().getTotalBytes());
         participants.forEach(participant -> participant.addToHeartbeat(heartbeat));

@@ -82,6 +82,7 @@ public final class ClusterSecret {
         new SecureRandom().nextBytes(secret);
         try {
             DurableFiles.createFile(file, HexFormat.of().formatHex(secret) + "\n");
+            SecretOrigin.recordCreation(file);
         } catch (FileAlreadyExistsException _) {
             // Another node on this machine created it first.
         }

@@ -39,6 +39,7 @@ public final class RestartRule {
     private final MembershipEvidence evidence;
     private final Consumer<MemberReports> resultListener;
     private final long startMillis;
+    private String soleVoterWaitReason = "";
     private boolean finished;
 
     /**
@@ -85,7 +86,10 @@ public final class RestartRule {
             return "waiting for the controller to register this node";
         }
         String reason = evidence.findWaitReason();
-        return reason.isEmpty() ? "no member knows this replica yet" : reason;
+        if (!reason.isEmpty()) {
+            return reason;
+        }
+        return soleVoterWaitReason.isEmpty() ? "no member knows this replica yet" : soleVoterWaitReason;
     }
 
     /** Nodes that have answered are asked again, since they may since have replaced a voter that is gone. */
@@ -117,6 +121,12 @@ public final class RestartRule {
                 || Memberships.isSoleVoter(reports.getNewestCommittedMembership(), context.self());
         if (needsNoExistingMember && context.getNowMillis() - startMillis < DISCOVERY_DELAY_MILLIS) {
             return;
+        }
+        if (needsNoExistingMember && !context.usesNodeEpochs() && (!founding || initialMembers.size() == 1)) {
+            soleVoterWaitReason = context.host().soleVoterGuard.findWaitReason(founding);
+            if (!soleVoterWaitReason.isEmpty()) {
+                return;
+            }
         }
         if (founding) {
             context.log().installSnapshot(Memberships.createFirstSnapshot(initialMembers, 0));

@@ -1,6 +1,7 @@
 package com.worthwise.system.simulation;
 
 import com.google.protobuf.MessageLite;
+import com.worthwise.control.SeedHistory;
 import com.worthwise.embedder.fake.FakeEmbedderHandler;
 import com.worthwise.node.Node;
 import com.worthwise.node.NodeSettings;
@@ -208,7 +209,7 @@ public final class SimulatedCluster implements TestCluster {
                 .setFailureDomain(name)
                 .setCoreCount(8)
                 .build();
-        Node node = new Node(process, descriptor, seedAddresses, API_KEY);
+        Node node = new Node(process, descriptor, seedAddresses, SeedHistory.NONE, API_KEY);
         nodesByName.put(name, node);
         try {
             node.start();

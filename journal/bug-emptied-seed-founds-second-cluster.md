@@ -1,0 +1,30 @@
+# The only seed founded a second cluster after it lost its disk
+
+**Found by** an independent tester of the log (a model), on real processes. The manual had an exception for it.
+
+**How it showed.** All three nodes of a cluster with one seed stopped, and the seed started first, with an empty disk. It founded a new
+cluster, answered 404 for every document and acknowledged writes. The intact nodes halted when they met it.
+
+**Cause.** One second without a message counted as proof that no cluster existed.
+
+**Options.** The data directory, the command line and the network are the same as at a first start, so the difference has to come from elsewhere.
+
+| Option | Result |
+|---|---|
+| Wait longer | Only moves the failure |
+| Require a flag for every first start | Breaks every existing first start, and the flag stays in the service's configuration |
+| A cluster ID in every message | Protects the intact nodes, but the second cluster still answers wrongly |
+| A file outside the data directory that says "this cluster has grown" | A replaced machine lacks it, so its absence proves nothing |
+| **Found only on positive evidence** | Chosen, together with that file |
+
+**Fix.** `SoleSeedGuard` accepts three kinds of evidence: all expected nodes have called with empty disks; one has, if no count is set; or the
+secret was created here and has never served a second log node. The last is a file that names the secret's inode, so a copy does not count. A
+caller with a cluster's data forbids founding. So does the growth file, which also stops a sole voter on a disk from before the growth.
+
+**What remains.** If the growth file is missing too, because the machine is new or the directory is read-only, and no other node runs, two
+starts still equal legitimate ones in every input: an empty disk with `cluster.expected_node_count=1`, and a disk from the time with one log node.
+
+**Tests.** `SeedReplacementTest.onlySeedWithAnEmptyDiskWaitsForTheOtherLogNodes` and `SoleSeedGuardTest`.
+
+**Cost.** A new cluster of one node with a copied or older secret needs `cluster.expected_node_count=1` at its first start. `cluster start` sets that.
+After emptying every disk of a cluster that had grown from one seed, the operator must delete the growth file. The log names both remedies.
