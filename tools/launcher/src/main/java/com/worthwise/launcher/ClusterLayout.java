@@ -136,6 +136,23 @@ record ClusterLayout(
                 .toList();
     }
 
+    /**
+     * Returns the seeds that {@code node} starts with. After the removal of an initial seed they are the other current log
+     * nodes, because a node that is among its own seeds takes itself for a founder of the controller group.
+     */
+    List<String> listSeedAddresses(Node node) {
+        List<String> logAddresses = listActiveNodes().stream()
+                .filter(other -> other.roles.contains("log"))
+                .map(Node::resolveAdvertisedAddress)
+                .toList();
+        List<String> otherAddresses = logAddresses.stream()
+                .filter(address -> !address.equals(node.resolveAdvertisedAddress()))
+                .toList();
+        return logAddresses.containsAll(listSeedAddresses()) || otherAddresses.isEmpty()
+                ? listSeedAddresses()
+                : otherAddresses;
+    }
+
     int computeEmbedderPort() {
         return basePort + EMBEDDER_PORT_OFFSET;
     }

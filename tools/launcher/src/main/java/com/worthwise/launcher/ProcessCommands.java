@@ -102,8 +102,8 @@ final class ProcessCommands {
                 List.of("--data-dir", resolveDataDirectory(directory, name).toString()));
         arguments.addAll(
                 List.of("--listen", node.formatListenAddress(), "--advertise", node.resolveAdvertisedAddress()));
-        arguments.addAll(
-                List.of("--seeds", String.join(",", layout.listSeedAddresses()), "--config", configFile.toString()));
+        arguments.addAll(List.of(
+                "--seeds", String.join(",", layout.listSeedAddresses(node)), "--config", configFile.toString()));
         return new Command(javaOptions, NODE_MAIN_CLASS, arguments);
     }
 
