@@ -1,10 +1,13 @@
 package com.worthwise.consensus.microraft;
 
+import com.worthwise.consensus.message.LogPosition;
 import com.worthwise.consensus.message.Member;
 import com.worthwise.consensus.message.MembershipRecord;
 import com.worthwise.consensus.message.RaftEnvelope;
+import com.worthwise.consensus.replica.LogContent;
 import com.worthwise.consensus.replica.Memberships;
 import com.worthwise.consensus.replica.PeerContacts;
+import com.worthwise.consensus.replica.Positions;
 import com.worthwise.consensus.replica.ReplicaContext;
 import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.timing.RetryPolicy;
@@ -113,6 +116,31 @@ public final class Elections {
             votesByReplicaId.values().forEach(vote -> node.handle(MicroRaftMessages.toMessage(vote)));
             votesByReplicaId.clear();
         }
+    }
+
+    /**
+     * Returns a vote or pre-vote {@code request} that MicroRaft judges as if this log ended before this replica's
+     * uncommitted removal. The replica cannot campaign, and is in no quorum of the entries from that one on.
+     */
+    RaftEnvelope disregardOwnRemoval(RaftEnvelope request) {
+        LogContent content = context.getContent();
+        LogPosition candidateLast =
+                request.hasVoteRequest() ? request.getVoteRequest().getLast() : request.getPreVoteRequest();
+        for (MembershipRecord membership : content.listUncommittedMemberships()) {
+            long previousIndex = membership.getPosition().getIndex() - 1;
+            if (!Memberships.isMember(membership, context.self())
+                    && Memberships.isMember(content.getMembershipAt(previousIndex), context.self())
+                    && !Positions.isAfter(content.getPositionAt(previousIndex), candidateLast)) {
+                RaftEnvelope.Builder adjusted = request.toBuilder();
+                if (request.hasVoteRequest()) {
+                    adjusted.getVoteRequestBuilder().setLast(content.getLastPosition());
+                } else {
+                    adjusted.setPreVoteRequest(content.getLastPosition());
+                }
+                return adjusted.build();
+            }
+        }
+        return request;
     }
 
     void discardVotes(LongPredicate replicaIds) {

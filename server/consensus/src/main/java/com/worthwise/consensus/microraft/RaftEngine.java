@@ -193,9 +193,9 @@ public final class RaftEngine {
                 case APPEND_SUCCESS -> replication.handleSuccess(envelope);
                 case APPEND_FAILURE -> replication.handleFailure(envelope);
                 case APPEND_REQUEST -> handleAppendRequest(envelope);
-                case PRE_VOTE_REQUEST -> handlePreVoteRequest(envelope);
+                case PRE_VOTE_REQUEST -> handlePreVoteRequest(elections.disregardOwnRemoval(envelope));
                 case PRE_VOTE_GRANTED -> handlePreVoteResponse(envelope);
-                case VOTE_REQUEST -> node.handle(MicroRaftMessages.toMessage(envelope));
+                case VOTE_REQUEST -> node.handle(MicroRaftMessages.toMessage(elections.disregardOwnRemoval(envelope)));
                 case VOTE_GRANTED -> elections.handleVoteResponse(envelope);
                 case TRIGGER_ELECTION -> {
                     if (elections.canCampaign()) {
