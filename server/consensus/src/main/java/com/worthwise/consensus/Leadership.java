@@ -244,12 +244,13 @@ final class Leadership {
     /** Once a fence is committed, another replica can restart without a report of the fenced one. */
     private void fenceSilentMembers(RaftEngine engine) {
         LogContent content = context.getContent();
+        long delayMillis = FENCE_DELAY_TIMEOUT_COUNT * context.host().leaderTimeoutMillis;
         for (Member member : Memberships.listPossibleVoters(content.getLatestMembership())) {
             long epoch = context.host().epochs.getEpochIfSilent(member.getAddress());
             if (epoch > Math.max(0, content.getFencedEpoch(member.getReplicaId()))
                     && !member.equals(context.self())
-                    && !contacts.isFollowerHeardWithin(
-                            member.getAddress(), FENCE_DELAY_TIMEOUT_COUNT * context.host().leaderTimeoutMillis)) {
+                    && !contacts.isFollowerHeardWithin(member.getAddress(), delayMillis)
+                    && !links.isRejectedWithin(member, delayMillis)) {
                 Fence fence = Fence.newBuilder()
                         .setReplicaId(member.getReplicaId())
                         .setNodeEpoch(epoch)

@@ -248,7 +248,7 @@ final class SkippedVoterTest {
         cluster.runFor(FENCE_MILLIS);
         cluster.network.healPartitions();
         cluster.moveLeadership(GROUP, A);
-        assertThat(cluster.controller.getEpoch(A)).isGreaterThan(1);
+        assertThat(cluster.controller.getEpoch(A)).isEqualTo(2);
         SimulatedDisk oldDisk = copyDiskOfB();
         commitOnAAndB();
 

@@ -23,6 +23,7 @@ public final class PeerLinks {
         long expectedNonce;
         long peerNonce;
         long peerGeneration;
+        long rejectionMillis = Long.MIN_VALUE;
         RaftEnvelope.@Nullable Builder lastElectionRequest;
 
         Link(Member peer, long expectedNonce) {
@@ -74,8 +75,15 @@ public final class PeerLinks {
         if (envelope.getNodeEpoch() > fencedEpoch) {
             return true;
         }
+        getLink(envelope.getSender()).rejectionMillis = context.getNowMillis();
         sendEnvelope(envelope.getSender(), RaftEnvelope.newBuilder().setFencedEpoch(fencedEpoch));
         return false;
+    }
+
+    /** Returns true if a fence has rejected a message of {@code peer} in the last {@code periodMillis}. */
+    public boolean isRejectedWithin(Member peer, long periodMillis) {
+        Link link = linksByReplicaId.get(peer.getReplicaId());
+        return link != null && link.rejectionMillis > context.getNowMillis() - periodMillis;
     }
 
     /**
