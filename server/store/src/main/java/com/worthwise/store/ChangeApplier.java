@@ -14,15 +14,23 @@ import com.worthwise.protocol.message.ReplicaCheckpoint;
 import com.worthwise.runtime.disk.WriteBatch;
 import com.worthwise.store.ChangeBatch.DocumentChange;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Applies feed batches to one replica, on its loop, under the start-position, range and version guards. */
 final class ChangeApplier {
+    /** A tombstone has a few hundred bytes, but can replace a row of 1 MB or thousands of chunks. */
+    private static final long MAX_REPLACED_BYTES = 8 << 20;
+
+    /** The heap, besides the document key, that the removal of one chunk can take. */
+    private static final int REMOVED_CHUNK_BYTES = 128;
+
     private final ReplicaDatabase database;
     private final KeyRange range;
     private final Store store;
@@ -52,7 +60,8 @@ final class ChangeApplier {
     }
 
     /**
-     * Applies {@code batch} atomically, or has no effect unless it starts at the applied version and has this range.
+     * Has no effect unless {@code batch} starts at the applied version and has this range. Otherwise it applies the batch in
+     * atomic parts, each of which replaces a bounded amount of data.
      */
     void applyBatch(FetchChangesResponse batch) {
         ReplicaCheckpoint previous = database.getCheckpoint();
@@ -62,16 +71,33 @@ final class ChangeApplier {
             metrics.fencedBatches.increment();
             return;
         }
-        ReplicaCheckpoint.Builder next = advanceCheckpoint(previous, batch);
         if (batch.getChangesCount() == 0) {
-            database.updateCheckpoint(next.build());
-            return;
+            database.updateCheckpoint(advanceCheckpoint(previous, batch).build());
         }
+        for (int startIndex = 0; startIndex < batch.getChangesCount(); ) {
+            startIndex = applyPart(batch, startIndex);
+        }
+    }
+
+    /** Applies changes from {@code startIndex} on, and returns the index after the last. */
+    private int applyPart(FetchChangesResponse batch, int startIndex) {
+        ReplicaCheckpoint previous = database.getCheckpoint();
         Map<ByteString, Long> deletionVersions = new LinkedHashMap<>();
         // Behind the barrier, an earlier batch may have omitted the version that a change of this one replaces.
         boolean catchingUp = batch.getMayHaveSkipped() || previous.getAppliedVersion() < previous.getBarrierVersion();
+        Map<ByteString, byte @Nullable []> previousRows = new HashMap<>();
+        List<Change> part = readPreviousRows(batch, startIndex, catchingUp, previousRows);
+        int endIndex = startIndex + part.size();
+        ReplicaCheckpoint.Builder next = advanceCheckpoint(
+                previous,
+                endIndex == batch.getChangesCount()
+                        ? batch
+                        : batch.toBuilder()
+                                .setThroughVersion(part.getLast().getVersion())
+                                .setThroughLogTimeMillis(part.getLast().getLogTimeMillis())
+                                .build());
         List<DocumentChange> changes =
-                selectChanges(collapseChanges(batch, deletionVersions), deletionVersions, catchingUp);
+                selectChanges(collapseChanges(part, deletionVersions), deletionVersions, previousRows);
         List<ByteString> deletedWorkspaceKeys = List.copyOf(deletionVersions.keySet());
         WriteBatch mutations = new WriteBatch();
         Runnable afterDeletion = deleter.deleteWorkspaces(deletedWorkspaceKeys, mutations, next);
@@ -84,6 +110,40 @@ final class ChangeApplier {
         appliedChangeCount += changeCount;
         metrics.appliedChanges.increment(changeCount);
         metrics.appliedBatches.increment();
+        return endIndex;
+    }
+
+    /**
+     * Returns the changes from {@code startIndex} until they replace {@link #MAX_REPLACED_BYTES}. It adds each of their stored rows that
+     * the feed does not describe to {@code previousRows}, as null if it is absent.
+     */
+    private List<Change> readPreviousRows(
+            FetchChangesResponse batch,
+            int startIndex,
+            boolean catchingUp,
+            Map<ByteString, byte @Nullable []> previousRows) {
+        List<Change> changes = batch.getChangesList().subList(startIndex, batch.getChangesCount());
+        Set<ByteString> keys = new HashSet<>();
+        int changeCount = 0;
+        for (long replacedBytes = 0;
+                changeCount < changes.size() && replacedBytes < MAX_REPLACED_BYTES;
+                changeCount++) {
+            Change change = changes.get(changeCount);
+            if (change.getKind() == Change.Kind.WORKSPACE_DELETION || !keys.add(change.getKey())) {
+                continue;
+            }
+            long chunkCount = change.getPrevious().getChunkCount();
+            if (catchingUp || !describesStoredRow(change, batch.getAfterVersion()) || store.needsPreviousRow(change)) {
+                byte[] row = database.getDatabase()
+                        .getValue(database.getDocumentTable(), change.getKey().toByteArray());
+                previousRows.put(change.getKey(), row);
+                replacedBytes += row == null ? 0 : row.length;
+                chunkCount = row == null ? 0 : DocumentRows.getChunkCount(row);
+            }
+            replacedBytes += chunkCount * (change.getKey().size() + REMOVED_CHUNK_BYTES);
+        }
+        metrics.previousRowReads.increment(previousRows.size());
+        return changes.subList(0, changeCount);
     }
 
     static ReplicaCheckpoint.Builder advanceCheckpoint(ReplicaCheckpoint previous, FetchChangesResponse batch) {
@@ -102,9 +162,9 @@ final class ChangeApplier {
     }
 
     /** Returns one span for each document in the order of their last changes, and fills {@code deletionVersions}. */
-    private Collection<ChangeSpan> collapseChanges(FetchChangesResponse batch, Map<ByteString, Long> deletionVersions) {
-        Map<ByteString, ChangeSpan> spans = LinkedHashMap.newLinkedHashMap(batch.getChangesCount());
-        for (Change change : batch.getChangesList()) {
+    private Collection<ChangeSpan> collapseChanges(List<Change> changes, Map<ByteString, Long> deletionVersions) {
+        Map<ByteString, ChangeSpan> spans = LinkedHashMap.newLinkedHashMap(changes.size());
+        for (Change change : changes) {
             boolean workspaceDeletion = change.getKind() == Change.Kind.WORKSPACE_DELETION;
             if (workspaceDeletion
                     ? !KeyRanges.isOverlapping(range, Keys.getPrefixRange(change.getKey()))
@@ -124,31 +184,18 @@ final class ChangeApplier {
         return spans.values();
     }
 
-    /** Returns the changes that are newer than the stored rows and than a deletion. It reads the rows that it needs with one call. */
+    /** Returns the changes that are newer than the stored rows and than a deletion. */
     private List<DocumentChange> selectChanges(
-            Collection<ChangeSpan> spans, Map<ByteString, Long> deletionVersions, boolean catchingUp) {
-        List<byte[]> readKeys = new ArrayList<>();
-        BitSet readIndexes = new BitSet();
-        int index = 0;
-        for (ChangeSpan span : spans) {
-            if (catchingUp || !describesStoredRow(span.first()) || store.needsPreviousRow(span.first())) {
-                readKeys.add(span.last().getKey().toByteArray());
-                readIndexes.set(index);
-            }
-            index++;
-        }
-        metrics.previousRowReads.increment(readKeys.size());
-        List<byte @Nullable []> rows = readKeys.isEmpty()
-                ? List.of()
-                : database.getDatabase().getValues(database.getDocumentTable(), readKeys);
+            Collection<ChangeSpan> spans,
+            Map<ByteString, Long> deletionVersions,
+            Map<ByteString, byte @Nullable []> previousRows) {
         List<DocumentChange> changes = new ArrayList<>(spans.size());
-        int spanIndex = 0;
-        int rowIndex = 0;
         for (ChangeSpan span : spans) {
             Change change = span.last();
-            boolean read = readIndexes.get(spanIndex++);
-            byte[] row = read ? rows.get(rowIndex++) : null;
-            PreviousDocument previous = read ? null : span.first().getPrevious();
+            byte[] row = previousRows.get(change.getKey());
+            PreviousDocument previous = previousRows.containsKey(change.getKey())
+                    ? null
+                    : span.first().getPrevious();
             Long deletionVersion =
                     deletionVersions.isEmpty() ? null : deletionVersions.get(Keys.getWorkspaceKey(change.getKey()));
             if (deletionVersion != null) {
@@ -175,8 +222,7 @@ final class ChangeApplier {
     }
 
     /** At or above the barrier, the rows are those of the log at the applied version, which {@code first} must directly follow. */
-    private boolean describesStoredRow(Change first) {
-        long appliedVersion = database.getCheckpoint().getAppliedVersion();
+    private static boolean describesStoredRow(Change first, long appliedVersion) {
         return first.hasPrevious()
                 && first.getPrevious().getVersion() <= appliedVersion
                 && first.getPrevious().getTombstoneVersion() <= appliedVersion

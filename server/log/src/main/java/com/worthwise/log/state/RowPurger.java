@@ -22,6 +22,10 @@ import java.util.function.Consumer;
  */
 public final class RowPurger {
     private static final int PURGE_STEP_ROW_COUNT = 128;
+
+    /** A row counts once more for each multiple of this size. */
+    private static final int LARGE_ROW_BYTES = 32 << 10;
+
     private static final int SWEEP_STEP_ENTRY_COUNT = 1024;
     /** Smaller purges leave their space to the regular compactions. */
     private static final int MIN_COMPACTED_ROW_COUNT = 256;
@@ -72,7 +76,7 @@ public final class RowPurger {
         try (DatabaseReader.Cursor rows = database.openCursor(LogTables.ROWS, startKey, endKey)) {
             for (; rows.advance(); rowCount++) {
                 byte[] key = rows.getKey();
-                if (rowCount == maxRowCount) {
+                if (rowCount >= maxRowCount) {
                     PurgeRow next = PurgeRow.newBuilder()
                             .setNextKey(UnsafeByteOperations.unsafeWrap(key))
                             .setPurgedRowCount(purgedRowCount)
@@ -81,7 +85,9 @@ public final class RowPurger {
                     database.write(batch);
                     return rowCount;
                 }
-                DocumentRow row = LogTables.decodeDocument(rows.getValue());
+                byte[] value = rows.getValue();
+                rowCount += value.length / LARGE_ROW_BYTES;
+                DocumentRow row = LogTables.decodeDocument(value);
                 if (row.getVersion() <= deletedVersion) {
                     versionMap.removeVersion(row.getVersion());
                     batch.delete(LogTables.ROWS, key);

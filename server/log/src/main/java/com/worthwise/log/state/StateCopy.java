@@ -13,9 +13,7 @@ import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.WriteBatch;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Copies a partition's state along the change index. A row that changes after it was copied moves to the end of the
@@ -63,14 +61,11 @@ final class StateCopy {
                 LogTables.putWorkspace(batch, workspace.getKey().toByteArray(), stored, workspace.getRow());
             }
         }
-        List<byte[]> keys = copied.getDocumentsList().stream()
-                .map(document -> document.getKey().toByteArray())
-                .toList();
-        List<byte @Nullable []> storedRows = keys.isEmpty() ? List.of() : database.getValues(LogTables.ROWS, keys);
-        for (int index = 0; index < keys.size(); index++) {
-            CopyBatch.Document document = copied.getDocuments(index);
-            DocumentRow stored = LogTables.decodeDocument(storedRows.get(index));
-            LogTables.putDocument(batch, keys.get(index), stored, document.getRow(), getNewText(document, stored));
+        for (CopyBatch.Document document : copied.getDocumentsList()) {
+            // One at a time, because a small row can replace one of 1 MB.
+            byte[] key = document.getKey().toByteArray();
+            DocumentRow stored = LogTables.decodeDocument(database.getValue(LogTables.ROWS, key));
+            LogTables.putDocument(batch, key, stored, document.getRow(), getNewText(document, stored));
             if (document.getIncomplete() && document.getRow().hasHeader()) {
                 markTextLost(batch, document, stored);
             }
