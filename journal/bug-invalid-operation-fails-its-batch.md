@@ -11,8 +11,10 @@ gateway, Jackson throws inside a field name, which counted as a syntax error of 
 
 **Fix:** An operation without a JSON form gets a 400 of its own, and a single write throws before it is sent. The clients divide a
 request that is refused as a whole with `invalid_request`.
+The gateway's parser reads past a lone surrogate in a name, and refuses only that operation.
 
 **Test:** `WorthwiseClientTest.operationWithoutJsonFormFailsAlone` and `dividesRequestThatOneOperationInvalidates`, and their
 counterparts in `client.test.ts`.
+`InvalidRequestTest.loneSurrogateInANameFailsOnlyItsOperation` covers the gateway.
 
 **Cost:** None for valid operations.

@@ -1,4 +1,5 @@
 import { describeFailedResend, type Effect, type GatewayPool, isOutcomeUnknown, isRetrySafe } from "./gateways.js";
+import { encodeJson } from "./json.js";
 import type { BatchResult, Problem, WriteOperation } from "./types.js";
 
 const MAX_OPERATION_COUNT = 1000;
@@ -86,7 +87,7 @@ function createEntry(operation: WriteOperation): Entry {
     json: "",
   };
   try {
-    entry.json = JSON.stringify(operation);
+    entry.json = encodeJson(operation);
     entry.documentKey = JSON.stringify([operation.workspace_id, operation.document_id]);
   } catch (error) {
     const detail = `cannot encode the operation as JSON: ${error}`;

@@ -1,6 +1,7 @@
 import { AdminClient } from "./admin.js";
 import { classifyWrite, writeOperations } from "./batch.js";
 import { type ClientOptions, encodeId, GatewayPool, WorthwiseError } from "./gateways.js";
+import { encodeJson } from "./json.js";
 import type {
   BatchResult,
   Document,
@@ -108,7 +109,7 @@ export class WorthwiseClient {
       method: "POST",
       path,
       effect: "read",
-      body: JSON.stringify(request),
+      body: encodeJson(request),
       serverWaitMs: request.timeout_ms,
     });
   }
@@ -120,7 +121,7 @@ export class WorthwiseClient {
     fields: PatchFields & WriteCondition,
   ): Promise<T> {
     const { if_version: ifVersion, ...content } = fields;
-    const body = method === "DELETE" ? undefined : JSON.stringify(content);
+    const body = method === "DELETE" ? undefined : encodeJson(content);
     const { deletedVersions } = this.#gateways;
     let deletedVersion = deletedVersions.getVersion(workspaceId);
     while (true) {
@@ -146,6 +147,7 @@ export class WorthwiseClient {
         method: "GET",
         path: `${path}?limit=${limit}${cursor === null ? "" : `&cursor=${encodeURIComponent(cursor)}`}`,
         effect: "read",
+        keepsNumberNotation: true,
       });
       yield* listing[fieldName];
       cursor = listing.next_cursor;

@@ -1,4 +1,5 @@
 import { DeletedVersions } from "./deleted-versions.js";
+import { decodeJson } from "./json.js";
 import type { Problem } from "./types.js";
 
 export interface ClientOptions {
@@ -7,7 +8,7 @@ export interface ClientOptions {
   apiKey: string;
   /** Timeout of one attempt. Default: 30,000. */
   requestTimeoutMs?: number;
-  /** Time after which no retry begins. Default: 30,000; 0 disables retries. */
+  /** Time after which no retry begins, without the wait for a silent gateway. Default: 30,000; 0 disables retries. */
   retryTimeoutMs?: number;
 }
 
@@ -29,6 +30,7 @@ export interface ApiRequest {
   effect: Effect;
   body?: string;
   ifVersion?: number;
+  keepsNumberNotation?: boolean;
   /** How long the server may hold the request, which is added to the request timeout. */
   serverWaitMs?: number;
 }
@@ -219,7 +221,8 @@ export class GatewayPool {
       signal: AbortSignal.timeout(timeoutMs),
     });
     const text = await response.text();
-    if (response.ok) return { value: response.status === 204 ? undefined : JSON.parse(text) };
+    if (response.ok)
+      return { value: response.status === 204 ? (undefined as T) : decodeJson<T>(text, request.keepsNumberNotation) };
     const retryAfterMs = 1000 * (Number(response.headers.get("Retry-After")) || 0);
     if (response.headers.get("Content-Type")?.startsWith("application/problem+json")) {
       const problem = parseGatewayProblem(response.status, text);

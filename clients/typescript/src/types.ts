@@ -1,6 +1,11 @@
 // Requests and responses, with the field names of the HTTP API. Versions are below 2^53, so numbers hold them exactly.
 
-export type Attributes = Record<string, string | number | boolean | string[]>;
+/** A JSON number that a `number` cannot hold. The client sends it as that number, also after a round trip through JSON. */
+export interface NumberLiteral {
+  number_literal: string;
+}
+
+export type Attributes = Record<string, string | number | NumberLiteral | boolean | string[]>;
 
 export interface PatchFields {
   title?: string;
@@ -24,7 +29,7 @@ export type WriteOperation = { workspace_id: string; document_id: string } & Wri
     | ({ op: "put" } & PutFields)
     | ({ op: "patch" } & PatchFields)
     | { op: "delete"; source_version?: number }
-    | ({ op: "restore"; overwrite?: boolean; if_version?: never } & DocumentRecord)
+    | ({ op: "restore"; overwrite?: boolean; if_unchanged_since?: number; if_version?: never } & DocumentRecord)
   );
 
 /** All that a backup holds of a document, or with `deleted` of a tombstone. */
@@ -38,6 +43,8 @@ export interface DocumentRecord extends Partial<PutFields> {
 export interface WorkspaceEntry {
   workspace_id: string;
   state: "live" | "deleted";
+  /** Only for a reopened workspace: the version of its latest deletion. */
+  deleted_version?: number;
   document_count: number;
   chunk_count: number;
 }
@@ -52,6 +59,10 @@ export interface Problem {
   detail: string;
   retryable: boolean;
   deleted_version?: number;
+  /** With `version_mismatch` of a document: its version, or 0 if it is absent. */
+  live_version?: number;
+  /** With `version_mismatch` of a document: the latest version of its workspace. */
+  committed_version?: number;
 }
 
 /** `"version" in result` distinguishes an acknowledged operation from a failed one. */
@@ -90,9 +101,10 @@ export interface Workspace {
   freshness: Freshness;
 }
 
-type Scalar = string | number | boolean;
+type Scalar = string | number | NumberLiteral | boolean;
 
-export type Condition = Scalar | Scalar[] | Partial<Record<"gt" | "gte" | "lt" | "lte", string | number>>;
+export type Condition =
+  Scalar | Scalar[] | Partial<Record<"gt" | "gte" | "lt" | "lte", string | number | NumberLiteral>>;
 
 export type SearchMode = "vector" | "keyword" | "hybrid";
 

@@ -6,7 +6,7 @@ import type { AddressInfo } from "node:net";
 import { text } from "node:stream/consumers";
 import { type TestContext, test } from "node:test";
 import { timers } from "../src/gateways.js";
-import { WorthwiseClient, type WriteOperation } from "../src/index.js";
+import { type NumberLiteral, WorthwiseClient, type WriteOperation } from "../src/index.js";
 
 type Reply = { status: number; body: object; retryAfter?: string } | "disconnect" | "stall";
 
@@ -235,4 +235,22 @@ test("an unreachable host is skipped only if no connection was made", async (con
   assert.equal((await deleteAfterFailure(unreachable)).version, 7);
   assert.equal((await deleteAfterFailure(new AggregateError([unreachable, unreachable]))).version, 7);
   await assert.rejects(deleteAfterFailure({ ...unreachable, syscall: "read" }), /504 outcome_unknown/);
+});
+
+test("numbers of attributes survive a backup in a file, and are never rounded", async (context) => {
+  const attributes = String.raw`{"number_literal":"5","id":1234567890123456789,"size":1e5,"zero":-0.0,"half":0.5,"a\"}":["1e5}"]}`;
+  const record = `{"document_id":"d","text":${JSON.stringify('"attributes":{"a":1e5}')},"attributes":${attributes}}`;
+  const { client, requests } = await startGateway(context, [createBatchAck(1), ACK]);
+  const { mock } = context.mock.method(globalThis, "fetch");
+
+  mock.mockImplementationOnce(async () => new Response(`{"records":[${record}],"next_cursor":null}`));
+  const line = JSON.stringify((await client.listRecords("w").next()).value);
+  await client.writeBatch([{ op: "restore", workspace_id: "w", ...JSON.parse(line) }]);
+  assert.equal(requests[0]?.body, `{"operations":[{"op":"restore","workspace_id":"w",${record.slice(1)}]}`);
+
+  mock.mockImplementationOnce(async () => new Response(record));
+  const { id, size } = (await client.getDocument("w", "d"))?.attributes ?? {};
+  assert.equal(size, 100_000);
+  await client.searchWorkspace("w", { query: "q", filter: { id: { gte: id as NumberLiteral } } });
+  assert.equal(requests[1]?.body, '{"query":"q","filter":{"id":{"gte":1234567890123456789}}}');
 });

@@ -1,11 +1,10 @@
 package com.worthwise.client;
 
-import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.worthwise.client.ApiRequest.Effect;
 import com.worthwise.client.BatchEntry.DocumentKey;
 import com.worthwise.client.model.BatchResult;
-import com.worthwise.client.model.DocumentRecord;
 import com.worthwise.client.model.Problem;
+import com.worthwise.client.model.RestoreOperation;
 import com.worthwise.client.model.WriteOperation;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
@@ -29,9 +28,6 @@ final class BatchWriter {
 
     record BatchResponse(List<BatchResult> results) {}
 
-    record RestoreOperation(
-            String op, boolean overwrite, @JsonUnwrapped DocumentRecord record) {}
-
     private final GatewayPool gateways;
     /** Falls when a proxy refuses a request as too large. */
     private final AtomicLong maxBatchBytes = new AtomicLong(MAX_BATCH_BYTES);
@@ -50,11 +46,13 @@ final class BatchWriter {
                 .iterator());
     }
 
-    List<BatchResult> restoreRecords(List<DocumentRecord> records, boolean overwrite) {
-        return writeEntries(records.stream()
-                .map(record -> new BatchEntry(
-                        new DocumentKey(Objects.requireNonNullElse(record.workspaceId(), ""), record.documentId()),
-                        new RestoreOperation("restore", overwrite, record),
+    List<BatchResult> restoreRecords(List<RestoreOperation> operations) {
+        return writeEntries(operations.stream()
+                .map(operation -> new BatchEntry(
+                        new DocumentKey(
+                                Objects.requireNonNullElse(operation.record().workspaceId(), ""),
+                                operation.record().documentId()),
+                        operation,
                         false,
                         false))
                 .iterator());

@@ -1,6 +1,7 @@
 package com.worthwise.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectReader;
 import com.worthwise.client.ApiRequest.Effect;
 import com.worthwise.client.model.Problem;
 import java.io.IOException;
@@ -59,6 +60,7 @@ final class GatewayPool implements AutoCloseable {
     }
 
     private final HttpClient httpClient;
+    private final ObjectReader responseReader;
     private final List<String> gatewayUrls;
     private final String authorization;
     private final Duration requestTimeout;
@@ -69,11 +71,13 @@ final class GatewayPool implements AutoCloseable {
 
     GatewayPool(
             HttpClient httpClient,
+            ObjectReader responseReader,
             List<String> gatewayUrls,
             String apiKey,
             Duration requestTimeout,
             Supplier<Backoff> backoffFactory) {
         this.httpClient = httpClient;
+        this.responseReader = responseReader;
         this.gatewayUrls = gatewayUrls;
         this.authorization = "Bearer " + apiKey;
         this.requestTimeout = requestTimeout;
@@ -208,12 +212,12 @@ final class GatewayPool implements AutoCloseable {
                 .build();
     }
 
-    private static <T> Attempt<T> decodeResponse(
+    private <T> Attempt<T> decodeResponse(
             String url, ApiRequest request, HttpResponse<byte[]> response, Class<T> responseType) throws IOException {
         int status = response.statusCode();
         if (status / 100 == 2) {
             byte[] body = status == 204 ? new byte[] {'{', '}'} : response.body();
-            return new Attempt<>(Json.MAPPER.readValue(body, responseType), null, Duration.ZERO, null);
+            return new Attempt<>(responseReader.readValue(body, responseType), null, Duration.ZERO, null);
         }
         Duration retryAfter = response.headers()
                 .firstValue("Retry-After")

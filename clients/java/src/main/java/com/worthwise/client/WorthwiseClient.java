@@ -2,12 +2,15 @@ package com.worthwise.client;
 
 import static com.worthwise.client.ApiRequest.encodeComponent;
 
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectReader;
 import com.worthwise.client.model.BatchResult;
 import com.worthwise.client.model.Document;
 import com.worthwise.client.model.DocumentPage;
 import com.worthwise.client.model.DocumentRecord;
 import com.worthwise.client.model.DocumentWrite;
 import com.worthwise.client.model.RecordListing;
+import com.worthwise.client.model.RestoreOperation;
 import com.worthwise.client.model.SearchRequest;
 import com.worthwise.client.model.SearchResponse;
 import com.worthwise.client.model.Workspace;
@@ -100,7 +103,14 @@ public final class WorthwiseClient implements AutoCloseable {
      * a record gets 409 if it would replace content whose source version is as high as its own.
      */
     public List<BatchResult> restoreRecords(List<DocumentRecord> records, boolean overwrite) {
-        return batchWriter.restoreRecords(records, overwrite);
+        return restoreRecords(records.stream()
+                .map(record -> new RestoreOperation(record, overwrite, null))
+                .toList());
+    }
+
+    /** Sends restores with their conditions, and returns results as {@link #writeBatch} does. */
+    public List<BatchResult> restoreRecords(List<RestoreOperation> operations) {
+        return batchWriter.restoreRecords(operations);
     }
 
     /** Returns the document, or nothing if it is absent. Throws with status 410 in a deleted workspace. */
@@ -144,6 +154,12 @@ public final class WorthwiseClient implements AutoCloseable {
     public WriteResult deleteWorkspace(String workspaceId) {
         return gateways.sendRequest(
                 ApiRequest.ofWrite("DELETE", formatWorkspacePath(workspaceId), null, null, false), WriteResult.class);
+    }
+
+    /** Gets 412 if the workspace is live and its latest version is not {@code ifUnchangedSince}, so a resend is safe. */
+    public WriteResult deleteWorkspace(String workspaceId, long ifUnchangedSince) {
+        String path = formatWorkspacePath(workspaceId) + "?if_unchanged_since=" + ifUnchangedSince;
+        return gateways.sendRequest(ApiRequest.ofWrite("DELETE", path, null, null, true), WriteResult.class);
     }
 
     public SearchResponse searchWorkspace(String workspaceId, SearchRequest request) {
@@ -197,6 +213,7 @@ public final class WorthwiseClient implements AutoCloseable {
         private Duration requestTimeout = Duration.ofSeconds(30);
         private Duration retryTimeout = Duration.ofSeconds(30);
         private Backoff.Sleeper sleeper = Thread::sleep;
+        private ObjectReader responseReader = Json.MAPPER.reader();
 
         private Builder() {}
 
@@ -229,9 +246,15 @@ public final class WorthwiseClient implements AutoCloseable {
             return this;
         }
 
-        /** Sets the time after which no retry begins. The default is 30 s, and zero disables retries. */
+        /** Sets the time after which no retry begins, without the wait for a silent gateway. The default is 30 s, and zero disables retries. */
         public Builder setRetryTimeout(Duration retryTimeout) {
             this.retryTimeout = retryTimeout;
+            return this;
+        }
+
+        /** Makes the numbers in the attributes of documents and hits print as written, like those of records. None is then a {@code Double}. */
+        public Builder keepNumberNotation() {
+            responseReader = responseReader.with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
             return this;
         }
 
@@ -253,7 +276,12 @@ public final class WorthwiseClient implements AutoCloseable {
                 http.sslContext(TrustedCertificates.createSslContext(caFile));
             }
             return new WorthwiseClient(new GatewayPool(
-                    http.build(), gatewayUrls, apiKey, requestTimeout, createBackoffFactory(retryTimeout, sleeper)));
+                    http.build(),
+                    responseReader,
+                    gatewayUrls,
+                    apiKey,
+                    requestTimeout,
+                    createBackoffFactory(retryTimeout, sleeper)));
         }
 
         private static Supplier<Backoff> createBackoffFactory(Duration retryTimeout, Backoff.Sleeper sleeper) {

@@ -228,10 +228,8 @@ public final class GatewayService implements RoleService, HttpHandler {
     }
 
     private static ApiException createUnknownPathError(String path) {
-        return new ApiException(
-                ErrorCode.NOT_FOUND,
-                "no endpoint has the path " + ApiException.quoteInput(path)
-                        + "; a slash inside an ID is written %2F, and " + OPENAPI_PATH + " lists the endpoints");
+        return ApiException.ofUnknownEndpoint("no endpoint has the path " + ApiException.quoteInput(path)
+                + "; a slash inside an ID is written %2F, and " + OPENAPI_PATH + " lists the endpoints");
     }
 
     private static byte[] readOpenApiDocument() {

@@ -139,7 +139,7 @@ final class RouteTable {
                 WriteApi.IF_DELETED_VERSION,
                 "source_version");
         updates.addRoute("put_workspace", "PUT", WORKSPACE, api::putWorkspace, ApiRequest.IF_MATCH);
-        updates.addRoute("delete_workspace", "DELETE", WORKSPACE, api::deleteWorkspace);
+        updates.addRoute("delete_workspace", "DELETE", WORKSPACE, api::deleteWorkspace, WriteApi.IF_UNCHANGED_SINCE);
         puts.addRouteWithPermissions(
                 "batch", "POST", "/v1/batch", new BatchApi(writer, metrics, bodyExecutor)::writeBatch);
     }

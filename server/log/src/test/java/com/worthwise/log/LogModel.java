@@ -151,7 +151,9 @@ final class LogModel {
         }
         if (operation.hasIfVersion()
                 && (document.live == null || document.live.getVersion() != operation.getIfVersion())) {
-            return createResult(Outcome.VERSION_MISMATCH, getLiveVersion(operation.getKey()));
+            return createResult(Outcome.VERSION_MISMATCH, getLiveVersion(operation.getKey())).toBuilder()
+                    .setCommittedVersion(workspace.latestVersion)
+                    .build();
         }
         if (operation.hasPatch() && document.live == null) {
             return createResult(Outcome.NOT_FOUND, 0);

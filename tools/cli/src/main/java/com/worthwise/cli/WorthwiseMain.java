@@ -15,6 +15,7 @@ import com.worthwise.cli.document.PatchCommand;
 import com.worthwise.cli.document.PutCommand;
 import com.worthwise.cli.document.SearchCommand;
 import com.worthwise.cli.document.WorkspacesCommand;
+import com.worthwise.cli.terminal.ArgumentEncoding;
 import com.worthwise.cli.terminal.CommandException;
 import com.worthwise.cli.terminal.TerminalText;
 import com.worthwise.cli.transfer.ExportCommand;
@@ -32,6 +33,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -83,6 +85,13 @@ public final class WorthwiseMain {
 
     /** Runs one command and returns its exit code. */
     public static int runCommand(PrintWriter output, PrintWriter errors, String... arguments) {
+        OptionalInt malformedIndex = ArgumentEncoding.findMalformedIndex(arguments);
+        if (malformedIndex.isPresent()) {
+            errors.println("error: argument " + (malformedIndex.getAsInt() + 1)
+                    + " is not valid UTF-8; convert it, or set the terminal and the locale to UTF-8");
+            errors.flush();
+            return CommandLine.ExitCode.USAGE;
+        }
         CommandLine commandLine = createCommandLine(arguments)
                 .setOut(output)
                 .setErr(errors)

@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
  * The result of one operation of a batch: a version, or else a code and a detail.
  *
  * @param unchanged true for a restore that found the document as its record has it
+ * @param liveVersion with {@code version_mismatch}: the version of the document, or 0 if it is absent
+ * @param committedVersion with {@code version_mismatch}: the latest version of the workspace
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record BatchResult(
@@ -17,7 +19,20 @@ public record BatchResult(
         @Nullable String detail,
         boolean retryable,
         @Nullable Long deletedVersion,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unchanged) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unchanged,
+        @Nullable Long liveVersion,
+        @Nullable Long committedVersion) {
+    public BatchResult(
+            int status,
+            long version,
+            @Nullable String code,
+            @Nullable String detail,
+            boolean retryable,
+            @Nullable Long deletedVersion,
+            boolean unchanged) {
+        this(status, version, code, detail, retryable, deletedVersion, unchanged, null, null);
+    }
+
     public static BatchResult ofProblem(Problem problem) {
         return new BatchResult(
                 problem.status(),

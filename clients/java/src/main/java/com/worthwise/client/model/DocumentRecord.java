@@ -2,7 +2,6 @@ package com.worthwise.client.model;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
@@ -52,12 +51,17 @@ public record DocumentRecord(
                 workspaceId, documentId, deleted, text, title, readers, attributes, sourceVersion, fieldSources);
     }
 
-    /** Reads a fraction as a {@code BigDecimal}, because a {@code double} would round it. */
+    public DocumentRecord withDocumentId(String documentId) {
+        return new DocumentRecord(
+                workspaceId, documentId, deleted, text, title, readers, attributes, sourceVersion, fieldSources);
+    }
+
+    /** Keeps the notation of a number, because another could exceed the limit on the size of attributes. */
     static final class ExactValueDeserializer extends JsonDeserializer<Object> {
         @Override
         public Object deserialize(JsonParser parser, DeserializationContext context) throws IOException {
-            return parser.hasToken(JsonToken.VALUE_NUMBER_FLOAT)
-                    ? parser.getDecimalValue()
+            return parser.currentToken().isNumeric()
+                    ? NumberLiteral.readExactNumber(parser)
                     : context.readValue(parser, Object.class);
         }
     }

@@ -1,5 +1,6 @@
 package com.worthwise.client.model;
 
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import java.util.List;
 import java.util.Map;
 
@@ -13,6 +14,9 @@ public record SearchResponse(List<Hit> hits, Freshness freshness, boolean partia
             String title,
             int startByte,
             String text,
+
+            @JsonDeserialize(contentUsing = AttributeValueDeserializer.class)
             Map<String, Object> attributes,
+
             double score) {}
 }

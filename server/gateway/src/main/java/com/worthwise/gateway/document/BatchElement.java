@@ -26,7 +26,7 @@ final class BatchElement {
             case "if_version" -> fields.setIfVersion(input.readInteger(name, 1, JsonInput.MAX_VERSION));
             case WriteApi.IF_DELETED_VERSION ->
                 fields.setIfDeletedVersion(input.readInteger(name, 0, JsonInput.MAX_VERSION));
-            case "deleted", "overwrite", "field_sources" -> {
+            case "deleted", "overwrite", "field_sources", WriteApi.IF_UNCHANGED_SINCE -> {
                 restoreFieldName = name;
                 record.readField(input, name);
             }

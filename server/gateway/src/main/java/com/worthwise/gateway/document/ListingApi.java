@@ -85,6 +85,7 @@ public final class ListingApi {
                                     "records",
                                     response.getRecordsList(),
                                     RecordJson::writeRecord,
+                                    response.getWorkspace().getDeletedVersion(),
                                     response.hasNextAfterKey() ? response.getNextAfterKey() : null);
                         },
                         workerExecutor);
@@ -152,6 +153,7 @@ public final class ListingApi {
                     "documents",
                     entries,
                     ListingApi::writeDocument,
+                    0,
                     response.hasNextAfterKey() ? response.getNextAfterKey() : null));
         });
     }
@@ -213,6 +215,7 @@ public final class ListingApi {
                 "workspaces",
                 entries,
                 ListingApi::writeWorkspace,
+                0,
                 nextKey.isEmpty() ? null : WORKSPACE_CURSOR_PREFIX.concat(nextKey));
     }
 
@@ -221,9 +224,11 @@ public final class ListingApi {
             String fieldName,
             List<T> entries,
             JsonOutput.ElementWriter<T> writer,
+            long deletedVersion,
             @Nullable ByteString cursor) {
         return HttpResponse.ofJson(200, JsonOutput.encodeObject(admission, json -> {
             JsonOutput.writeObjectsField(json, fieldName, entries, writer);
+            writeDeletedVersion(json, deletedVersion);
             json.writeStringField(
                     "next_cursor",
                     cursor == null
@@ -237,6 +242,16 @@ public final class ListingApi {
         json.writeStringField("state", entry.getWorkspace().getDeleted() ? "deleted" : "live");
         json.writeNumberField("document_count", entry.getWorkspace().getDocumentCount());
         json.writeNumberField("chunk_count", entry.getWorkspace().getChunkCount());
+        if (!entry.getWorkspace().getDeleted()) {
+            writeDeletedVersion(json, entry.getWorkspace().getDeletedVersion());
+        }
+    }
+
+    /** Only a reopened workspace has the field. */
+    private static void writeDeletedVersion(JsonGenerator json, long deletedVersion) throws IOException {
+        if (deletedVersion != 0) {
+            json.writeNumberField("deleted_version", deletedVersion);
+        }
     }
 
     private static void writeDocument(JsonGenerator json, ListDocumentsResponse.Entry entry) throws IOException {

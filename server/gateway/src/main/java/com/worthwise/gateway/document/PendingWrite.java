@@ -45,16 +45,16 @@ final class PendingWrite {
 
     /**
      * Returns the operations of the next attempt. One that may be resent is refused if its workspace was deleted after
-     * {@code committedVersion}, which the partition has already assigned. An unknown outcome freezes that bound, so all
+     * {@code committedVersion}, which the partition has already assigned. After an unknown outcome that bound never rises, so all
      * attempts that can apply see the same source versions, in whatever order they arrive.
      */
     List<WriteOperation> prepareAttempt(long committedVersion) {
         if (!needsDeletionBound()) {
             return operations;
         }
-        if (unknownOutcomeCause == null) {
-            maxDeletedVersion = committedVersion;
-        }
+        // After a split, the earlier bound can be a version of the parent that the child has yet to assign.
+        maxDeletedVersion =
+                unknownOutcomeCause == null ? committedVersion : Math.min(maxDeletedVersion, committedVersion);
         return List.of(operations.getFirst().toBuilder()
                 .setMaxDeletedVersion(maxDeletedVersion)
                 .build());

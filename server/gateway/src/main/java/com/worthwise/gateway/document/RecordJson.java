@@ -43,6 +43,7 @@ final class RecordJson {
     private final Map<String, FieldSource> sourcesByField = new HashMap<>();
     private boolean deleted;
     private boolean overwrite;
+    private @Nullable Long ifUnchangedSince;
 
     static void writeRecord(JsonGenerator json, ListRecordsResponse.Record record) throws IOException {
         Change document = record.getDocument();
@@ -90,6 +91,7 @@ final class RecordJson {
         switch (name) {
             case "deleted" -> deleted = input.readBoolean(name);
             case "overwrite" -> overwrite = input.readBoolean(name);
+            case WriteApi.IF_UNCHANGED_SINCE -> ifUnchangedSince = input.readInteger(name, 0, JsonInput.MAX_VERSION);
             default -> input.readObject(name, this::readSource);
         }
     }
@@ -101,6 +103,9 @@ final class RecordJson {
     Restore.Builder createRestore(
             @Nullable Long sourceVersion, byte @Nullable [] text, DocumentHeader header, @Nullable StringList readers) {
         Restore.Builder restore = Restore.newBuilder().setOverwrite(overwrite);
+        if (ifUnchangedSince != null) {
+            restore.setIfUnchangedSince(ifUnchangedSince);
+        }
         if (deleted) {
             PutDocument.Builder tombstone = PutDocument.newBuilder().setHeader(header);
             restore.setTombstone(readers == null ? tombstone : tombstone.setReaders(readers));

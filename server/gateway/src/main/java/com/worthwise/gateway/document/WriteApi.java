@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 /** The requests that write one document or workspace. */
 public final class WriteApi {
     public static final String IF_DELETED_VERSION = "if_deleted_version";
+    public static final String IF_UNCHANGED_SINCE = "if_unchanged_since";
 
     private final LogWriter writer;
 
@@ -59,10 +60,14 @@ public final class WriteApi {
 
     public CompletableFuture<HttpResponse> deleteWorkspace(ApiRequest request) {
         request.requireEmptyBody();
-        return writeOperation(WriteOperation.newBuilder()
+        WriteOperation.Builder operation = WriteOperation.newBuilder()
                 .setKey(request.createWorkspaceKey())
-                .setDeleteWorkspace(DeleteWorkspace.getDefaultInstance())
-                .build());
+                .setDeleteWorkspace(DeleteWorkspace.getDefaultInstance());
+        Long ifUnchangedSince = request.findIntegerParameter(IF_UNCHANGED_SINCE, 0, JsonInput.MAX_VERSION);
+        if (ifUnchangedSince != null) {
+            operation.setIfVersion(ifUnchangedSince);
+        }
+        return writeOperation(operation.build());
     }
 
     private CompletableFuture<HttpResponse> writeOperation(WriteOperation operation) {

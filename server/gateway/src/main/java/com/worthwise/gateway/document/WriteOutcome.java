@@ -29,13 +29,7 @@ sealed interface WriteOutcome {
             case WORKSPACE_DELETED -> new Failed(ApiException.ofDeletedWorkspace(result.getVersion()));
             case WORKSPACE_REOPENED ->
                 new Failed(ApiException.ofReopenedWorkspace(operation.getIfDeletedVersion(), result.getVersion()));
-            case VERSION_MISMATCH ->
-                createFailure(
-                        ErrorCode.VERSION_MISMATCH,
-                        "expected version " + operation.getIfVersion() + ", but "
-                                + (result.getVersion() == 0
-                                        ? "there is no live version"
-                                        : "the version is " + result.getVersion()));
+            case VERSION_MISMATCH -> new Failed(createMismatchError(operation, result));
             case BACKLOG_FULL ->
                 createFailure(
                         ErrorCode.BACKLOG_FULL,
@@ -51,6 +45,19 @@ sealed interface WriteOutcome {
     static ApiException createStoreLagError() {
         return new ApiException(
                 ErrorCode.OVERLOADED, "a store applies the workspace's changes more slowly than they arrive");
+    }
+
+    private static ApiException createMismatchError(WriteOperation operation, WriteResult result) {
+        String detail = operation.hasRestore()
+                ? "the document changed, or its workspace was deleted, after version "
+                        + operation.getRestore().getIfUnchangedSince()
+                : "expected version " + operation.getIfVersion() + ", but "
+                        + (result.getVersion() == 0
+                                ? "there is no live version"
+                                : "the version is " + result.getVersion());
+        return operation.hasPutWorkspace() || operation.hasDeleteWorkspace()
+                ? new ApiException(ErrorCode.VERSION_MISMATCH, detail)
+                : ApiException.ofDocumentMismatch(detail, result.getVersion(), result.getCommittedVersion());
     }
 
     private static WriteOutcome createFailure(ErrorCode code, String detail) {

@@ -21,17 +21,23 @@ public final class ApiException extends RuntimeException {
 
     private final ErrorCode code;
     private final boolean retryable;
-    private final long deletedVersion;
+    private final transient ExtraFields extraFields;
 
-    public ApiException(ErrorCode code, String detail) {
-        this(code, detail, code.isRetryableRefusal(), 0);
+    /** Writes the fields that only some errors have. */
+    @FunctionalInterface
+    private interface ExtraFields {
+        void writeFields(JsonGenerator json) throws IOException;
     }
 
-    private ApiException(ErrorCode code, String detail, boolean retryable, long deletedVersion) {
+    public ApiException(ErrorCode code, String detail) {
+        this(code, detail, code.isRetryableRefusal(), _ -> {});
+    }
+
+    private ApiException(ErrorCode code, String detail, boolean retryable, ExtraFields extraFields) {
         super(detail, null, false, false);
         this.code = code;
         this.retryable = retryable;
-        this.deletedVersion = deletedVersion;
+        this.extraFields = extraFields;
     }
 
     public static ApiException ofInvalidRequest(String detail) {
@@ -48,7 +54,7 @@ public final class ApiException extends RuntimeException {
                 "the workspace was deleted at version " + deletedVersion
                         + "; to reopen it, PUT the workspace with that version in If-Match",
                 false,
-                deletedVersion);
+                json -> json.writeNumberField("deleted_version", deletedVersion));
     }
 
     public static ApiException ofReopenedWorkspace(long expectedVersion, long deletedVersion) {
@@ -57,12 +63,28 @@ public final class ApiException extends RuntimeException {
                 "if_deleted_version is " + expectedVersion + ", but the workspace's deleted_version is "
                         + deletedVersion,
                 false,
-                deletedVersion);
+                json -> json.writeNumberField("deleted_version", deletedVersion));
+    }
+
+    public static ApiException ofDocumentMismatch(String detail, long liveVersion, long committedVersion) {
+        return new ApiException(ErrorCode.VERSION_MISMATCH, detail, false, json -> {
+            json.writeNumberField("live_version", liveVersion);
+            json.writeNumberField("committed_version", committedVersion);
+        });
+    }
+
+    /** Returns a 404 that clients can tell from that of an absent document. */
+    public static ApiException ofUnknownEndpoint(String detail) {
+        return new ApiException(
+                ErrorCode.NOT_FOUND, detail, false, json -> json.writeBooleanField("unknown_endpoint", true));
     }
 
     public static ApiException ofUnknownOutcome(String cause, boolean retryable) {
         return new ApiException(
-                ErrorCode.OUTCOME_UNKNOWN, "the request may have taken effect, or may later: " + cause, retryable, 0);
+                ErrorCode.OUTCOME_UNKNOWN,
+                "the request may have taken effect, or may later: " + cause,
+                retryable,
+                _ -> {});
     }
 
     /** Returns the error for a request that failed without effect. An unexpected exception is logged. */
@@ -97,9 +119,7 @@ public final class ApiException extends RuntimeException {
         json.writeStringField("code", code.getCode());
         JsonOutput.writeTextField(json, "detail", ByteString.copyFromUtf8(String.valueOf(getMessage())));
         json.writeBooleanField("retryable", retryable);
-        if (code == ErrorCode.WORKSPACE_DELETED || code == ErrorCode.WORKSPACE_REOPENED) {
-            json.writeNumberField("deleted_version", deletedVersion);
-        }
+        extraFields.writeFields(json);
     }
 
     public HttpResponse toResponse() {

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.core.io.IOContext;
 import com.fasterxml.jackson.core.json.UTF8StreamJsonParser;
 import com.fasterxml.jackson.core.sym.ByteQuadsCanonicalizer;
 import com.worthwise.runtime.http.HttpHandler;
+import java.io.IOException;
 
 /** Jackson's parser for a whole body of well-formed UTF-8, which can also return a string without decoding it. */
 final class BodyParser extends UTF8StreamJsonParser {
@@ -36,12 +37,49 @@ final class BodyParser extends UTF8StreamJsonParser {
         }
     }
 
+    private boolean decodingValue;
+    /** The end of the latest escape sequence, which for a surrogate pair includes both halves. */
+    private int escapeEndOffset;
+
+    private int loneSurrogateOffset = -1;
+
     private BodyParser(IOContext context, int features, ByteQuadsCanonicalizer symbols, byte[] body) {
         super(context, features, null, null, symbols, body, 0, body.length, 0, false);
     }
 
     static BodyParser createParser(byte[] body) {
         return FACTORY.createBodyParser(body);
+    }
+
+    /** Returns whether the current token, a field name, had a lone surrogate, for which it now has U+FFFD. */
+    boolean hasLoneSurrogateInName() {
+        return loneSurrogateOffset >= 0
+                && loneSurrogateOffset >= currentTokenLocation().getByteOffset();
+    }
+
+    @Override
+    public String getText() throws IOException {
+        decodingValue = true;
+        String text = super.getText();
+        decodingValue = false;
+        return text;
+    }
+
+    /** Jackson cannot continue after a lone surrogate in a name, which must fail only one operation of a batch. */
+    @Override
+    protected char _decodeEscaped() throws IOException {
+        int offset = _inputPtr - 1;
+        char character = super._decodeEscaped();
+        if (decodingValue || !Character.isSurrogate(character) || offset < escapeEndOffset) {
+            return character;
+        }
+        int codePoint = JsonStrings.decodeEscape(_inputBuffer, offset);
+        if (codePoint < 0) {
+            loneSurrogateOffset = offset;
+            return (char) 0xFFFD;
+        }
+        escapeEndOffset = offset + JsonStrings.getEscapeLength(_inputBuffer, offset, codePoint);
+        return character;
     }
 
     /** Consumes the current token, a valid string for which {@link #measureString} returned {@code length}. */

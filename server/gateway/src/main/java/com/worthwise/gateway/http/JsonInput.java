@@ -114,7 +114,10 @@ public final class JsonInput {
         Set<String> fieldNames = new HashSet<>();
         for (String fieldName = parser.nextFieldName(); fieldName != null; fieldName = parser.nextFieldName()) {
             countValue(fieldName.length());
-            requirePairedSurrogates(fieldName, "a field name");
+            if (parser.hasLoneSurrogateInName()) {
+                throw ApiException.ofInvalidRequest("the field name " + ApiException.quoteInput(fieldName) + " in "
+                        + name + " has a lone surrogate");
+            }
             if (!fieldNames.add(fieldName)) {
                 throw ApiException.ofInvalidRequest(
                         "duplicate key " + ApiException.quoteInput(fieldName) + " in " + name);

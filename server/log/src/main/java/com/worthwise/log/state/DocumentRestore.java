@@ -44,9 +44,11 @@ final class DocumentRestore {
     /**
      * Returns the result of a restore that must not change {@code stored}, or null.
      *
+     * @param deletedVersion the version of the workspace's latest deletion, or 0
      * @param textEqual is called only for a live document with the chunks of the operation
      */
-    static @Nullable WriteResult checkRestore(WriteOperation operation, DocumentRow stored, BooleanSupplier textEqual) {
+    static @Nullable WriteResult checkRestore(
+            WriteOperation operation, DocumentRow stored, long deletedVersion, BooleanSupplier textEqual) {
         Restore restore = operation.getRestore();
         boolean unchanged = stored.getVersion() != 0;
         for (Field field : Field.values()) {
@@ -65,6 +67,14 @@ final class DocumentRestore {
                 }
                 unchanged = false;
             }
+        }
+        if (!unchanged
+                && restore.hasIfUnchangedSince()
+                && Math.max(stored.getVersion(), deletedVersion) > restore.getIfUnchangedSince()) {
+            return WriteResult.newBuilder()
+                    .setOutcome(Outcome.VERSION_MISMATCH)
+                    .setVersion(stored.hasHeader() ? stored.getVersion() : 0)
+                    .build();
         }
         return unchanged
                 ? WriteResult.newBuilder()

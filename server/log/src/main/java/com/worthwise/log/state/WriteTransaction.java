@@ -231,12 +231,17 @@ final class WriteTransaction {
                 ? DocumentRestore.checkRestore(
                         operation,
                         previous,
+                        deletedVersion,
                         () -> isCompared(hint, previous)
                                 ? hint.getTextEqual()
                                 : Changes.hasText(previous, readCurrentText(document), operation.getPut()))
                 : checkConditions(operation, fields, previous);
         if (earlyResult != null && !restoresLostText) {
-            return earlyResult;
+            return earlyResult.getOutcome() == Outcome.VERSION_MISMATCH
+                    ? earlyResult.toBuilder()
+                            .setCommittedVersion(workspace.getLatestVersion())
+                            .build()
+                    : earlyResult;
         }
         DocumentRow.Builder row =
                 previous.toBuilder().clearLost().setVersion(++lastVersion).setLogTimeMillis(logTimeMillis);

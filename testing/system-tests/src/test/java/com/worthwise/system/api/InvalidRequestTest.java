@@ -234,6 +234,20 @@ class InvalidRequestTest {
                 .isEqualTo("t5999");
     }
 
+    @Test
+    void loneSurrogateInANameFailsOnlyItsOperation() {
+        String put = "{'op': 'put', 'workspace_id': '" + ClusterExtension.createWorkspaceId()
+                + "', 'document_id': 'd', 'text': '', 'attributes': ";
+        String body = "{'operations': [" + put + "{'a\\ud83d': '\\ud83d', '\\ude00': 1}}, " + put
+                + "{'\\ud83d\\ude00': 1}}]}";
+
+        JsonNode results =
+                client.sendRequest("POST", "/v1/batch", body).requireSuccess().required("results");
+
+        assertThat(results.path(0).path("detail").asText()).contains("in attributes has a lone surrogate");
+        assertThat(results.path(1).path("status").asInt()).isEqualTo(200);
+    }
+
     private static void checkLimit(String name, int limit, IntFunction<Reply> sendRequest) {
         sendRequest.apply(limit).requireSuccess();
         sendRequest.apply(limit + 1).requireProblem(413, "too_large", name);

@@ -1,20 +1,33 @@
 package com.worthwise.system.cli;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.worthwise.client.WorthwiseClient;
+import com.worthwise.client.model.Document;
 import com.worthwise.client.model.DocumentPage;
+import com.worthwise.client.model.DocumentWrite;
 import com.worthwise.launcher.LocalCluster;
 import com.worthwise.system.ClusterExtension;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.text.Normalizer;
+import java.text.Normalizer.Form;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.zip.Deflater;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which documents an import makes of its files. */
@@ -63,6 +76,80 @@ final class ImportFilesTest {
                         "lines.txt: the file holds JSON records",
                         "array.txt: the file holds",
                         "titled.txt: line 2 is a JSON record");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"NFC, NFD", "NFD, NFC"})
+    void nameInAnotherNormalFormUpdatesTheStoredPage(Form storedForm, Form importedForm) throws IOException {
+        String storedId = Normalizer.normalize("été/café.md", storedForm);
+        client.putDocument(workspaceId, storedId, DocumentWrite.ofText("old").withReaders(List.of("hr")));
+
+        importArchive(Map.of(Normalizer.normalize(storedId, importedForm), "new".getBytes(UTF_8)))
+                .requireOutput();
+
+        assertThat(listDocumentIds()).containsExactly(storedId);
+        assertThat(client.getDocument(workspaceId, storedId).orElseThrow())
+                .extracting(Document::text, Document::readers)
+                .containsExactly("new", List.of("hr"));
+    }
+
+    @Test
+    void pageThatIsStoredInTwoNormalFormsIsReported() throws IOException {
+        String decomposedId = Normalizer.normalize("café.md", Form.NFD);
+        client.putDocument(workspaceId, "café.md", DocumentWrite.ofText("old"));
+        client.putDocument(workspaceId, decomposedId, DocumentWrite.ofText("older"));
+
+        assertThat(importArchive(Map.of("café.md", "new".getBytes(UTF_8))).errors())
+                .contains("delete \"" + decomposedId + "\"");
+        assertThat(client.getDocument(workspaceId, "café.md").orElseThrow().text())
+                .isEqualTo("new");
+    }
+
+    @Test
+    void pathThatTwoInnerArchivesHaveIsReported() throws IOException {
+        byte[] legal = createArchive(Map.of("README.md", "legal".getBytes(UTF_8)));
+        byte[] sales = createArchive(Map.of("README.md", "sales".getBytes(UTF_8)));
+
+        CommandResult result = importArchive(Map.of("a.zip", legal, "b.zip", sales, "copy.zip", legal));
+
+        assertThat(result.exitCode()).isEqualTo(1);
+        assertThat(result.errors())
+                .containsPattern("b.zip/README.md: .*a.zip/README.md")
+                .doesNotContain("copy.zip");
+        assertThat(client.getDocument(workspaceId, "README.md").orElseThrow().text())
+                .isEqualTo("legal");
+    }
+
+    @Test
+    void damagedInnerArchiveFailsAlone() throws IOException {
+        byte[] archive = createArchive(Map.of(
+                "a.zip",
+                createArchive(Map.of("first.md", new byte[0])),
+                "b.zip",
+                createArchive(Map.of("second.md", new byte[0]))));
+        archive[new String(archive, ISO_8859_1).indexOf("first.md")] ^= 1;
+
+        CommandResult result = importPath(Files.write(directory.resolve("input.zip"), archive));
+
+        assertThat(result.errors()).contains("input.zip/a.zip: cannot read the zip archive");
+        assertThat(listDocumentIds()).containsExactly("second.md");
+    }
+
+    /** Returns an archive without compression, with its entries in the order of their names. */
+    private static byte[] createArchive(Map<String, byte[]> contentsByName) throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try (ZipOutputStream archive = new ZipOutputStream(bytes)) {
+            archive.setLevel(Deflater.NO_COMPRESSION);
+            for (String name : new TreeSet<>(contentsByName.keySet())) {
+                archive.putNextEntry(new ZipEntry(name));
+                archive.write(contentsByName.get(name));
+            }
+        }
+        return bytes.toByteArray();
+    }
+
+    private CommandResult importArchive(Map<String, byte[]> contentsByName) throws IOException {
+        return importPath(Files.write(directory.resolve("input.zip"), createArchive(contentsByName)));
     }
 
     private CommandResult importPath(Path path) {

@@ -4,6 +4,7 @@ import com.worthwise.cli.terminal.TerminalText;
 import com.worthwise.cli.terminal.TextInput;
 import com.worthwise.cli.terminal.WorkspaceCommand;
 import com.worthwise.client.WorthwiseClient;
+import com.worthwise.client.WorthwiseException;
 import com.worthwise.client.model.DocumentWrite;
 import com.worthwise.client.model.WriteOperation;
 import com.worthwise.client.model.WriteResult;
@@ -37,14 +38,30 @@ public final class PutCommand extends WorkspaceCommand {
 
     @Override
     protected int runWithClient(WorthwiseClient client) throws IOException {
-        DocumentWrite fields = header.createFields(readText());
-        WriteResult result =
-                client.writeDocument(versions.addConditions(WriteOperation.put(workspaceId, documentId, fields)));
-        printResult(
-                result,
-                () -> "Saved " + documentId + " at version " + result.version() + " ("
-                        + TerminalText.formatCount(result.chunkCount(), "chunk") + ").");
+        WriteOperation put =
+                versions.addConditions(WriteOperation.put(workspaceId, documentId, header.createFields(readText())));
+        WriteResult result = client.writeDocument(put);
+        printResult(result, () -> describeResult(client, put.fields(), result));
         return 0;
+    }
+
+    /** A put with readers is acknowledged even if a higher source version has superseded its text. */
+    private String describeResult(WorthwiseClient client, DocumentWrite fields, WriteResult result) {
+        String subject = documentId + " at version " + result.version();
+        if (fields.sourceVersion() != null && fields.readers() != null) {
+            try {
+                if (client.getDocument(workspaceId, documentId)
+                        .filter(stored -> stored.text().equals(fields.text()))
+                        .isEmpty()) {
+                    return "Acknowledged " + subject + ", but its text is not stored: a later write has superseded it.";
+                }
+            } catch (WorthwiseException _) {
+                // The key may lack the scope "read".
+                return "Acknowledged " + subject
+                        + ". Its text is stored unless a higher source version has superseded it.";
+            }
+        }
+        return "Saved " + subject + " (" + TerminalText.formatCount(result.chunkCount(), "chunk") + ").";
     }
 
     private String readText() throws IOException {

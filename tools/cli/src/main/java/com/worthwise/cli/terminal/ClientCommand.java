@@ -45,9 +45,14 @@ public abstract class ClientCommand extends PrintingCommand {
         if (caFile != null) {
             builder.setCaFile(caFile);
         }
-        try (WorthwiseClient client = builder.setRetryTimeout(retryTimeout).build()) {
+        try (WorthwiseClient client =
+                builder.setRetryTimeout(retryTimeout).keepNumberNotation().build()) {
             return runWithClient(client);
         }
+    }
+
+    protected final Duration getRetryTimeout() {
+        return retryTimeout;
     }
 
     private WorthwiseClient.Builder configureLocalClient(Path directory) {

@@ -1,19 +1,34 @@
 package com.worthwise.cli.terminal;
 
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.type.TypeReference;
+import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.worthwise.client.Json;
+import com.worthwise.client.model.NumberLiteral;
+import java.io.IOException;
 import java.util.Map;
 
-/** Strict parsing of JSON that a user wrote. Numbers keep all their digits. */
+/** Strict parsing of JSON that a user wrote. Numbers keep their notation. */
 public final class JsonObjects {
     private static final ObjectReader READER = Json.MAPPER
+            .copy()
+            .registerModule(new SimpleModule().addDeserializer(Number.class, new ExactNumberDeserializer()))
             .readerFor(new TypeReference<Map<String, Object>>() {})
             .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-            .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS, DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
+            .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+
+    private static final class ExactNumberDeserializer extends JsonDeserializer<Number> {
+        @Override
+        public Number deserialize(JsonParser parser, DeserializationContext context) throws IOException {
+            return NumberLiteral.readExactNumber(parser);
+        }
+    }
 
     private JsonObjects() {}
 

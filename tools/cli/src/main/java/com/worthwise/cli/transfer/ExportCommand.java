@@ -1,5 +1,6 @@
 package com.worthwise.cli.transfer;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.worthwise.cli.document.WorkspacesCommand;
 import com.worthwise.cli.terminal.ClientCommand;
 import com.worthwise.cli.terminal.CommandException;
@@ -28,8 +29,11 @@ public final class ExportCommand extends ClientCommand {
     @Option(names = "--all-workspaces", description = "Every workspace that the key may read, deleted ones too.")
     private boolean allWorkspaces;
 
-    /** A workspace that is deleted or has no record. */
-    record WorkspaceLine(String workspaceId, boolean deleted) {}
+    /** A workspace that is deleted, has been reopened or has no record. */
+    record WorkspaceLine(
+            String workspaceId,
+            boolean deleted,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean reopened) {}
 
     @Override
     protected int runWithClient(WorthwiseClient client) {
@@ -52,26 +56,38 @@ public final class ExportCommand extends ClientCommand {
     /** Prints the records, and returns the line of the workspace itself if it needs one. */
     private Optional<WorkspaceLine> exportWorkspace(WorthwiseClient client, String id) {
         try {
-            return printRecords(client, id) > 0 ? Optional.empty() : Optional.of(new WorkspaceLine(id, false));
+            return printRecords(client, id) > 0 ? Optional.empty() : Optional.of(new WorkspaceLine(id, false, false));
         } catch (WorthwiseException e) {
             if (e.getStatus() != 410) {
                 throw e;
             }
-            return Optional.of(new WorkspaceLine(id, true));
+            return Optional.of(new WorkspaceLine(id, true, false));
         }
     }
 
-    /** Returns the number of records. */
+    /** Returns the number of lines. Those of a reopened workspace start with one that says so. */
     private long printRecords(WorthwiseClient client, String id) {
-        long recordCount = 0;
-        String cursor = null;
-        do {
-            RecordListing listing = client.listRecords(id, LISTING_LIMIT, cursor);
+        RecordListing listing = client.listRecords(id, LISTING_LIMIT, null);
+        long deletedVersion = listing.deletedVersion();
+        long lineCount = 0;
+        if (allWorkspaces && deletedVersion != 0) {
+            printLine(new WorkspaceLine(id, false, true));
+            lineCount++;
+        }
+        while (listing.deletedVersion() == deletedVersion) {
             listing.records().forEach(record -> printLine(allWorkspaces ? record.withWorkspaceId(id) : record));
-            recordCount += listing.records().size();
-            cursor = listing.nextCursor();
-        } while (cursor != null && !getOutput().checkError());
-        return recordCount;
+            lineCount += listing.records().size();
+            if (listing.nextCursor() == null || getOutput().checkError()) {
+                return lineCount;
+            }
+            listing = client.listRecords(id, LISTING_LIMIT, listing.nextCursor());
+        }
+        if (!allWorkspaces) {
+            throw new CommandException(
+                    "workspace \"" + id + "\" was deleted and reopened during the export; export it again");
+        }
+        printLine(new WorkspaceLine(id, true, false));
+        return lineCount + 1 + printRecords(client, id);
     }
 
     private void printLine(Object value) {

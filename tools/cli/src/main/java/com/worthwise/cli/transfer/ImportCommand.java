@@ -65,7 +65,9 @@ public final class ImportCommand extends ClientCommand {
         try (ProgressBar progress = new ProgressBar(getErrors())) {
             report = new ImportReport(progress, source.measureInput());
             try (Uploader uploader = new Uploader(
-                    new RecordWriter(client, report, overwrite, workspaceId != null), concurrency, report)) {
+                    new RecordWriter(client, report, overwrite, workspaceId != null, getRetryTimeout()),
+                    concurrency,
+                    report)) {
                 source.readRecords(uploader::submitRecord, report);
                 uploader.waitUntilWritten();
             }

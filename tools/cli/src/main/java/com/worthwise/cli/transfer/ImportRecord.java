@@ -1,6 +1,7 @@
 package com.worthwise.cli.transfer;
 
 import com.worthwise.client.model.DocumentRecord;
+import java.util.List;
 
 /** One file or line to import. */
 sealed interface ImportRecord {
@@ -12,10 +13,12 @@ sealed interface ImportRecord {
 
     String workspaceId();
 
-    /** A document or its tombstone. */
-    record OfDocument(String location, long inputSize, String workspaceId, DocumentRecord document)
+    /** A document or its tombstone. A live document with one of {@code equivalentIds} is the same page, and keeps its ID. */
+    record OfDocument(
+            String location, long inputSize, String workspaceId, DocumentRecord document, List<String> equivalentIds)
             implements ImportRecord {}
 
-    /** The state of a workspace itself. */
-    record OfWorkspace(String location, long inputSize, String workspaceId, boolean deleted) implements ImportRecord {}
+    /** The state of a workspace itself. A {@code reopened} one is live, and refuses writes from before its deletion. */
+    record OfWorkspace(String location, long inputSize, String workspaceId, boolean deleted, boolean reopened)
+            implements ImportRecord {}
 }

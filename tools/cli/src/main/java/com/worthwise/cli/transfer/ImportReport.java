@@ -64,6 +64,8 @@ final class ImportReport {
         highestVersion = Math.max(highestVersion, version);
         if (record instanceof ImportRecord.OfDocument) {
             versionsByWorkspaceId.merge(record.workspaceId(), version, Math::max);
+        } else if (record instanceof ImportRecord.OfWorkspace workspace && workspace.deleted()) {
+            versionsByWorkspaceId.remove(record.workspaceId());
         }
         showProgress("");
     }

@@ -29,6 +29,8 @@ final class JsonLinesSource implements ImportSource {
             "workspace_id",
             "deleted",
             "field_sources");
+    private static final Set<Set<String>> WORKSPACE_LINE_FIELD_NAMES =
+            Set.of(Set.of("workspace_id", "deleted"), Set.of("workspace_id", "deleted", "reopened"));
 
     private final Path file;
     private final Charset encoding;
@@ -96,18 +98,18 @@ final class JsonLinesSource implements ImportSource {
         // Concatenated files can have a byte order mark at the start of any line.
         Map<String, Object> object =
                 JsonObjects.parseObject("the line", line.charAt(0) == 0xFEFF ? line.substring(1) : line);
+        boolean workspaceLine = WORKSPACE_LINE_FIELD_NAMES.contains(object.keySet());
         for (String name : object.keySet()) {
-            if (!FIELD_NAMES.contains(name)) {
+            if (!workspaceLine && !FIELD_NAMES.contains(name)) {
                 throw new IllegalArgumentException(
                         "unknown field \"" + name + "\": expected " + String.join(", ", FIELD_NAMES));
             }
         }
         String targetId = selectWorkspace(location, object);
-        if (!(object.getOrDefault("deleted", false) instanceof Boolean deleted)) {
-            throw new IllegalArgumentException("field \"deleted\" must be true or false");
-        }
-        if (object.keySet().equals(Set.of("workspace_id", "deleted"))) {
-            return new ImportRecord.OfWorkspace(location, line.length() + 1L, targetId, deleted);
+        boolean deleted = parseFlag(object, "deleted");
+        if (workspaceLine) {
+            return new ImportRecord.OfWorkspace(
+                    location, line.length() + 1L, targetId, deleted, parseFlag(object, "reopened"));
         }
         DocumentRecord document = new DocumentRecord(
                 null,
@@ -119,7 +121,7 @@ final class JsonLinesSource implements ImportSource {
                 findObject(object, "attributes"),
                 parseSourceVersion(object),
                 parseFieldSources(object));
-        return new ImportRecord.OfDocument(location, line.length() + 1L, targetId, document);
+        return new ImportRecord.OfDocument(location, line.length() + 1L, targetId, document, List.of());
     }
 
     /** A line never moves to another workspace, because that would show one tenant's documents to another. */
@@ -137,6 +139,13 @@ final class JsonLinesSource implements ImportSource {
                     "workspace_id \"" + lineId + "\" differs from --workspace \"" + workspaceId + "\"");
         }
         return lineId;
+    }
+
+    private static boolean parseFlag(Map<String, Object> object, String name) {
+        if (object.getOrDefault(name, false) instanceof Boolean flag) {
+            return flag;
+        }
+        throw new IllegalArgumentException("field \"" + name + "\" must be true or false");
     }
 
     private static String requireId(Map<String, Object> object, String name) {

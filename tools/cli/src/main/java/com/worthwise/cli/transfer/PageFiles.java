@@ -11,8 +11,14 @@ import com.worthwise.protocol.Keys;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.Charset;
+import java.text.Normalizer;
+import java.text.Normalizer.Form;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.commons.io.function.IOSupplier;
 
 /** Turns the files of a directory or an archive into records. A path is relative to that, with slashes. */
@@ -29,6 +35,9 @@ final class PageFiles {
 
     private final String workspaceId;
     private final Charset encoding;
+    private final Map<String, ReadPage> pagesByNormalizedPath = new HashMap<>();
+
+    private record ReadPage(String location, String path, ChunkHash textHash) {}
 
     PageFiles(String workspaceId, Charset encoding) {
         this.workspaceId = workspaceId;
@@ -53,16 +62,47 @@ final class PageFiles {
         try (InputStream input = content.get()) {
             String text = TextInput.readPage(input, encoding);
             RecordFiles.requireNoRecords(text);
+            requireUniquePath(location, path, text);
             DocumentWrite fields = DocumentWrite.ofText(text)
                     .withTitle(PageTitles.findTitle(text, path.substring(path.lastIndexOf('/') + 1)));
             return Optional.of(new ImportRecord.OfDocument(
-                    location, sizeBytes, workspaceId, DocumentRecord.ofFields(createDocumentId(path), fields)));
+                    location,
+                    sizeBytes,
+                    workspaceId,
+                    DocumentRecord.ofFields(createDocumentId(path), fields),
+                    listEquivalentIds(path)));
         } catch (IOException e) {
             report.recordFailure(location, TerminalText.describeFileError(e));
         } catch (IllegalArgumentException e) {
             report.recordFailure(location, String.valueOf(e.getMessage()));
         }
         return Optional.empty();
+    }
+
+    /** An archive, or its parts, can have one path twice. An exact copy replaces nothing. */
+    private void requireUniquePath(String location, String path, String text) {
+        byte[] utf8 = text.getBytes(UTF_8);
+        ReadPage page = new ReadPage(location, path, ChunkHash.hashText(utf8, 0, utf8.length));
+        ReadPage earlier = pagesByNormalizedPath.putIfAbsent(Normalizer.normalize(path, Form.NFC), page);
+        if (earlier != null
+                && !(earlier.path().equals(path) && earlier.textHash().equals(page.textHash()))) {
+            throw new IllegalArgumentException("not imported, because it would replace " + earlier.location()
+                    + ", which has the same path"
+                    + (earlier.path().equals(path) ? "" : " in another Unicode normal form") + "; rename one of them");
+        }
+    }
+
+    /** macOS decomposes accented letters in names, and other systems compose them. A directory can differ from its file. */
+    private static List<String> listEquivalentIds(String path) {
+        int nameIndex = path.lastIndexOf('/') + 1;
+        return Stream.of(Form.NFC, Form.NFD)
+                .map(form -> Normalizer.normalize(path.substring(0, nameIndex), form))
+                .flatMap(directory -> Stream.of(Form.NFC, Form.NFD)
+                        .map(form -> directory + Normalizer.normalize(path.substring(nameIndex), form)))
+                .distinct()
+                .filter(equivalent -> !equivalent.equals(path))
+                .map(PageFiles::createDocumentId)
+                .toList();
     }
 
     /** Returns {@code path} if it is a valid ID, and otherwise its start, its hash and its end. */

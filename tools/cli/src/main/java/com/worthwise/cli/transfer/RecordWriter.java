@@ -4,49 +4,89 @@ import com.worthwise.cli.terminal.CommandException;
 import com.worthwise.client.WorthwiseClient;
 import com.worthwise.client.WorthwiseException;
 import com.worthwise.client.model.BatchResult;
+import com.worthwise.client.model.DocumentRecord;
+import com.worthwise.client.model.DocumentWrite;
 import com.worthwise.client.model.Problem;
-import com.worthwise.client.model.Workspace;
+import com.worthwise.client.model.RestoreOperation;
+import com.worthwise.client.model.WriteOperation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Restores records until each has an outcome in the report. A resend has the effect of importing again. Thread-safe. */
+/**
+ * Restores records until each has an outcome in the report. Thread-safe.
+ *
+ * <p>An attempt without a response can apply at any later time. So every restore has {@code if_unchanged_since}, and keeps
+ * that value after an unknown outcome: at most one attempt applies, and none after a later line or another client's edit.
+ */
 final class RecordWriter {
-    /** For an unavailable cluster or an unknown outcome. Each attempt includes the client's own retries. */
-    private static final int MAX_ATTEMPT_COUNT = 5;
+    /** No document reaches this version. */
+    private static final long UNREACHABLE_VERSION = (1L << 53) - 1;
 
-    private static final Duration RESEND_DELAY = Duration.ofSeconds(1);
+    /** Of the attempts that another client's edit of the document overtakes. */
+    private static final int MAX_MISMATCH_COUNT = 100;
 
     private final WorthwiseClient client;
     private final ImportReport report;
     private final boolean overwrite;
+    private final Duration retryTimeout;
+    private final ImportedWorkspaces workspaces;
     /** Statuses that every later record would get too. */
     private final Set<Integer> fatalStatuses;
-    /** The version of the deletion at which this import reopened each workspace. */
-    private final Map<String, Long> reopenedVersions = new HashMap<>();
 
-    RecordWriter(WorthwiseClient client, ImportReport report, boolean overwrite, boolean singleWorkspace) {
+    private static final class PendingRecord {
+        final ImportRecord.OfDocument record;
+        DocumentRecord document;
+        boolean probed;
+        boolean mayHaveApplied;
+        long ifUnchangedSince;
+        int mismatchCount;
+
+        /** Of the latest restore, or of a probe that failed. */
+        @Nullable
+        BatchResult result;
+
+        PendingRecord(ImportRecord.OfDocument record) {
+            this.record = record;
+            document = record.document().withWorkspaceId(record.workspaceId());
+        }
+
+        BatchResult getResult() {
+            return Objects.requireNonNull(result);
+        }
+    }
+
+    RecordWriter(
+            WorthwiseClient client,
+            ImportReport report,
+            boolean overwrite,
+            boolean singleWorkspace,
+            Duration retryTimeout) {
         this.client = client;
         this.report = report;
         this.overwrite = overwrite;
-        fatalStatuses = singleWorkspace ? Set.of(401, 403, 404, 410, 503) : Set.of(401, 404, 503);
+        this.retryTimeout = retryTimeout;
+        workspaces = new ImportedWorkspaces(client, report, overwrite, retryTimeout);
+        fatalStatuses = singleWorkspace ? Set.of(401, 403, 404, 410) : Set.of(401, 404);
     }
 
     /** Writes {@code records}, whose order does not matter. Throws {@link CommandException} if the import must stop. */
     void writeRecords(List<ImportRecord> records) throws InterruptedException {
-        List<ImportRecord.OfDocument> documents = new ArrayList<>();
+        List<PendingRecord> documents = new ArrayList<>();
         for (ImportRecord record : records) {
             switch (record) {
-                case ImportRecord.OfDocument document -> documents.add(document);
+                case ImportRecord.OfDocument document -> documents.add(new PendingRecord(document));
                 case ImportRecord.OfWorkspace workspace -> {
                     try {
-                        writeWorkspace(workspace);
+                        workspaces.writeWorkspace(workspace);
                     } catch (WorthwiseException e) {
-                        recordProblem(workspace, e.getProblem());
+                        recordProblem(workspace, e.getProblem(), false);
                     } catch (IllegalArgumentException e) {
                         report.recordFailure(workspace.location(), String.valueOf(e.getMessage()));
                     }
@@ -56,87 +96,140 @@ final class RecordWriter {
         writeDocuments(documents);
     }
 
-    private void writeDocuments(List<ImportRecord.OfDocument> records) throws InterruptedException {
-        int attemptCount = 1;
-        for (List<ImportRecord.OfDocument> pending = records; !pending.isEmpty(); ) {
-            List<BatchResult> results = client.restoreRecords(
-                    pending.stream()
-                            .map(record -> record.document().withWorkspaceId(record.workspaceId()))
-                            .toList(),
-                    overwrite);
-            List<ImportRecord.OfDocument> resends = new ArrayList<>();
-            // One malformed record can invalidate a whole request, so records with one common error are sent alone.
-            boolean sharedError = results.size() > 1
-                    && results.stream().distinct().count() == 1
-                    && results.getFirst().status() == 400;
-            for (int index = 0; index < results.size(); index++) {
-                BatchResult result = results.get(index);
-                ImportRecord.OfDocument record = pending.get(index);
-                if (sharedError) {
-                    writeDocuments(List.of(record));
-                } else if (result.isAcknowledged()) {
-                    report.recordSuccess(record, result.version(), result.unchanged());
-                } else if (result.status() == 429
-                        || (result.status() >= 500 && attemptCount < MAX_ATTEMPT_COUNT)
-                        || (overwrite
-                                && result.deletedVersion() != null
-                                && tryReopen(record.workspaceId(), result.deletedVersion()))) {
-                    resends.add(record);
+    private void writeDocuments(List<PendingRecord> records) throws InterruptedException {
+        OutageTimer outage = new OutageTimer(retryTimeout);
+        for (List<PendingRecord> pending = records; !pending.isEmpty(); ) {
+            probeVersions(pending.stream().filter(entry -> !entry.probed).toList());
+            sendRestores(pending.stream().filter(entry -> entry.probed).toList());
+            boolean mayWait = outage.recordAttempt(pending.stream()
+                    .anyMatch(entry -> isUnavailable(entry.getResult().toProblem())));
+            List<PendingRecord> resends = new ArrayList<>();
+            for (PendingRecord entry : pending) {
+                BatchResult result = entry.getResult();
+                if (result.isAcknowledged()) {
+                    report.recordSuccess(entry.record, result.version(), result.unchanged());
+                } else if (prepareResend(entry, mayWait)) {
+                    resends.add(entry);
                     report.showProgress(", waiting: " + result.code());
                 } else {
-                    recordProblem(record, result.toProblem());
+                    recordProblem(entry.record, result.toProblem(), entry.mayHaveApplied);
                 }
             }
-            // A full backlog drains by itself, so 429 is retried without a limit.
-            attemptCount = results.stream().anyMatch(result -> result.status() >= 500) ? attemptCount + 1 : 1;
             pending = resends;
-            if (!pending.isEmpty()) {
-                Thread.sleep(RESEND_DELAY);
+            if (pending.stream().anyMatch(entry -> entry.getResult().committedVersion() == null)) {
+                Thread.sleep(OutageTimer.RESEND_DELAY);
             }
         }
     }
 
-    /** Returns false if the deletion has removed documents of this import, which it therefore must not undo. */
-    private synchronized boolean tryReopen(String workspaceId, long deletedVersion) {
-        if (!reopenedVersions.containsKey(workspaceId) && !report.hasImportedDocument(workspaceId)) {
-            client.reopenWorkspace(workspaceId, deletedVersion);
-            reopenedVersions.put(workspaceId, deletedVersion);
+    /**
+     * Learns the version of each new workspace, and the ID under which each page is stored. A probe is an empty patch whose
+     * condition fails: unlike a read, it needs only the scope {@code write}, and one request takes many.
+     */
+    private void probeVersions(List<PendingRecord> entries) {
+        List<List<WriteOperation>> probesByEntry =
+                entries.stream().map(entry -> listProbes(entry.record)).toList();
+        List<WriteOperation> probes =
+                probesByEntry.stream().flatMap(List::stream).distinct().toList();
+        List<BatchResult> results = client.writeBatch(probes);
+        Map<WriteOperation, BatchResult> resultsByProbe = new HashMap<>();
+        for (int index = 0; index < probes.size(); index++) {
+            resultsByProbe.put(probes.get(index), results.get(index));
         }
-        return reopenedVersions.getOrDefault(workspaceId, 0L) == deletedVersion;
+        for (int index = 0; index < entries.size(); index++) {
+            applyProbes(entries.get(index), probesByEntry.get(index), resultsByProbe);
+        }
     }
 
-    private void writeWorkspace(ImportRecord.OfWorkspace record) {
-        String workspaceId = record.workspaceId();
-        Optional<Workspace> stored;
-        try {
-            stored = client.getWorkspace(workspaceId);
-        } catch (WorthwiseException e) {
-            Long deletedVersion = e.getProblem().deletedVersion();
-            if (deletedVersion == null || !(record.deleted() || overwrite)) {
-                throw e;
-            }
-            long version = record.deleted()
-                    ? deletedVersion
-                    : client.reopenWorkspace(workspaceId, deletedVersion).version();
-            report.recordSuccess(record, version, record.deleted());
-            return;
-        }
-        if (!record.deleted()) {
-            report.recordSuccess(record, client.createWorkspace(workspaceId).version(), stored.isPresent());
-        } else if (stored.isEmpty() || overwrite) {
-            report.recordSuccess(record, client.deleteWorkspace(workspaceId).version(), false);
+    private List<WriteOperation> listProbes(ImportRecord.OfDocument record) {
+        Stream<String> documentIds;
+        if (record.equivalentIds().isEmpty()) {
+            documentIds = workspaces.hasVersion(record.workspaceId()) ? Stream.empty() : Stream.of("-");
         } else {
-            report.recordRefusal(record, "workspace \"" + workspaceId + "\" is live; --overwrite deletes it");
+            documentIds = Stream.concat(Stream.of(record.document().documentId()), record.equivalentIds().stream());
+        }
+        return documentIds
+                .map(id -> WriteOperation.patch(record.workspaceId(), id, DocumentWrite.EMPTY)
+                        .withIfVersion(UNREACHABLE_VERSION))
+                .toList();
+    }
+
+    private void applyProbes(
+            PendingRecord entry, List<WriteOperation> probes, Map<WriteOperation, BatchResult> resultsByProbe) {
+        List<String> liveIds = new ArrayList<>();
+        for (WriteOperation probe : probes) {
+            BatchResult result = Objects.requireNonNull(resultsByProbe.get(probe));
+            Long committedVersion = result.committedVersion();
+            if (committedVersion == null) {
+                if (result.isAcknowledged() || "version_mismatch".equals(result.code())) {
+                    throw new CommandException(
+                            "the gateway's response has no committed_version; upgrade the cluster to this command's release");
+                }
+                entry.result = result;
+                return;
+            }
+            workspaces.recordVersion(probe.workspaceId(), committedVersion);
+            if (Objects.requireNonNullElse(result.liveVersion(), 0L) != 0) {
+                liveIds.add(probe.documentId());
+            }
+        }
+        entry.probed = true;
+        if (!entry.record.equivalentIds().isEmpty() && !liveIds.isEmpty()) {
+            entry.document = entry.document.withDocumentId(liveIds.removeFirst());
+            liveIds.forEach(id -> report.recordFailure(
+                    entry.record.location(),
+                    "a second document has this name in another Unicode normal form, and is not updated; delete \"" + id
+                            + "\""));
         }
     }
 
-    private void recordProblem(ImportRecord record, Problem problem) {
+    private void sendRestores(List<PendingRecord> entries) {
+        List<RestoreOperation> operations = new ArrayList<>();
+        for (PendingRecord entry : entries) {
+            if (!entry.mayHaveApplied) {
+                entry.ifUnchangedSince = workspaces.getVersion(entry.record.workspaceId());
+            }
+            operations.add(new RestoreOperation(entry.document, overwrite, entry.ifUnchangedSince));
+        }
+        List<BatchResult> results = client.restoreRecords(operations);
+        for (int index = 0; index < entries.size(); index++) {
+            PendingRecord entry = entries.get(index);
+            BatchResult result = results.get(index);
+            entry.result = result;
+            entry.mayHaveApplied |= result.toProblem().isOutcomeUnknown();
+            long version = Objects.requireNonNullElse(result.committedVersion(), result.version());
+            if (version != 0) {
+                workspaces.recordVersion(entry.record.workspaceId(), version);
+            }
+        }
+    }
+
+    /** Returns whether to send {@code entry} again, after reopening its workspace if that is needed. */
+    private boolean prepareResend(PendingRecord entry, boolean mayWait) throws InterruptedException {
+        BatchResult result = entry.getResult();
+        if (result.committedVersion() != null) {
+            return !entry.mayHaveApplied && ++entry.mismatchCount < MAX_MISMATCH_COUNT;
+        }
+        if (result.status() == 410 && result.deletedVersion() != null) {
+            return !entry.mayHaveApplied && workspaces.tryReopen(entry.record.workspaceId(), result.deletedVersion());
+        }
+        // A full backlog drains by itself, so 429 is retried without a limit.
+        return result.status() == 429 || (mayWait && isUnavailable(result.toProblem()));
+    }
+
+    private static boolean isUnavailable(Problem problem) {
+        return problem.status() == 503 || problem.isOutcomeUnknown();
+    }
+
+    private void recordProblem(ImportRecord record, Problem problem, boolean mayHaveApplied) {
         String reason = problem.detail() + " (" + problem.status() + " " + problem.code() + ")";
-        if (fatalStatuses.contains(problem.status())) {
+        if (isUnavailable(problem) || fatalStatuses.contains(problem.status())) {
             throw new CommandException(reason);
         }
-        if (problem.isOutcomeUnknown()) {
-            report.recordFailure(record.location(), reason);
+        if (mayHaveApplied) {
+            report.recordFailure(
+                    record.location(),
+                    "an attempt without a response may have taken effect, and its resend was refused: " + reason);
         } else {
             report.recordRefusal(
                     record, problem.status() == 409 ? reason + "; --overwrite replaces the stored document" : reason);

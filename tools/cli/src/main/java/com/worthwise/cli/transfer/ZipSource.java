@@ -56,7 +56,7 @@ final class ZipSource implements ImportSource {
                 String path = getPath(entry);
                 String location = archiveLocation + "/" + path;
                 if (hasParts && !PageFiles.isHidden(path)) {
-                    readPart(openEntry(archive, entry), location, uploader, report);
+                    readPart(archive, entry, location, uploader, report);
                 } else if (PageFiles.isPage(path) && !entry.isUnixSymlink()) {
                     pages.readFile(location, path, entry.getCompressedSize(), () -> openEntry(archive, entry), report)
                             .ifPresent(uploader);
@@ -65,20 +65,31 @@ final class ZipSource implements ImportSource {
                 }
             }
         } catch (IOException e) {
-            report.recordFailure(
-                    archiveLocation,
-                    "cannot read the zip archive: "
-                            + Objects.requireNonNullElse(e.getCause(), e).getMessage());
+            reportUnreadable(archiveLocation, e, report);
         }
     }
 
-    private void readPart(InputStream content, String location, Consumer<ImportRecord> uploader, ImportReport report)
+    private static void reportUnreadable(String location, IOException error, ImportReport report) {
+        report.recordFailure(
+                location,
+                "cannot read the zip archive: "
+                        + Objects.requireNonNullElse(error.getCause(), error).getMessage());
+    }
+
+    private void readPart(
+            ZipFile archive,
+            ZipArchiveEntry entry,
+            String location,
+            Consumer<ImportRecord> uploader,
+            ImportReport report)
             throws IOException {
         Path part = Files.createTempFile("worthwise-import-", ".zip");
-        try (content;
+        try (InputStream content = openEntry(archive, entry);
                 OutputStream output = Files.newOutputStream(part)) {
             content.transferTo(output);
             readArchive(part, location, uploader, report);
+        } catch (IOException e) {
+            reportUnreadable(location, e, report);
         } finally {
             Files.delete(part);
         }

@@ -1,0 +1,244 @@
+package com.worthwise.system.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.worthwise.client.WorthwiseClient;
+import com.worthwise.client.model.BatchResult;
+import com.worthwise.client.model.DocumentPage;
+import com.worthwise.client.model.DocumentWrite;
+import com.worthwise.client.model.WriteOperation;
+import com.worthwise.launcher.LocalCluster;
+import com.worthwise.system.ClusterExtension;
+import com.worthwise.system.cli.ScriptedProxy.Interceptor;
+import com.worthwise.system.cli.ScriptedProxy.Reply;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Import and export while requests are lost or delayed, and while other clients write. */
+@ExtendWith(ClusterExtension.class)
+@Timeout(300)
+final class TransferFaultTest {
+    private static final String RESTORE = "\"restore\"";
+    private static final String PAGE_LINE = "{'document_id': 'page', 'text': 'imported'}\n";
+    private static final Interceptor FORWARD_ALL = (_, forwarder) -> forwarder.get();
+
+    private final String workspaceId = ClusterExtension.createWorkspaceId();
+    private final String sourceId = ClusterExtension.createWorkspaceId();
+    private final List<Supplier<Reply>> abandonedRequests = new CopyOnWriteArrayList<>();
+    private final LocalCluster cluster;
+    private final WorthwiseClient client;
+
+    @TempDir
+    Path directory;
+
+    TransferFaultTest(LocalCluster cluster, WorthwiseClient client) {
+        this.cluster = cluster;
+        this.client = client;
+    }
+
+    @Test
+    void abandonedRestoreDoesNotUndoALaterLine() throws IOException {
+        importLines(PAGE_LINE + "{'document_id': 'page', 'deleted': true}", abandonFirst(RESTORE, () -> {}))
+                .requireOutput();
+        deliverAbandonedRequest();
+
+        assertThat(client.getDocument(workspaceId, "page")).isEmpty();
+    }
+
+    @Test
+    void resendDoesNotOverwriteALaterEdit() throws IOException {
+        CommandResult result = importLines(PAGE_LINE, abandonFirst(RESTORE, () -> {
+            deliverAbandonedRequest();
+            putPage(workspaceId, "edited");
+        }));
+
+        assertThat(readPage()).isEqualTo("edited");
+        assertThat(result.exitCode()).isEqualTo(1);
+        assertThat(result.errors()).contains(":1: an attempt without a response", "412 version_mismatch");
+    }
+
+    @Test
+    void resendDoesNotApplyAfterAReopening() throws IOException {
+        CommandResult result = importLines(PAGE_LINE, abandonFirst(RESTORE, () -> {
+            deliverAbandonedRequest();
+            deleteAndReopen(workspaceId);
+        }));
+
+        assertThat(client.getDocument(workspaceId, "page")).isEmpty();
+        assertThat(result.exitCode()).isEqualTo(1);
+    }
+
+    @Test
+    void firstAttemptReplacesAnEditThatPrecedesIt() throws IOException {
+        AtomicBoolean edited = new AtomicBoolean();
+        importLines(PAGE_LINE, (request, forwarder) -> {
+                    if (request.contains(RESTORE) && !edited.getAndSet(true)) {
+                        putPage(workspaceId, "edited");
+                    }
+                    return forwarder.get();
+                })
+                .requireOutput();
+
+        assertThat(readPage()).isEqualTo("imported");
+    }
+
+    @Test
+    void importWaitsForItsRetryTimeoutsBehindAProxy() throws IOException {
+        putPage(workspaceId, "outdated");
+        AtomicInteger restoreCount = new AtomicInteger();
+        Interceptor outage = (request, forwarder) ->
+                request.contains(RESTORE) && restoreCount.incrementAndGet() <= 6 ? Reply.BAD_GATEWAY : forwarder.get();
+
+        importLines(PAGE_LINE, outage, "--retry-timeout", "60s").requireOutput();
+
+        assertThat(readPage()).isEqualTo("imported");
+    }
+
+    @Test
+    void importStopsAfterItsRetryTimeoutsBehindAProxy() throws IOException {
+        assertThat(importLines(PAGE_LINE, (_, _) -> Reply.BAD_GATEWAY, "--retry-timeout", "10ms")
+                        .errors())
+                .contains("the import stopped", "answered 502");
+    }
+
+    @Test
+    void restoredWorkspaceRemembersItsDeletion() throws IOException {
+        deleteAndReopen(sourceId);
+        putPage(sourceId, "new");
+        String lines = exportSource(() -> {});
+
+        importLines(lines, abandonFirst("DELETE ", () -> {})).requireOutput();
+
+        assertThat(deliverAbandonedRequest().status()).isEqualTo(412);
+        assertThat(readPage()).isEqualTo("new");
+        assertThat(importLines(lines, FORWARD_ALL).requireOutput()).contains("0 applied, 2 unchanged");
+        ScriptedProxy.runCommand(
+                cluster,
+                directory,
+                abandonFirst("if_deleted_version=0", () -> {}),
+                "put",
+                "late",
+                "--text",
+                "secret",
+                "--source-version",
+                "1",
+                "--workspace",
+                workspaceId,
+                "--retry-timeout",
+                "1ms");
+        assertThat(deliverAbandonedRequest().body()).contains("workspace_reopened");
+    }
+
+    @Test
+    void reopenedLineNeverEmptiesALiveWorkspace() throws IOException {
+        deleteAndReopen(sourceId);
+        putPage(workspaceId, "kept");
+
+        CommandResult result = importLines(exportSource(() -> {}), FORWARD_ALL, "--overwrite");
+
+        assertThat(result.errors()).contains("was deleted and reopened before the export");
+        assertThat(readPage()).isEqualTo("kept");
+    }
+
+    @Test
+    void workspaceThatIsDeletedDuringTheExportIsRestoredAsDeleted() throws IOException {
+        fillTwoListings();
+
+        importLines(exportSource(() -> client.deleteWorkspace(sourceId)), FORWARD_ALL, "--wait")
+                .requireOutput();
+
+        assertThatThrownBy(() -> client.getWorkspace(workspaceId)).hasMessageContaining("410 workspace_deleted");
+    }
+
+    @Test
+    void workspaceThatIsReopenedDuringTheExportIsRestoredWithoutItsDeletedPages() throws IOException {
+        fillTwoListings();
+        String lines = exportSource(() -> {
+            deleteAndReopen(sourceId);
+            putPage(sourceId, "new");
+        });
+
+        importLines(lines, FORWARD_ALL).requireOutput();
+
+        assertThat(client.listDocuments(workspaceId, 10, null).documents())
+                .extracting(DocumentPage.Entry::documentId)
+                .containsExactly("page");
+    }
+
+    /** Keeps the first request that contains {@code marker} undelivered, runs {@code action}, and answers 502. */
+    private Interceptor abandonFirst(String marker, Runnable action) {
+        AtomicBoolean abandoned = new AtomicBoolean();
+        return (request, forwarder) -> {
+            if (!request.contains(marker) || abandoned.getAndSet(true)) {
+                return forwarder.get();
+            }
+            abandonedRequests.add(forwarder);
+            action.run();
+            return Reply.BAD_GATEWAY;
+        };
+    }
+
+    private Reply deliverAbandonedRequest() {
+        return abandonedRequests.removeFirst().get();
+    }
+
+    private CommandResult importLines(String lines, Interceptor interceptor, String... options) throws IOException {
+        Path file = Files.writeString(directory.resolve("input.jsonl"), lines.replace('\'', '"'));
+        return ScriptedProxy.runCommand(
+                cluster,
+                directory,
+                interceptor,
+                Stream.concat(Stream.of("import", "--workspace", workspaceId, file.toString()), Stream.of(options))
+                        .toArray(String[]::new));
+    }
+
+    /** Returns a backup of the source workspace alone, renamed to the target. {@code action} precedes its second listing. */
+    private String exportSource(Runnable action) throws IOException {
+        AtomicBoolean acted = new AtomicBoolean();
+        Interceptor interceptor = (request, forwarder) -> {
+            if (request.startsWith("GET /v1/workspaces?")) {
+                return new Reply(
+                        200, "application/json", "{\"workspaces\": [{\"workspace_id\": \"" + sourceId + "\"}]}");
+            }
+            if (request.contains("cursor=") && !acted.getAndSet(true)) {
+                action.run();
+            }
+            return forwarder.get();
+        };
+        return ScriptedProxy.runCommand(cluster, directory, interceptor, "export", "--all-workspaces")
+                .requireOutput()
+                .replace(sourceId, workspaceId);
+    }
+
+    private void fillTwoListings() {
+        assertThat(client.writeBatch(IntStream.range(0, 1100)
+                        .mapToObj(index -> WriteOperation.put(sourceId, "old" + index, DocumentWrite.ofText("")))
+                        .toList()))
+                .allMatch(BatchResult::isAcknowledged);
+    }
+
+    private void deleteAndReopen(String id) {
+        client.reopenWorkspace(id, client.deleteWorkspace(id).version());
+    }
+
+    private void putPage(String id, String text) {
+        client.putDocument(id, "page", DocumentWrite.ofText(text));
+    }
+
+    private String readPage() {
+        return client.getDocument(workspaceId, "page").orElseThrow().text();
+    }
+}
