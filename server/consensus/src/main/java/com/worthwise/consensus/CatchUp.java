@@ -14,6 +14,7 @@ import com.worthwise.consensus.replica.Memberships;
 import com.worthwise.consensus.replica.ReplicaContext;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.disk.DiskException;
+import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.timing.RetryPolicy;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -39,6 +40,7 @@ final class CatchUp {
     private final LogContent content;
     private final ReplicaState state;
     private final StateImport stateImport;
+    private final SplitHandover handover;
     private final CopyPipeline pipeline;
     private final String logAddress;
     private final LogPosition target;
@@ -46,6 +48,7 @@ final class CatchUp {
     private final SequencedSet<String> stateAddresses = new LinkedHashSet<>();
     private LogPosition knownCommitted = LogPosition.getDefaultInstance();
     private long copiedStateBytes;
+    private String splitWaitReason = "";
     private boolean cancelled;
 
     /**
@@ -56,6 +59,7 @@ final class CatchUp {
             ReplicaContext context,
             ReplicaState state,
             StateImport stateImport,
+            SplitHandover handover,
             String logAddress,
             LogPosition target,
             Consumer<Boolean> resultListener) {
@@ -63,6 +67,7 @@ final class CatchUp {
         this.content = context.getContent();
         this.state = state;
         this.stateImport = stateImport;
+        this.handover = handover;
         this.pipeline = new CopyPipeline(context);
         this.logAddress = logAddress;
         this.target = target;
@@ -86,6 +91,9 @@ final class CatchUp {
     }
 
     String describeWait() {
+        if (!splitWaitReason.isEmpty()) {
+            return "waiting to copy state, because " + splitWaitReason;
+        }
         return stateImport.isRunning()
                 ? stateImport.describeProgress()
                 : "copying the log and state of other replicas: " + copiedStateBytes + " bytes of state so far";
@@ -193,9 +201,16 @@ final class CatchUp {
         }
         pipeline.addSources(stateAddresses);
         int nextSourceIndex = (sourceIndex + 1) % stateAddresses.size();
-        Consumer<Throwable> retry = _ -> context.loop()
-                .schedule(
-                        RetryPolicy.BACKGROUND.firstDelay(), () -> fetchBatch(snapshot, nextSourceIndex, continuation));
+        Consumer<Throwable> retry = failure -> {
+            RpcException refusal = RpcException.fromFailure(failure);
+            if (handover.handleCopyFailure(refusal)) {
+                splitWaitReason = String.valueOf(refusal.getMessage());
+            }
+            context.loop()
+                    .schedule(
+                            RetryPolicy.BACKGROUND.firstDelay(),
+                            () -> fetchBatch(snapshot, nextSourceIndex, continuation));
+        };
         String address = new ArrayList<>(stateAddresses).get(sourceIndex);
         RepairSource members = query -> MemberRows.queryMembers(
                 context, Memberships.selectNewer(snapshot.getMembership(), content.getLatestMembership()), query);
@@ -231,6 +246,7 @@ final class CatchUp {
         adoptTerm(response.getTerm());
         raiseKnownCommitted(response.getCommitted());
         state.applyCopyBatch(response.getBatch());
+        splitWaitReason = "";
         copiedStateBytes += batchBytes;
         context.host().metrics.copiedStateBytes.increment(batchBytes);
         double share = state.machine.getCopyBacklogShare();

@@ -67,6 +67,7 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
     private final PeerContacts contacts;
     private final Leadership leadership;
     private final StateImport stateImport;
+    private final SplitHandover splitHandover;
     private final AtomicLong proposedBytes = new AtomicLong();
     private final Map<Long, CompletableFuture<?>> pendingCalls = new LinkedHashMap<>();
     private long nextCallId;
@@ -100,6 +101,7 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
                 owner::openDatabase,
                 files -> closeReplica(
                         "its database is being replaced by copied files", () -> owner.installDatabase(this, files)));
+        this.splitHandover = new SplitHandover(context, owner);
         LogContent content = log.getContent();
         this.status = new ReplicaStatus(
                 groupId,
@@ -134,9 +136,25 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
             scrubber = new ReplicaScrubber(context, state, ReplicaState.listTables(owner.factory));
             context.loop().scheduleRepeatedly(MAINTENANCE_INTERVAL, this::maintainDatabase);
             lifecycle = new ReplicaLifecycle(
-                    context, record, state, stateImport, links, contacts, leadership, new Observer());
+                    context, record, state, stateImport, splitHandover, links, contacts, leadership, new Observer());
             context.loop().scheduleRepeatedly(MAINTENANCE_INTERVAL, lifecycle::runMaintenance);
             lifecycle.start(trustedStart);
+        });
+        checkFirstState();
+    }
+
+    /** Adopts the first state that the parent of a split has left for this replica, if any, or deletes a needless one. */
+    void checkFirstState() {
+        context.loop().execute(() -> {
+            if (!owner.hasFirstState(context.groupId())) {
+                return;
+            }
+            if (SplitHandover.isReplicated(status) || getLifecycle().hasCompleteState()) {
+                Executor background = context.host().environment.getBackgroundExecutor();
+                context.log().runWhenDurable(() -> background.execute(() -> owner.deleteFirstState(context.groupId())));
+            } else {
+                closeReplica("its parent has supplied its first state", () -> owner.installFirstState(this));
+            }
         });
     }
 
@@ -187,18 +205,22 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
     }
 
     CompletableFuture<FetchStateResponse> fetchState(FetchStateRequest request) {
-        return callOnLoop(response -> {
+        CompletableFuture<FetchStateResponse> batch = callOnLoop(response -> {
             RaftEngine engine = getLifecycle().getEngine();
             if (engine != null) {
                 engine.learnCommit(request.getCommitted(), request.getTerm());
             }
             CopySource.readState(context, Objects.requireNonNull(state), damagedState, request, response);
         });
+        return batch.thenApply(response -> {
+            splitHandover.requireReplicatedChildren(Objects.requireNonNull(stateMachine));
+            return response;
+        });
     }
 
     /** Fails with UNAVAILABLE unless the replica serves in {@code minTerm} or a later one. */
     CompletableFuture<Database> getServingDatabase(int minTerm) {
-        return callOnLoop(result -> {
+        CompletableFuture<Database> serving = callOnLoop(result -> {
             if (isServing()
                     && context.getContent().getTerm() >= minTerm
                     && !Objects.requireNonNull(state).isEmpty()) {
@@ -207,6 +229,10 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
                 result.completeExceptionally(new RpcException(
                         RpcStatus.UNAVAILABLE, "not serving in term " + minTerm + ": " + context.describeReplica()));
             }
+        });
+        return serving.thenApply(source -> {
+            splitHandover.requireReplicatedChildren(Objects.requireNonNull(stateMachine));
+            return source;
         });
     }
 
@@ -362,7 +388,7 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
     public void createChildReplica(long childGroupId, List<Replica> members, Consumer<Database> initializer) {
         owner.createChildReplica(
                 childGroupId,
-                Memberships.toMembers(members),
+                getLifecycle().createChildSnapshot(Memberships.toMembers(members)),
                 Objects.requireNonNull(database),
                 initializer,
                 getLifecycle().isApplyingNewEntry());

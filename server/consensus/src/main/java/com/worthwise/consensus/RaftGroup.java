@@ -85,8 +85,8 @@ public interface RaftGroup extends RepairSource {
 
     /**
      * Creates the local replica of a split's child, durably. Call it only from {@link StateMachine#applyCommand}, before
-     * the parent writes the split to its own database. It does nothing if {@code members} has none at this node or if
-     * the node has or had a replica of the child, so a replay is harmless.
+     * the parent writes the split to its own database. It does nothing if {@code members} has none at this node. An
+     * existing replica of the child adopts the state only if it has no complete one, so a replay is harmless.
      *
      * @param members the child's voters, with new replica IDs
      * @param initializer is given a copy of this replica's database, and must turn it into the child's first state,

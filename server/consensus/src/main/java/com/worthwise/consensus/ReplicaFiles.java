@@ -8,6 +8,8 @@ import com.worthwise.runtime.disk.DiskException;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,12 +26,16 @@ final class ReplicaFiles {
     private static final String DATABASE_DIRECTORY = "raft/state";
 
     private static final String DAMAGED_DIRECTORY = "raft/damaged";
+    /** Holds the first state of a split's child until the replica that existed before the split has adopted it. */
+    private static final String FIRST_STATE_DIRECTORY = "raft/split";
+
     private static final String TRASH_NAME = "deleted";
     /** Where a split prepares the database of its child. */
     static final String STAGING_PATH = DATABASE_DIRECTORY + "/staging";
 
     private final Disk disk;
     private final NavigableMap<Long, ReplicaRecord> recordsByGroupId = new ConcurrentSkipListMap<>();
+    private final Set<Long> firstStateGroupIds = ConcurrentHashMap.newKeySet();
 
     /** Reads the intact records, and deletes the databases that a crash left of deleted replicas. */
     ReplicaFiles(Disk disk, ConsensusMetrics metrics) {
@@ -46,7 +52,7 @@ final class ReplicaFiles {
             }
         }
         disk.deletePath(STAGING_PATH);
-        for (String parent : List.of(DATABASE_DIRECTORY, DAMAGED_DIRECTORY)) {
+        for (String parent : List.of(DATABASE_DIRECTORY, DAMAGED_DIRECTORY, FIRST_STATE_DIRECTORY)) {
             disk.deletePath(parent + "/" + TRASH_NAME);
             for (long groupId : listGroupIds(parent)) {
                 ReplicaRecord record = findRecord(groupId);
@@ -55,6 +61,7 @@ final class ReplicaFiles {
                 }
             }
         }
+        firstStateGroupIds.addAll(listGroupIds(FIRST_STATE_DIRECTORY));
     }
 
     static String getDatabasePath(long groupId) {
@@ -116,6 +123,35 @@ final class ReplicaFiles {
 
     void deleteDamagedDatabase(long groupId) {
         deleteDirectory(DAMAGED_DIRECTORY, groupId);
+    }
+
+    boolean hasFirstState(long groupId) {
+        return firstStateGroupIds.contains(groupId);
+    }
+
+    /** Keeps the database at {@link #STAGING_PATH} for the group's existing replica. */
+    void keepStagedFirstState(long groupId) {
+        deleteFirstState(groupId);
+        disk.renamePath(STAGING_PATH, getFirstStatePath(groupId));
+        firstStateGroupIds.add(groupId);
+    }
+
+    /** Replaces the group's closed database by its first state, if that is still kept. */
+    void installFirstState(long groupId) {
+        if (firstStateGroupIds.remove(groupId)) {
+            deleteDatabase(groupId);
+            disk.renamePath(getFirstStatePath(groupId), getDatabasePath(groupId));
+        }
+    }
+
+    void deleteFirstState(long groupId) {
+        if (firstStateGroupIds.remove(groupId)) {
+            deleteDirectory(FIRST_STATE_DIRECTORY, groupId);
+        }
+    }
+
+    private static String getFirstStatePath(long groupId) {
+        return FIRST_STATE_DIRECTORY + "/" + Long.toUnsignedString(groupId);
     }
 
     private void deleteDirectory(String parent, long groupId) {

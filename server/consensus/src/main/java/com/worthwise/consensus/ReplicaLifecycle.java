@@ -2,6 +2,7 @@ package com.worthwise.consensus;
 
 import com.worthwise.consensus.message.Entry;
 import com.worthwise.consensus.message.LogPosition;
+import com.worthwise.consensus.message.Member;
 import com.worthwise.consensus.message.MembershipRecord;
 import com.worthwise.consensus.message.RaftEnvelope;
 import com.worthwise.consensus.message.RecoveryStep;
@@ -11,6 +12,7 @@ import com.worthwise.consensus.message.ReplicaSummary;
 import com.worthwise.consensus.message.ReportRequest;
 import com.worthwise.consensus.message.SnapshotManifest;
 import com.worthwise.consensus.microraft.RaftEngine;
+import com.worthwise.consensus.replica.Fences;
 import com.worthwise.consensus.replica.LogContent;
 import com.worthwise.consensus.replica.Memberships;
 import com.worthwise.consensus.replica.PeerContacts;
@@ -72,6 +74,7 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
     private final ReplicaRecord record;
     private final ReplicaState state;
     private final StateImport stateImport;
+    private final SplitHandover splitHandover;
     private final PeerLinks links;
     private final PeerContacts contacts;
     private final Leadership leadership;
@@ -91,7 +94,6 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
     private boolean serving;
     private boolean stopping;
     private boolean checkingStanding;
-    private long recoveredIndex;
     private long applyingIndex;
     private long nextStandingCheckMillis;
     private long nextWarningMillis;
@@ -102,6 +104,7 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
             ReplicaRecord record,
             ReplicaState state,
             StateImport stateImport,
+            SplitHandover splitHandover,
             PeerLinks links,
             PeerContacts contacts,
             Leadership leadership,
@@ -111,6 +114,7 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
         this.record = record;
         this.state = state;
         this.stateImport = stateImport;
+        this.splitHandover = splitHandover;
         this.links = links;
         this.contacts = contacts;
         this.leadership = leadership;
@@ -141,9 +145,19 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
         return content.getMembershipAt(applyingIndex);
     }
 
+    /** Returns the first snapshot of the child that the entry being applied creates. A fenced node stays fenced in it. */
+    SnapshotManifest createChildSnapshot(List<Member> childMembers) {
+        return Memberships.createFirstSnapshot(childMembers, 1).toBuilder()
+                .addAllFences(Fences.translateFences(
+                        content.listFencesAt(applyingIndex),
+                        getAppliedMembership().getVotersList(),
+                        childMembers))
+                .build();
+    }
+
     /** Returns true if no earlier incarnation of this replica can have applied the entry being applied. */
     boolean isApplyingNewEntry() {
-        return applyingIndex > recoveredIndex && Memberships.isMember(getAppliedMembership(), context.self());
+        return splitHandover.isNewEntry(applyingIndex) && Memberships.isMember(getAppliedMembership(), context.self());
     }
 
     void handleEnvelope(RaftEnvelope envelope) {
@@ -214,6 +228,8 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
                 nextStandingCheckMillis = context.getNowMillis() + STANDING_CHECK_INTERVAL_MILLIS;
             });
         }
+        limitRecoveredIndex();
+        splitHandover.reportNewChildren(state.machine);
         if (checkpointer.isDue() && !stopping) {
             checkpointer.takeCheckpoint(createManifest(), () -> {});
         }
@@ -371,6 +387,10 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
             // With the copied log, this replica would otherwise count as one that never had those entries.
             context.log().storeLostPosition(lostEntries.getLostPosition());
         }
+        if (lostEntries.getLostPosition().getIndex() == 0) {
+            splitHandover.limitRecoveredIndex(
+                    reports.getReport(bestAddress).getLast().getIndex());
+        }
         Runnable onCopied = () -> {
             content.raiseCommitIndex(Math.min(reports.getHighestCommitIndex(), content.getLastIndex()));
             int salvagedCount = context.log().appendSalvagedEntries();
@@ -412,7 +432,7 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
         });
     }
 
-    private boolean hasCompleteState() {
+    boolean hasCompleteState() {
         return !content.isEmpty() && state.coversSnapshot(content.getSnapshot());
     }
 
@@ -420,8 +440,15 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
         trusted = true;
         lostEntryReason = "";
         context.log().releaseSalvage();
-        recoveredIndex = content.getLastIndex();
+        limitRecoveredIndex();
         observer.handleTrusted();
+    }
+
+    /** The log of a new learner can be older than its process, until it has the entry that added the learner. */
+    private void limitRecoveredIndex() {
+        if (trusted && Memberships.isMember(content.getLatestMembership(), context.self())) {
+            splitHandover.limitRecoveredIndex(content.getLastIndex());
+        }
     }
 
     /** Answers {@code request} right after the copy, before the leader discards the entries that follow it. */
@@ -438,7 +465,7 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
 
     private void startCatchUp(String address, LogPosition target, Runnable onCopied, Runnable onSourceFailed) {
         stopAllPhases("the replica is copying state");
-        catchUp = new CatchUp(context, state, stateImport, address, target, copied -> {
+        catchUp = new CatchUp(context, state, stateImport, splitHandover, address, target, copied -> {
             if (copied) {
                 onCopied.run();
             } else {

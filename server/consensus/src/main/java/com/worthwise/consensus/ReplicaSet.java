@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import com.worthwise.consensus.message.Member;
 import com.worthwise.consensus.message.MembershipRecord;
 import com.worthwise.consensus.message.ReplicaRecord;
+import com.worthwise.consensus.message.SnapshotManifest;
+import com.worthwise.consensus.message.WalRecord;
 import com.worthwise.consensus.recovery.GroupRecovery;
 import com.worthwise.consensus.replica.HostContext;
 import com.worthwise.consensus.replica.LogContent;
@@ -19,8 +21,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -39,6 +43,7 @@ final class ReplicaSet<S extends StateMachine> implements LocalReplicas<S> {
     private final RandomGenerator random;
     private final NavigableMap<Long, LocalReplica<S>> replicasByGroupId = new ConcurrentSkipListMap<>();
     private final Map<Long, LocalReplica<?>> nodeReplicasByGroupId;
+    private final Set<Long> locallySplitGroupIds = ConcurrentHashMap.newKeySet();
     private boolean stopped;
 
     ReplicaSet(
@@ -222,31 +227,87 @@ final class ReplicaSet<S extends StateMachine> implements LocalReplicas<S> {
         }
     }
 
-    /** The record is written last, so after a crash the parent replays the split and starts over. */
+    /** Returns the status of the group's replica, or null if there is none. Throws UNAVAILABLE until a stored one is open. */
+    @Nullable
+    ReplicaStatus findStatus(long groupId) {
+        ReplicaRecord record = files.findRecord(groupId);
+        return record == null || record.getState() != ReplicaRecord.State.LIVE
+                ? null
+                : getReplica(groupId, RpcStatus.UNAVAILABLE).getStatus();
+    }
+
+    /**
+     * Stores the first state of a split's child, unless a majority of the child is known to have a later one. After a crash
+     * the parent replays the split. It can then find an empty replica, which is given the state as well.
+     */
     void createChildReplica(
-            long groupId, List<Member> members, Database parent, Consumer<Database> initializer, boolean trusted) {
+            long groupId, SnapshotManifest snapshot, Database parent, Consumer<Database> initializer, boolean trusted) {
+        List<Member> members = snapshot.getMembership().getVotersList();
         synchronized (files) {
             Member self = findSelf(members).orElse(null);
-            if (self == null || files.findRecord(groupId) != null) {
+            if (self == null || hasAdvanced(groupId, self)) {
                 return;
             }
-            files.deleteDatabase(groupId);
             // Under the group's name, the parent's rows could be taken for a damaged state of the child after a crash.
             parent.createCheckpoint(ReplicaFiles.STAGING_PATH);
             try (Database database = openDatabase(ReplicaFiles.STAGING_PATH)) {
                 initializer.accept(database);
+                ReplicaState.storeCheckpoint(
+                        database,
+                        groupId,
+                        WalRecord.newBuilder().setSnapshot(snapshot).build());
                 database.flush();
             }
-            host.environment.getDisk().renamePath(ReplicaFiles.STAGING_PATH, ReplicaFiles.getDatabasePath(groupId));
+            locallySplitGroupIds.add(groupId);
+            LocalReplica<S> existing = replicasByGroupId.get(groupId);
+            if (files.findRecord(groupId) != null) {
+                files.keepStagedFirstState(groupId);
+                if (existing != null && !stopped) {
+                    existing.checkFirstState();
+                }
+                return;
+            }
+            // A database is here if its record was corrupt, and can have later writes.
+            files.quarantineDatabase(groupId);
+            boolean trustedStart = trusted && !files.hasDamagedDatabase(groupId);
             ReplicaRecord record = createRecord(groupId, self.getReplicaId(), Memberships.listAddresses(members))
                     .build();
-            ReplicaLog log = createLog(record);
-            log.installSnapshot(Memberships.createFirstSnapshot(members, 1));
-            log.syncNow();
+            // The record comes first, because nothing would ever delete a database without one.
             files.writeRecord(groupId, record);
-            LOGGER.info("created the child of a split: group={} trusted={}", groupId, trusted);
+            host.environment.getDisk().renamePath(ReplicaFiles.STAGING_PATH, ReplicaFiles.getDatabasePath(groupId));
+            ReplicaLog log = createLog(record);
+            log.installSnapshot(snapshot);
+            log.syncNow();
+            LOGGER.info("created the child of a split: group={} trusted={}", groupId, trustedStart);
             if (!stopped) {
-                openReplica(groupId, record, log, trusted);
+                openReplica(groupId, record, log, trustedStart);
+            }
+        }
+    }
+
+    /** Returns true if this process has derived a first state of the group from its parent, or installed a stored one. */
+    boolean wasSplitLocally(long groupId) {
+        return hasFirstState(groupId) || locallySplitGroupIds.contains(groupId);
+    }
+
+    boolean hasFirstState(long groupId) {
+        return files.hasFirstState(groupId);
+    }
+
+    void deleteFirstState(long groupId) {
+        synchronized (files) {
+            files.deleteFirstState(groupId);
+        }
+    }
+
+    /** Reopens a closed replica that had no complete state with the first state of its group. */
+    void installFirstState(LocalReplica<S> closed) {
+        synchronized (files) {
+            locallySplitGroupIds.add(closed.getGroupId());
+            files.installFirstState(closed.getGroupId());
+            LOGGER.info("filled the empty child of a split from its parent: {}", closed.context.describeReplica());
+            if (!stopped) {
+                openReplica(closed.getGroupId(), closed.record, closed.context.log(), closed.isTrusted());
             }
         }
     }
@@ -296,6 +357,7 @@ final class ReplicaSet<S extends StateMachine> implements LocalReplicas<S> {
             closed.context.log().releaseResources();
             files.deleteDatabase(groupId);
             files.deleteDamagedDatabase(groupId);
+            files.deleteFirstState(groupId);
             nodeReplicasByGroupId.remove(groupId);
             replicasByGroupId.remove(groupId);
         }
@@ -305,6 +367,9 @@ final class ReplicaSet<S extends StateMachine> implements LocalReplicas<S> {
         ReplicaRecord record = builder.build();
         // A database is here if its record was corrupt.
         files.quarantineDatabase(groupId);
+        if (files.findRecord(groupId) == null && !files.hasDamagedDatabase(groupId)) {
+            host.newChildren.addFirstLog(record.getLogId());
+        }
         files.writeRecord(groupId, record);
         openReplica(groupId, record, createLog(record), trusted);
     }
@@ -321,6 +386,16 @@ final class ReplicaSet<S extends StateMachine> implements LocalReplicas<S> {
     private ReplicaLog createLog(ReplicaRecord record) {
         return new ReplicaLog(
                 host.wal, record.getLogId(), new LogContent(host.retainedBytes), host.wal.getCurrentSegment());
+    }
+
+    /** Returns true if the child of a split has committed an entry, such as the removal of its first member {@code self}. */
+    private boolean hasAdvanced(long groupId, Member self) {
+        ReplicaRecord record = files.findRecord(groupId);
+        LocalReplica<S> replica = replicasByGroupId.get(groupId);
+        return record != null
+                && (record.getState() != ReplicaRecord.State.LIVE
+                        || record.getReplicaId() != self.getReplicaId()
+                        || (replica != null && SplitHandover.isReplicated(replica.getStatus())));
     }
 
     private boolean wasRemoved(long groupId, Member self) {

@@ -94,6 +94,10 @@ final class ReplicaState {
 
     /** Stores the snapshot and the term of a checkpoint with the rows. The child of a split has another {@code groupId}. */
     void storeCheckpoint(long groupId, WalRecord checkpoint) {
+        storeCheckpoint(database, groupId, checkpoint);
+    }
+
+    static void storeCheckpoint(Database database, long groupId, WalRecord checkpoint) {
         WriteBatch batch = new WriteBatch();
         batch.put(HOST_TABLE, createCheckpointKey(groupId), checkpoint.toByteArray());
         database.write(batch);

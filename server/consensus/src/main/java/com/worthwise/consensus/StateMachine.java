@@ -14,6 +14,9 @@ import java.util.concurrent.CompletableFuture;
  * intact rows of the damaged one. Any other exception halts the node.
  */
 public interface StateMachine {
+    /** A split at {@code index} of the parent's log. The index is 0 if an earlier release applied it. */
+    record Split(long childGroupId, long index) {}
+
     /**
      * Returns the index of the last applied command, or 0. Store it in the same write batch as the command's rows. It
      * may stay behind after a command that changed nothing, but must always equal the stored value, and be the same on
@@ -89,6 +92,11 @@ public interface StateMachine {
      */
     default ByteString createRecoveryCommand() {
         return ByteString.EMPTY;
+    }
+
+    /** Returns the splits whose rows the database may already lack. Runs on any thread. */
+    default List<Split> listSplits() {
+        return List.of();
     }
 
     /** This replica now leads, and has applied every entry of earlier terms. */

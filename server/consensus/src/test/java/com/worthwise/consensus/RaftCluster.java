@@ -116,7 +116,8 @@ final class RaftCluster {
         StateMachineFactory<HistoryMachine> factory = new StateMachineFactory<>() {
             @Override
             public RowFormat getRowFormat() {
-                return new RowFormat(StoredFormat.LOG_ROWS, Map.of(1, RowMigration.COMPATIBLE));
+                return new RowFormat(
+                        StoredFormat.LOG_ROWS, Map.of(1, RowMigration.COMPATIBLE, 2, RowMigration.COMPATIBLE));
             }
 
             @Override

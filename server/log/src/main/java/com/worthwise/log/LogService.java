@@ -75,7 +75,8 @@ public final class LogService implements RoleService {
         replicas = raftHost.openPartitionReplicas(new StateMachineFactory<PartitionReplica>() {
             @Override
             public RowFormat getRowFormat() {
-                return new RowFormat(StoredFormat.LOG_ROWS, Map.of(1, RowMigration.COMPATIBLE));
+                return new RowFormat(
+                        StoredFormat.LOG_ROWS, Map.of(1, RowMigration.COMPATIBLE, 2, RowMigration.COMPATIBLE));
             }
 
             @Override

@@ -230,6 +230,13 @@ final class PartitionReplica implements StateMachine {
         return state.getCopyBacklogShare();
     }
 
+    @Override
+    public List<Split> listSplits() {
+        return getPartition().getChildrenList().stream()
+                .map(child -> new Split(child.getPartitionId(), child.getSplitIndex()))
+                .toList();
+    }
+
     /** Moves the version counter past the versions that the recovery can have lost. */
     @Override
     public ByteString createRecoveryCommand() {

@@ -1,7 +1,10 @@
 package com.worthwise.consensus.replica;
 
 import com.worthwise.consensus.message.Fence;
+import com.worthwise.consensus.message.Member;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
 
 /** Operations on fences. */
 public final class Fences {
@@ -19,5 +22,22 @@ public final class Fences {
             }
         }
         return epoch;
+    }
+
+    /** Returns the {@code fences} of {@code members} as fences of the {@code newMembers} at the same addresses. */
+    public static List<Fence> translateFences(Collection<Fence> fences, List<Member> members, List<Member> newMembers) {
+        List<Fence> translated = new ArrayList<>();
+        for (Member member : members) {
+            long epoch = getFencedEpoch(fences, member.getReplicaId());
+            for (Member newMember : newMembers) {
+                if (epoch != NOT_FENCED && newMember.getAddress().equals(member.getAddress())) {
+                    translated.add(Fence.newBuilder()
+                            .setReplicaId(newMember.getReplicaId())
+                            .setNodeEpoch(epoch)
+                            .build());
+                }
+            }
+        }
+        return translated;
     }
 }

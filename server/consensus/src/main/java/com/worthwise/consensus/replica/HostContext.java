@@ -16,6 +16,7 @@ public final class HostContext {
     public final WriteAheadLog wal;
     public final NodeEpochs epochs;
     public final SealFile seal;
+    public final NewChildren newChildren = new NewChildren();
     public final ConsensusMetrics metrics;
     public final IntSupplier replicaCount;
     public final AtomicLong retainedBytes;

@@ -16,7 +16,8 @@ import org.slf4j.LoggerFactory;
  * as already voted. The replica then copies the best log. Confined to the replica's event loop.
  *
  * <p>One silent voter is skipped if no quorum that this replica may have forgotten can consist of these two alone: the
- * group is large enough, a seal proves that this replica has forgotten nothing, or a committed fence excludes the voter.
+ * group is large enough, a seal or a recent split proves that this replica has forgotten nothing, or a committed fence
+ * excludes the voter.
  */
 public final class RestartRule {
     private static final Logger LOGGER = LoggerFactory.getLogger(RestartRule.class);
@@ -156,6 +157,8 @@ public final class RestartRule {
         HostContext host = context.host();
         return reports.getMinVoterCount(address) >= MIN_VOTER_COUNT_TO_SKIP
                 || host.seal.provesCurrent(context.log().getLogId())
+                || host.newChildren.isFirstReplica(
+                        context.groupId(), context.log().getLogId())
                 || reports.getCommittedFenceEpoch(address) >= host.epochs.getPeerEpochBound(address);
     }
 

@@ -155,7 +155,7 @@ public final class PartitionState {
         WriteBatch batch = new WriteBatch();
         ShardTableEditor.Result result;
         try {
-            result = new ShardTableEditor(applied.partition()).applyChange(request, membership);
+            result = new ShardTableEditor(applied.partition()).applyChange(index, request, membership);
         } catch (RpcException rejection) {
             writeBatch(database, batch, position);
             publishState(position, applied.partition());

@@ -46,7 +46,7 @@ final class ShardTableEditor {
         newEpoch = current.getEpoch() + 1;
     }
 
-    Result applyChange(ChangePartitionRequest request, Membership membership) {
+    Result applyChange(long logIndex, ChangePartitionRequest request, Membership membership) {
         requireValid(
                 request.getExpectedEpoch() == current.getEpoch(),
                 "expectedEpoch=" + request.getExpectedEpoch() + " differs from currentEpoch=" + current.getEpoch());
@@ -65,7 +65,7 @@ final class ShardTableEditor {
             }
             case ABORT_TRANSITION_ID -> removeTransition(request.getAbortTransitionId(), next);
             case SET_OWNER -> setOwner(request.getSetOwner(), next);
-            case SPLIT_PARTITION -> child = splitPartition(request.getSplitPartition(), membership, next);
+            case SPLIT_PARTITION -> child = splitPartition(logIndex, request.getSplitPartition(), membership, next);
             case CHANGE_NOT_SET -> throw createRejection("the request names no change");
         }
         return new Result(next.build(), child);
@@ -139,7 +139,10 @@ final class ShardTableEditor {
     }
 
     private PartitionDescriptor splitPartition(
-            ChangePartitionRequest.SplitPartition split, Membership membership, PartitionDescriptor.Builder next) {
+            long logIndex,
+            ChangePartitionRequest.SplitPartition split,
+            Membership membership,
+            PartitionDescriptor.Builder next) {
         ByteString splitKey = split.getSplitKey();
         String subject = "splitKey=" + KeyRanges.formatKey(splitKey);
         KeyRange range = current.getRange();
@@ -170,6 +173,7 @@ final class ShardTableEditor {
                 .setPartitionId(child.getPartitionId())
                 .setEpoch(child.getEpoch())
                 .setRange(child.getRange())
+                .setSplitIndex(logIndex)
                 .addAllMemberAddresses(listSortedAddresses(split.getChildMembersList())));
         return child.build();
     }

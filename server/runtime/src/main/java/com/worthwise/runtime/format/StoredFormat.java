@@ -22,7 +22,7 @@ public enum StoredFormat {
     CONTROLLER_ROWS(1, 3),
 
     /** The rows of a partition replica. */
-    LOG_ROWS(1, 2),
+    LOG_ROWS(1, 3),
 
     /** The rows of a text replica. */
     TEXT_ROWS(1, 2),

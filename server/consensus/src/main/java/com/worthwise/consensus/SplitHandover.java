@@ -1,0 +1,107 @@
+package com.worthwise.consensus;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.worthwise.consensus.message.PendingChild;
+import com.worthwise.consensus.replica.LogContent;
+import com.worthwise.consensus.replica.Memberships;
+import com.worthwise.consensus.replica.Positions;
+import com.worthwise.consensus.replica.ReplicaContext;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
+
+/**
+ * Connects a replica to the local replicas of its children. Confined to the replica's event loop, except where stated.
+ *
+ * <p>A majority of the parent has the entry of a split, and creates the child when it applies that. A replica that passed the
+ * entry by a state copy would delete the child's rows instead. So no state from after a split is copied until the child has
+ * committed an entry of its own, which a majority can only do with a complete and durable state.
+ */
+final class SplitHandover {
+    private final ReplicaContext context;
+    private final ReplicaSet<?> owner;
+    private final long lastIndexAtOpening;
+    private long recoveredIndex = Long.MAX_VALUE;
+
+    SplitHandover(ReplicaContext context, ReplicaSet<?> owner) {
+        this.context = context;
+        this.owner = owner;
+        LogContent content = context.getContent();
+        this.lastIndexAtOpening = Memberships.isMember(content.getLatestMembership(), context.self())
+                ? content.getLastIndex()
+                : Long.MAX_VALUE;
+    }
+
+    /** Returns true if the group of {@code child} has committed an entry after its first snapshot. */
+    static boolean isReplicated(ReplicaStatus child) {
+        return child.commitIndex() > Positions.FIRST.getIndex();
+    }
+
+    /** Records that no entry above {@code index} was committed before this process started. */
+    void limitRecoveredIndex(long index) {
+        recoveredIndex = Math.min(recoveredIndex, index);
+    }
+
+    /** Returns true if this node cannot have lost a replica of the child that the entry at {@code index} creates. */
+    boolean isNewEntry(long index) {
+        long logId = context.log().getLogId();
+        return index > recoveredIndex
+                || (index > lastIndexAtOpening && context.host().seal.provesCurrent(logId))
+                || context.host().newChildren.isFirstReplica(context.groupId(), logId);
+    }
+
+    /** Tells the restart rule which of the children of {@code machine} are new, those that a copy has passed included. */
+    void reportNewChildren(StateMachine machine) {
+        machine.listSplits().forEach(this::reportIfNew);
+    }
+
+    /** Throws UNAVAILABLE if the state of {@code machine} must not be copied yet. Call it after reading. Thread-safe. */
+    void requireReplicatedChildren(StateMachine machine) {
+        for (StateMachine.Split split : machine.listSplits()) {
+            ReplicaStatus child = owner.findStatus(split.childGroupId());
+            if (child != null && !isReplicated(child) && !wasPassedByCheckedCopy(split, child)) {
+                throw new RpcException(
+                        RpcStatus.UNAVAILABLE,
+                        "group " + split.childGroupId() + ", which was split off, is not known to be on a majority: "
+                                + context.describeReplica(),
+                        PendingChild.newBuilder()
+                                .setGroupId(split.childGroupId())
+                                .setSplitIndex(split.index())
+                                .addAllMembers(
+                                        Memberships.toMembers(child.membership().listMembers()))
+                                .build()
+                                .toByteString());
+            }
+        }
+    }
+
+    /**
+     * Returns true if {@code failure} is from {@link #requireReplicatedChildren}, and then creates this node's replica of
+     * that child. The controller may not assign it, since neither group needs to have a leader that reports.
+     */
+    boolean handleCopyFailure(RpcException failure) {
+        if (failure.getStatus() != RpcStatus.UNAVAILABLE || failure.getDetails().isEmpty()) {
+            return false;
+        }
+        PendingChild child;
+        try {
+            child = PendingChild.parseFrom(failure.getDetails());
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("the details of a refused state copy are not a PendingChild", e);
+        }
+        reportIfNew(new StateMachine.Split(child.getGroupId(), child.getSplitIndex()));
+        owner.recoverReplica(child.getGroupId(), Memberships.toReplicas(child.getMembersList()));
+        return true;
+    }
+
+    /** An empty child beside a parent that did not apply the split means that the parent's source made this check. */
+    private boolean wasPassedByCheckedCopy(StateMachine.Split split, ReplicaStatus child) {
+        // The releases that stored no index made no check.
+        return split.index() != 0 && child.lastPosition().getIndex() == 0 && !owner.wasSplitLocally(child.groupId());
+    }
+
+    private void reportIfNew(StateMachine.Split split) {
+        if (isNewEntry(split.index())) {
+            context.host().newChildren.addNewGroup(split.childGroupId());
+        }
+    }
+}

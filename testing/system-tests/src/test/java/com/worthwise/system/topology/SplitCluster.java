@@ -1,0 +1,147 @@
+package com.worthwise.system.topology;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.worthwise.client.model.ClusterStatus;
+import com.worthwise.protocol.Keys;
+import com.worthwise.system.simulation.SimulatedCluster;
+import com.worthwise.testkit.fault.ClusterOperator;
+import com.worthwise.testkit.history.ApiConnection.Reply;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** A simulated cluster that starts with one log partition, and the last acknowledged text of one page in each workspace. */
+final class SplitCluster {
+    static final List<String> WORKSPACE_IDS =
+            IntStream.range(0, 12).mapToObj(index -> "w" + index).toList();
+    static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+    final SimulatedCluster cluster;
+    final ClusterOperator operator;
+    final String leaderName;
+    final List<String> followerNames;
+    final Map<String, String> textsByWorkspace = new TreeMap<>();
+
+    SplitCluster(int logNodeCount, Map<String, String> overrides) {
+        Map<String, String> settings = new HashMap<>(Map.of(
+                "log.initial_partition_count", "1",
+                "raft.max_retained_bytes", "16KiB",
+                "repair.delay", "10m",
+                "balance.delay", "10m"));
+        settings.putAll(overrides);
+        cluster = new SimulatedCluster(1, "log=" + logNodeCount + ",text=2,metadata=2,vector=2,gateway=2", settings);
+        operator = cluster.getOperator();
+        operator.waitUntilStable();
+        cluster.waitFor(Duration.ofSeconds(10));
+        writePages(1);
+        ClusterStatus.Shard partition = getPartition("w0");
+        leaderName = partition.leader();
+        followerNames = partition.replicas().stream()
+                .map(ClusterStatus.Replica::node)
+                .filter(name -> !name.equals(leaderName))
+                .toList();
+    }
+
+    /** Replaces each page {@code roundCount} times. Four rounds exceed the log that a leader retains. */
+    void writePages(int roundCount) {
+        for (int round = 0; round < roundCount; round++) {
+            for (String workspaceId : WORKSPACE_IDS) {
+                operator.waitForValue(
+                        "a put in " + workspaceId,
+                        TIMEOUT,
+                        () -> Optional.of(workspaceId).filter(this::tryWritePage));
+            }
+        }
+        cluster.waitFor(Duration.ofSeconds(2));
+    }
+
+    /** Returns true if the put was acknowledged. */
+    boolean tryWritePage(String workspaceId) {
+        String text = createText();
+        boolean acknowledged = operator.sendRequest("PUT", getPagePath(workspaceId), Map.of("text", text))
+                        .status()
+                == 200;
+        if (acknowledged) {
+            textsByWorkspace.put(workspaceId, text);
+        }
+        return acknowledged;
+    }
+
+    static List<String> listWorkspacesInKeyOrder() {
+        return WORKSPACE_IDS.stream()
+                .sorted(Comparator.comparing(Keys::createWorkspaceKey, Keys::compareKeys))
+                .toList();
+    }
+
+    String createText() {
+        return cluster.getSimulation()
+                .getRandom()
+                .longs(100)
+                .mapToObj(Long::toHexString)
+                .collect(Collectors.joining(" "));
+    }
+
+    String startSplit(String workspaceId) {
+        return operator.startOperation("splits", Map.of("store", "log", "workspace_id", workspaceId));
+    }
+
+    void splitPartition(String workspaceId) {
+        waitForSuccess(startSplit(workspaceId));
+    }
+
+    void waitForSuccess(String operationId) {
+        assertThat(operator.waitForOperation(operationId, TIMEOUT.multipliedBy(3)))
+                .matches(operation -> operation.state().equals("succeeded"), "succeeded");
+    }
+
+    /** Starts a split, and kills a follower that has acknowledged its entry and has not applied it. */
+    void killFollowerInSplit(String workspaceId, String followerName) {
+        startSplit(workspaceId);
+        cluster.getSimulation().runUntil("the leader has the child", TIMEOUT, () -> hasChild(leaderName));
+        cluster.killNode(followerName);
+        assertThat(hasChild(followerName)).isFalse();
+    }
+
+    boolean hasChild(String name) {
+        return listPaths(name).stream().anyMatch(path -> path.matches("raft/replicas/([2-9]|\\d\\d+)"));
+    }
+
+    List<String> listPaths(String name) {
+        return cluster.getSimulation()
+                .getDisk(SimulatedCluster.getAddress(name))
+                .listPaths();
+    }
+
+    ClusterStatus.Shard getPartition(String workspaceId) {
+        return listPartitions(workspaceId).getFirst();
+    }
+
+    /** Returns the partitions in key order, all of them if {@code workspaceId} is empty. */
+    List<ClusterStatus.Shard> listPartitions(String workspaceId) {
+        return operator.waitForValue("the status", TIMEOUT, () -> operator.findStatus(workspaceId)).shards().stream()
+                .filter(shard -> shard.store().equals("log"))
+                .toList();
+    }
+
+    void assertPagesReadable() {
+        textsByWorkspace.forEach((workspaceId, text) -> {
+            Reply reply = operator.waitForValue(
+                    "the page of " + workspaceId,
+                    TIMEOUT,
+                    () -> Optional.of(operator.sendRequest("GET", getPagePath(workspaceId), null))
+                            .filter(response -> response.status() == 200 || response.status() == 404));
+            assertThat(reply.parseTree().path("text").asText()).as(workspaceId).isEqualTo(text);
+        });
+    }
+
+    static String getPagePath(String workspaceId) {
+        return "/v1/workspaces/" + workspaceId + "/documents/page";
+    }
+}
