@@ -18,10 +18,13 @@ import com.worthwise.runtime.server.NodeServer;
 import com.worthwise.runtime.settings.Settings;
 import com.worthwise.storage.LocalDisk;
 import com.worthwise.vector.VectorStoreFactory;
+import java.io.IOException;
 import java.lang.ref.Reference;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileLock;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
@@ -49,6 +52,7 @@ public final class NodeProcess {
      */
     public static void runNode(NodeOptions options) {
         SystemCalls.checkRequiredCalls();
+        checkTemporaryDirectory();
         // Loading these subclasses under load would invalidate all compiled code that uses a buffer.
         List.of(ByteBuffer.allocate(0), ByteBuffer.allocateDirect(0)).forEach(ByteBuffer::asReadOnlyBuffer);
         Settings settings = options.settings();
@@ -105,6 +109,28 @@ public final class NodeProcess {
         } finally {
             Reference.reachabilityFence(directoryLock);
         }
+    }
+
+    /** The native libraries are extracted there, each at its first use. */
+    private static void checkTemporaryDirectory() {
+        String problem;
+        try {
+            Path probe = Files.createTempFile(
+                    "worthwise-",
+                    "",
+                    PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+            boolean executable = Files.isExecutable(probe);
+            Files.delete(probe);
+            if (executable) {
+                return;
+            }
+            problem = "is mounted noexec";
+        } catch (IOException e) {
+            problem = "is not writable (" + e + ")";
+        }
+        throw new IllegalArgumentException("cannot load native libraries, because java.io.tmpdir="
+                + System.getProperty("java.io.tmpdir") + " " + problem
+                + ": name another directory with WORTHWISE_JAVA_OPTIONS=-Djava.io.tmpdir=DIRECTORY");
     }
 
     /** Returns the secret that {@code settings} name, and creates it if it is missing. */

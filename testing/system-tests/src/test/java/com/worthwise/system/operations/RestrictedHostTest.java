@@ -2,7 +2,9 @@ package com.worthwise.system.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.worthwise.cli.WorthwiseMain;
 import com.worthwise.launcher.ClusterSpec;
 import com.worthwise.launcher.LocalCluster;
 import com.worthwise.launcher.TemporaryCluster;
@@ -10,6 +12,8 @@ import com.worthwise.runtime.SystemCalls;
 import com.worthwise.system.cli.CommandResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.jar.JarOutputStream;
@@ -35,6 +39,39 @@ class RestrictedHostTest {
     void nodeNamesARequiredCallThatItsFilterForbids(@TempDir Path directory) {
         assertThatThrownBy(() -> runNode(directory, List.of(SystemCalls.Call.FADVISE64), "-XX:UseAVX=1"))
                 .hasMessageContaining("forbids the system calls [fadvise64]");
+    }
+
+    @Test
+    void nodeNamesTheRemedyForATemporaryDirectoryWithoutExecution(@TempDir Path directory) throws Exception {
+        Path mountPoint = Files.createDirectory(directory.resolve("tmp"));
+        List<String> command = new ArrayList<>(List.of(
+                "unshare",
+                "-rm",
+                "sh",
+                "-c",
+                "mount -t tmpfs -o noexec tmpfs \"$0\" && exec \"$@\"",
+                mountPoint.toString()));
+        assumeTrue(new ProcessBuilder(command).start().waitFor() == 0, "this user cannot create a mount namespace");
+        command.addAll(List.of(
+                ProcessHandle.current().info().command().orElseThrow(),
+                "--add-modules=jdk.incubator.vector",
+                "-Djava.io.tmpdir=" + mountPoint,
+                "-Duser.home=" + directory,
+                "-cp",
+                System.getProperty("java.class.path"),
+                WorthwiseMain.class.getName(),
+                "node",
+                "--roles=log",
+                "--seeds=127.0.0.1:1",
+                "--data-dir=" + directory.resolve("data")));
+
+        Process node = new ProcessBuilder(command).redirectErrorStream(true).start();
+        if (!node.waitFor(Duration.ofMinutes(1))) {
+            node.toHandle().destroyForcibly();
+        }
+
+        assertThat(node.inputReader().readAllAsString()).contains("noexec", "WORTHWISE_JAVA_OPTIONS=-Djava.io.tmpdir=");
+        assertThat(node.waitFor()).isEqualTo(1);
     }
 
     /** Writes, compacts and searches, and returns the node's log. */
