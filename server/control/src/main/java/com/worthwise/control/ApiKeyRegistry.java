@@ -52,7 +52,12 @@ final class ApiKeyRegistry {
         if (!key.getRevoked()) {
             reserveBytes(key);
         }
-        return context.proposeCommand(ControllerCommand.newBuilder().setApiKey(key))
+        // A node that restores a revocation has only its tombstone.
+        ApiKey stored = context.state.getApiKeys().stream()
+                .filter(known -> known.getRevoked() && known.getKeyId().equals(key.getKeyId()))
+                .findFirst()
+                .orElse(key);
+        return context.proposeCommand(ControllerCommand.newBuilder().setApiKey(stored))
                 .thenApply(_ -> listHolders());
     }
 

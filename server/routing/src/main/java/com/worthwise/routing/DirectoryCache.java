@@ -44,6 +44,7 @@ public final class DirectoryCache implements ControllerLink.Participant {
     private static final Duration PEER_TIMEOUT = Duration.ofSeconds(2);
 
     private final NodeContext context;
+    private final ApiKeyRestorer keyRestorer;
     private final Map<Long, PartitionLocation> locationsById = new TreeMap<>();
     private final Map<String, ApiKey> keysById = new TreeMap<>();
     private List<String> nodeAddresses = List.of();
@@ -62,6 +63,7 @@ public final class DirectoryCache implements ControllerLink.Participant {
 
     public DirectoryCache(NodeContext context) {
         this.context = context;
+        keyRestorer = new ApiKeyRestorer(context.controllerLink().getController());
     }
 
     /** {@code listener} receives all keys whenever they change, once they can be trusted. Call it before {@link #start}. */
@@ -108,13 +110,14 @@ public final class DirectoryCache implements ControllerLink.Participant {
 
     @Override
     public synchronized void handleHeartbeatResponse(HeartbeatResponse response) {
-        if (!response.hasDirectory()) {
-            return;
+        if (response.hasDirectory()) {
+            version = response.getDirectory().getVersion();
+            mergeDirectory(response.getDirectory());
+            installKeys();
+            requestSave();
+            keyRestorer.compareKeys(keysById.values(), response.getDirectory().getApiKeysList());
         }
-        version = response.getDirectory().getVersion();
-        mergeDirectory(response.getDirectory());
-        installKeys();
-        requestSave();
+        keyRestorer.restoreNextKey();
     }
 
     private synchronized ApiKeyList listKeys() {

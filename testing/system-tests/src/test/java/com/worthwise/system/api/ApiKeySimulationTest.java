@@ -105,6 +105,32 @@ class ApiKeySimulationTest {
         api.client.waitForReply(startRevocation(keys.getFirst())).requireSuccess();
     }
 
+    @Test
+    void controllerRelearnsTheKeyChangesThatItLost() {
+        JsonNode revoked = createKey();
+        api.simulation.runFor(Duration.ofSeconds(10));
+        List<String> logNodes = api.cluster.listNodes("log");
+        logNodes.forEach(api.cluster::saveDisk);
+        JsonNode created = createKey();
+        api.client.waitForReply(startRevocation(revoked)).requireSuccess();
+        api.simulation.runFor(Duration.ofSeconds(1));
+
+        logNodes.forEach(api.cluster::killNode);
+        logNodes.forEach(api.cluster::restoreDisk);
+        logNodes.forEach(api.cluster::startNode);
+        api.simulation.runFor(Duration.ofSeconds(20));
+
+        assertThat(api.client
+                        .sendRequest("GET", "/v1/admin/keys")
+                        .requireSuccess()
+                        .path("keys"))
+                .filteredOn(key -> !key.path("revoked").asBoolean())
+                .map(key -> key.path("key_id"))
+                .containsExactly(created.path("key_id"));
+        api.client.waitForReply(startRevocation(created)).requireSuccess();
+        putAtOtherGateway(created).requireProblem(401, "unauthorized");
+    }
+
     private JsonNode createKey() {
         return api.client
                 .sendRequest("POST", "/v1/admin/keys", "{'scopes': ['write']}")
