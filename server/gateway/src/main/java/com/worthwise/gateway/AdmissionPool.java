@@ -1,5 +1,6 @@
 package com.worthwise.gateway;
 
+import com.worthwise.gateway.auth.Permissions;
 import com.worthwise.gateway.http.Admission;
 import com.worthwise.gateway.http.ApiException;
 import com.worthwise.gateway.http.ErrorCode;
@@ -29,7 +30,10 @@ final class AdmissionPool {
     private final LongAdder reservedBytes = new LongAdder();
     private volatile boolean closed;
 
-    private record Tenant(String poolName, String workspaceId) {}
+    private record Tenant(String poolName, Object owner) {}
+
+    /** Owns the requests of a key for several workspaces, until their workspace is known. */
+    private record KeyOwner(String keyId) {}
 
     AdmissionPool(String name, int maxRequestCount, GatewayMetrics metrics) {
         this.name = name;
@@ -39,7 +43,15 @@ final class AdmissionPool {
 
     /** Charges a body that is still arriving to {@code workspaceId}, or throws a refusal. */
     void assignWorkspace(FairPool.Lease memory, String workspaceId) {
-        requireMemory(memory.tryAssignTenant(new Tenant(name, workspaceId)));
+        requireMemory(memory.tryAssignTenant(new Tenant(name, workspaceId), workspaceId));
+    }
+
+    /** The same for a request whose path names no workspace. */
+    void assignKey(FairPool.Lease memory, Permissions permissions) {
+        Object owner = permissions.workspaceIds().size() == 1
+                ? permissions.workspaceIds().iterator().next()
+                : new KeyOwner(permissions.keyId());
+        requireMemory(memory.tryAssignTenant(new Tenant(name, owner), owner));
     }
 
     /** Throws a refusal, or returns a permit that the caller must release. A batch has no {@code workspaceId} yet. */

@@ -105,9 +105,12 @@ public final class GatewayService implements RoleService, HttpHandler {
             }
             permissions.requireScope(route.scope());
             String workspaceId = route.extractWorkspaceId(path);
-            if (!workspaceId.equals(AdmissionPool.NO_WORKSPACE)) {
+            FairPool.Lease memory = Objects.requireNonNull(head.memory());
+            if (workspaceId.equals(AdmissionPool.NO_WORKSPACE)) {
+                route.pool().assignKey(memory, permissions);
+            } else {
                 permissions.requireWorkspace(workspaceId);
-                route.pool().assignWorkspace(Objects.requireNonNull(head.memory()), workspaceId);
+                route.pool().assignWorkspace(memory, workspaceId);
             }
             return null;
         } catch (ApiException e) {

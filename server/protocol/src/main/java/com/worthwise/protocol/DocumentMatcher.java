@@ -7,17 +7,21 @@ import com.worthwise.protocol.message.DocumentFilter;
 import java.math.BigDecimal;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 
 /** Decides whether a search may see a document. The vector scan and the metadata store's final check both use it. */
 public final class DocumentMatcher {
     private final Set<String> principals;
-    private final List<Condition> conditions;
+    private final Map<String, List<Condition>> conditionsByName;
 
     public DocumentMatcher(DocumentFilter filter) {
         principals = new HashSet<>(filter.getPrincipalsList());
-        conditions = filter.getConditionsList().stream().map(Condition::new).toList();
+        conditionsByName = filter.getConditionsList().stream()
+                .collect(Collectors.groupingBy(
+                        AttributeCondition::getName, Collectors.mapping(Condition::new, Collectors.toList())));
     }
 
     public boolean matchesDocument(List<String> readers, List<Attribute> attributes) {
@@ -35,16 +39,26 @@ public final class DocumentMatcher {
 
     /** Returns false if {@link #matchesAttributes} holds for every document. */
     public boolean hasConditions() {
-        return !conditions.isEmpty();
+        return !conditionsByName.isEmpty();
     }
 
+    /** The names of {@code attributes} must be distinct. */
     public boolean matchesAttributes(List<Attribute> attributes) {
-        for (Condition condition : conditions) {
-            if (!condition.matchesAttributes(attributes)) {
-                return false;
+        int remainingCount = conditionsByName.size();
+        for (int index = 0; index < attributes.size() && remainingCount > 0; index++) {
+            Attribute attribute = attributes.get(index);
+            List<Condition> conditions = conditionsByName.get(attribute.getName());
+            if (conditions == null) {
+                continue;
             }
+            for (Condition condition : conditions) {
+                if (!condition.matchesValue(attribute.getValue())) {
+                    return false;
+                }
+            }
+            remainingCount--;
         }
-        return true;
+        return remainingCount == 0;
     }
 
     private static final class Condition {
@@ -56,15 +70,6 @@ public final class DocumentMatcher {
             this.condition = condition;
             bounded = condition.hasGt() || condition.hasGte() || condition.hasLt() || condition.hasLte();
             condition.getAnyOfList().forEach(value -> acceptedValues.add(normalizeValue(value)));
-        }
-
-        boolean matchesAttributes(List<Attribute> attributes) {
-            for (Attribute attribute : attributes) {
-                if (attribute.getName().equals(condition.getName())) {
-                    return matchesValue(attribute.getValue());
-                }
-            }
-            return false;
         }
 
         private boolean matchesValue(AttributeValue value) {

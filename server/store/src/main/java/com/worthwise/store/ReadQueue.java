@@ -10,7 +10,8 @@ import java.util.concurrent.Executor;
  *
  * <p>A short queue is served in order. A long one is served newest first, and the oldest reads expire without running.
  * In order, an overloaded store would spend all its time on reads whose callers are about to time out. The reads of
- * light workspaces precede those of a workspace that fills the queue.
+ * light workspaces precede those of a workspace that fills the queue, and have reserved threads, because that workspace's
+ * reads can hold all others for seconds.
  */
 final class ReadQueue {
     private static final long MAX_IN_ORDER_WAIT_MILLIS = 100;
@@ -22,15 +23,17 @@ final class ReadQueue {
 
     private final Clock clock;
     private final Executor executor;
+    private final Executor reservedExecutor;
     private final Deque<QueuedRead> lightReads = new ArrayDeque<>();
     private final Deque<QueuedRead> otherReads = new ArrayDeque<>();
     private long overloadedUntilMillis = Long.MIN_VALUE;
 
     private record QueuedRead(long enqueuedMillis, long maxWaitMillis, Runnable onRun, Runnable onExpiry) {}
 
-    ReadQueue(Clock clock, Executor executor) {
+    ReadQueue(Clock clock, Executor executor, Executor reservedExecutor) {
         this.clock = clock;
         this.executor = executor;
+        this.reservedExecutor = reservedExecutor;
     }
 
     /** Calls either {@code onRun}, within {@code maxWaitMillis}, or {@code onExpiry}. */
@@ -39,14 +42,20 @@ final class ReadQueue {
         synchronized (this) {
             (lightWorkspace ? lightReads : otherReads).addLast(read);
         }
-        executor.execute(() -> takeAction().run());
+        executor.execute(() -> takeAction(false).run());
+        if (lightWorkspace) {
+            reservedExecutor.execute(() -> takeAction(true).run());
+        }
     }
 
-    /** Removes exactly one read, because the executor holds one task for each. */
-    private synchronized Runnable takeAction() {
+    /** Removes one read unless a reserved thread has, because the executor holds one task for each. */
+    private synchronized Runnable takeAction(boolean lightOnly) {
         long nowMillis = clock.getMonotonicMillis();
         boolean otherExpired = !otherReads.isEmpty() && isExpired(otherReads.getFirst(), nowMillis);
-        Deque<QueuedRead> reads = lightReads.isEmpty() || otherExpired ? otherReads : lightReads;
+        Deque<QueuedRead> reads = !lightOnly && (lightReads.isEmpty() || otherExpired) ? otherReads : lightReads;
+        if (reads.isEmpty()) {
+            return () -> {};
+        }
         QueuedRead oldest = reads.getFirst();
         boolean takeOldest =
                 nowMillis - oldest.enqueuedMillis() <= MAX_IN_ORDER_WAIT_MILLIS || isExpired(oldest, nowMillis);

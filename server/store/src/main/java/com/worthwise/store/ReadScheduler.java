@@ -32,6 +32,7 @@ final class ReadScheduler implements ReadAdmission {
     private static final long MIN_EPOCH_WAIT_MILLIS = 50;
 
     private static final long MAX_WAIT_MILLIS = 30_000;
+    private static final double RESERVED_CORE_SHARE = 0.125;
 
     /** The number of reads bounds the memory of smaller filters. */
     private static final long MIN_CHARGED_FILTER_BYTES = 4 << 10;
@@ -61,7 +62,9 @@ final class ReadScheduler implements ReadAdmission {
                 case SHORT_SCAN, LONG_SCAN -> environment.createWorkerPool(0.75);
                 case FULL_SCAN -> environment.createWorkerPool(0.375);
             };
-            queuesByCost.put(cost, new ReadQueue(environment.getClock(), executor));
+            queuesByCost.put(
+                    cost,
+                    new ReadQueue(environment.getClock(), executor, environment.createWorkerPool(RESERVED_CORE_SHARE)));
         }
     }
 

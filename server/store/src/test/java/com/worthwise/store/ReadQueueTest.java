@@ -15,7 +15,8 @@ final class ReadQueueTest implements Clock {
     private static final long MAX_WAIT_MILLIS = 1000;
 
     private final Queue<Runnable> tasks = new ArrayDeque<>();
-    private final ReadQueue queue = new ReadQueue(this, tasks::add);
+    private final Queue<Runnable> reservedTasks = new ArrayDeque<>();
+    private final ReadQueue queue = new ReadQueue(this, tasks::add, reservedTasks::add);
     private final List<Long> waitsMillis = new ArrayList<>();
     private long nowMillis;
     private long busyUntilMillis;
@@ -66,6 +67,21 @@ final class ReadQueueTest implements Clock {
         runFor(2 * READ_MILLIS, 1);
 
         assertThat(outcomes).containsExactly("ran");
+    }
+
+    @Test
+    void onlyReadOfLightWorkspaceRunsWhileAllThreadsAreBusy() {
+        addRead();
+        List<String> outcomes = new ArrayList<>();
+        queue.addRead(true, MAX_WAIT_MILLIS, () -> outcomes.add("ran"), () -> outcomes.add("expired"));
+
+        reservedTasks.forEach(Runnable::run);
+
+        assertThat(outcomes).containsExactly("ran");
+        assertThat(waitsMillis).isEmpty();
+        tasks.forEach(Runnable::run);
+        assertThat(outcomes).containsExactly("ran");
+        assertThat(waitsMillis).hasSize(1);
     }
 
     private void runFor(long durationMillis, long arrivalIntervalMillis) {

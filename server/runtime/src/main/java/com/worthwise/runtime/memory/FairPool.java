@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A tenant may hold three times the unused capacity. So the limit falls as the pool fills, and some capacity always
  * remains for a newcomer. The last eighth is for small tenants alone. One lease at a time may exceed the limit, if the
  * others leave half of the pool unused, so that every valid request can succeed.
+ *
+ * <p>The tenants of one owner share that limit, except for small ones.
  */
 public final class FairPool {
     private static final int UNUSED_CAPACITY_FACTOR = 3;
@@ -20,6 +22,7 @@ public final class FairPool {
 
     private final long capacity;
     private final Map<Object, Account> accountsByTenant = new HashMap<>();
+    private final Map<Object, Account> accountsByOwner = new HashMap<>();
     private long usedAmount;
     /** The sum of the squares of the accounts' amounts. */
     private double squareSum;
@@ -28,6 +31,10 @@ public final class FairPool {
 
     private static final class Account {
         final @Nullable Object tenant;
+
+        @Nullable
+        Account owner;
+
         long amount;
         int leaseCount;
 
@@ -64,6 +71,9 @@ public final class FairPool {
         squareSum += (double) delta * (double) (2 * account.amount + delta);
         account.amount += delta;
         usedAmount += delta;
+        if (account.owner != null) {
+            account.owner.amount += delta;
+        }
     }
 
     /** What one request holds. */
@@ -88,6 +98,11 @@ public final class FairPool {
 
         /** Charges the lease to {@code tenant} from now on, and returns false if that puts the tenant above its limit. */
         public boolean tryAssignTenant(Object tenant) {
+            return tryAssignTenant(tenant, null);
+        }
+
+        /** The same for a tenant that always has this {@code owner}. */
+        public boolean tryAssignTenant(Object tenant, @Nullable Object owner) {
             synchronized (FairPool.this) {
                 if (closed || tenant.equals(account.tenant)) {
                     return !closed;
@@ -95,6 +110,10 @@ public final class FairPool {
                 leaveAccount();
                 account = accountsByTenant.computeIfAbsent(tenant, Account::new);
                 account.leaseCount++;
+                if (owner != null) {
+                    account.owner = accountsByOwner.computeIfAbsent(owner, Account::new);
+                    account.owner.leaseCount++;
+                }
                 changeAmount(account, amount);
                 return canGrow(0);
             }
@@ -149,20 +168,28 @@ public final class FairPool {
             long unusedAmount = capacity - usedAmount - delta;
             if (tenantAmount > capacity / SMALL_TENANT_DIVISOR) {
                 return unusedAmount >= capacity / RESERVE_DIVISOR
-                        && tenantAmount <= UNUSED_CAPACITY_FACTOR * unusedAmount;
+                        && (account.owner == null ? tenantAmount : account.owner.amount + delta)
+                                <= UNUSED_CAPACITY_FACTOR * unusedAmount;
             }
             long excessAmount = oversizedLease == null ? 0 : Math.max(0, oversizedLease.amount - capacity / 4);
             return tenantAmount <= UNUSED_CAPACITY_FACTOR * (unusedAmount + excessAmount);
         }
 
         private boolean mayExceedLimit() {
-            return oversizedLease == null ? usedAmount - amount <= capacity / 2 : equals(oversizedLease);
+            if (oversizedLease != null) {
+                return equals(oversizedLease);
+            }
+            return usedAmount - amount <= capacity / 2
+                    && (account.owner == null || account.owner.amount - amount <= capacity / 4);
         }
 
         private void leaveAccount() {
             changeAmount(account, -amount);
             if (account.tenant != null && --account.leaseCount == 0) {
                 accountsByTenant.remove(account.tenant);
+            }
+            if (account.owner != null && --account.owner.leaseCount == 0) {
+                accountsByOwner.remove(account.owner.tenant);
             }
         }
     }

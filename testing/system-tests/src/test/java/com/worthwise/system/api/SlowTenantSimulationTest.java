@@ -1,0 +1,67 @@
+package com.worthwise.system.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.worthwise.runtime.http.HttpRequest;
+import com.worthwise.runtime.memory.FairPool;
+import com.worthwise.system.simulation.SimulatedCluster;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Holds a gateway's memory as the HTTP server does for paused transfers: it screens the head, and then grows the lease. */
+class SlowTenantSimulationTest {
+    private final SimulatedApi api = new SimulatedApi(1, Map.of("gateway.max_in_flight_bytes", "128MiB"));
+    private final String slowKey = api.client
+            .sendRequest("POST", "/v1/admin/keys", "{'scopes': ['read', 'write'], 'workspace_ids': ['slow']}")
+            .requireStatus(201)
+            .path("key")
+            .asText();
+
+    @Test
+    void pausedBatchesOfOneKeyKeepNobodyElseOut() {
+        fillShare("POST", "/v1/batch");
+
+        assertOthersAreServed();
+    }
+
+    @Test
+    void oneWorkspaceHasOneShareForAllKindsOfRequest() {
+        fillShare("GET", "/v1/workspaces/slow/documents/page");
+        fillShare("PUT", "/v1/workspaces/slow/documents/page");
+        fillShare("POST", "/v1/batch");
+
+        assertOthersAreServed();
+        api.client
+                .withAuthorization("Bearer " + slowKey)
+                .sendRequest("DELETE", "/v1/workspaces/slow/documents/page")
+                .requireSuccess();
+    }
+
+    private void assertOthersAreServed() {
+        api.workspace.putText("page", "apple");
+        api.client.sendRequest("GET", api.workspace.getPath() + "/records").requireSuccess();
+        api.client.sendRequest("GET", "/v1/admin/keys").requireSuccess();
+        assertThat(tryHoldBytes(SimulatedCluster.API_KEY, "POST", "/v1/batch", 2 << 20))
+                .isTrue();
+    }
+
+    private void fillShare(String method, String uri) {
+        for (int byteCount = 4 << 20; byteCount >= 1 << 10; ) {
+            if (!tryHoldBytes(slowKey, method, uri, byteCount)) {
+                byteCount /= 2;
+            }
+        }
+    }
+
+    private boolean tryHoldBytes(String key, String method, String uri, int byteCount) {
+        FairPool.Lease memory = api.getGateway().getMemoryPool().openLease();
+        HttpRequest head = new HttpRequest(
+                method, uri, new DefaultHttpHeaders().add("authorization", "Bearer " + key), new byte[0], memory);
+        if (api.getGateway().screenRequest(head) == null && memory.tryGrow(byteCount)) {
+            return true;
+        }
+        memory.close();
+        return false;
+    }
+}
