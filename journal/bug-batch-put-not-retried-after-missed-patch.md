@@ -10,6 +10,9 @@ without a retry.
 **Fix:** Only an operation that has or may have applied bars it. The patch is resent after the put, so that the page does not stay
 without it.
 
+A refused put is also resent after an acknowledged later operation, if both have source versions. Until then, a patch that widens
+the readers applies to the old text. Refusing such a patch with its put would also hold back restrictions during a backlog.
+
 **Test:** `WorthwiseClientTest.resendsRefusedPutWithThePatchThatMissedItsDocument` and its counterpart in `client.test.ts`.
 
 **Cost:** None.

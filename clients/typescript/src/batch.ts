@@ -4,6 +4,7 @@ import type { BatchResult, Problem, WriteOperation } from "./types.js";
 
 const MAX_OPERATION_COUNT = 1000;
 const MIN_BATCH_LENGTH = 64 << 10;
+const MIN_TIMED_OUT_BATCH_LENGTH = 256 << 10;
 /** Versions only rise, so every attempt that arrives later fails the same condition. */
 const PERMANENT_CONDITION_CODES = new Set([
   "version_mismatch",
@@ -113,11 +114,12 @@ async function sendWithRetries(gateways: GatewayPool, batch: Entry[], unsettled:
       backoff,
     );
     const failure = "problem" in attempt ? attempt : undefined;
+    const minLength = failure?.timedOut ? MIN_TIMED_OUT_BATCH_LENGTH : MIN_BATCH_LENGTH;
+    if ((failure?.timedOut || failure?.problem.status === 413) && body.length > minLength) {
+      gateways.maxBatchLength = Math.min(gateways.maxBatchLength, Math.max(minLength, body.length / 2));
+    }
     // Either refusal of a whole request can be caused by one operation.
     if ((failure?.problem.status === 413 || failure?.problem.code === "invalid_request") && pending.length > 1) {
-      if (failure.problem.status === 413) {
-        gateways.maxBatchLength = Math.min(gateways.maxBatchLength, Math.max(MIN_BATCH_LENGTH, body.length / 2));
-      }
       await sendWithRetries(gateways, pending.slice(0, pending.length >> 1), unsettled);
       await sendWithRetries(gateways, pending.slice(pending.length >> 1), unsettled);
       break;
@@ -156,7 +158,7 @@ function correctDeletionConditions({ deletedVersions }: GatewayPool, entries: En
   return corrected;
 }
 
-/** Returns the entries to resend. None of them precedes an operation on its document that has or may have applied for good. */
+/** Returns the entries to resend. Only source versions let one follow a later operation on its document. */
 function recordResults(entries: Entry[], results: BatchResult[]): Entry[] {
   const unsettled = new UnsettledDocuments();
   const resendsByKey = new Map<string, Set<Entry>>();
@@ -176,7 +178,9 @@ function recordResults(entries: Entry[], results: BatchResult[]): Entry[] {
     ) {
       resendsByKey.set(entry.documentKey, (resends ?? new Set<Entry>()).add(entry));
     } else if ("version" in result || entry.mayHaveApplied) {
-      resendsByKey.delete(entry.documentKey);
+      for (const earlier of resends ?? []) {
+        if (!(earlier.hasSourceVersion && entry.hasSourceVersion)) resends?.delete(earlier);
+      }
     }
     unsettled.addIfUnsettled(entry);
   }

@@ -8,7 +8,7 @@ export interface ClientOptions {
   apiKey: string;
   /** Timeout of one attempt. Default: 30,000. */
   requestTimeoutMs?: number;
-  /** Time after which no retry begins, without the wait for a silent gateway. Default: 30,000; 0 disables retries. */
+  /** Time after which no retry begins, without the wait for a failing gateway. Default: 30,000; 0 disables retries. */
   retryTimeoutMs?: number;
 }
 
@@ -35,9 +35,11 @@ export interface ApiRequest {
   serverWaitMs?: number;
 }
 
-export type Attempt<T> = { value: T } | { problem: Problem; retryAfterMs?: number; permanent?: boolean };
+export type Attempt<T> =
+  { value: T } | { problem: Problem; retryAfterMs?: number; permanent?: boolean; timedOut?: boolean };
 
 const AVOIDANCE_PERIOD_MS = 5000;
+const SLOW_FAILURE_MS = 1000;
 const MAX_DELAY_MS = 2000;
 const UNAVAILABLE_CODES = new Set(["unavailable", "version_not_searchable"]);
 const CONNECT_ERROR_CODE = /^(ECONNREFUSED|ENOTFOUND|EAI_AGAIN|UND_ERR_CONNECT_TIMEOUT)$/;
@@ -109,7 +111,7 @@ export const timers = {
 
 /** The delays between the attempts of one request: exponential with jitter, within a total timeout. */
 export class Backoff {
-  readonly timedOutUrls = new Set<string>();
+  readonly #failureCountsByUrl = new Map<string, number>();
   #deadlineMs: number;
   #delayMs = 50;
 
@@ -118,12 +120,17 @@ export class Backoff {
   }
 
   /**
-   * The first timeout on a gateway does not count towards the total, which it could use up before any retry. Only the
-   * last of several gateways is exempt from that, because no other is left to try.
+   * Records a lost response or a 5xx. One such attempt could use up the total timeout, so the first on each gateway does
+   * not count while another gateway is left to try. Nor does the first timeout of a single URL, which may be a proxy's.
    */
-  recordTimeout(url: string, gatewayCount: number, timeoutMs: number): void {
-    if (this.timedOutUrls.has(url)) return;
-    if (this.timedOutUrls.add(url).size < Math.max(2, gatewayCount)) this.#deadlineMs += timeoutMs;
+  recordFailure(url: string, gatewayCount: number, elapsedMs: number, timedOut: boolean): void {
+    const failureCount = this.getFailureCount(url) + 1;
+    const hasUntriedGateway = this.#failureCountsByUrl.set(url, failureCount).size < gatewayCount;
+    if (failureCount === 1 && (hasUntriedGateway || (timedOut && gatewayCount === 1))) this.#deadlineMs += elapsedMs;
+  }
+
+  getFailureCount(url: string): number {
+    return this.#failureCountsByUrl.get(url) ?? 0;
   }
 
   /** Returns false, without sleeping, if the next attempt would begin after the timeout. */
@@ -139,7 +146,7 @@ export class Backoff {
 /** Sends requests to the gateways in turn, avoids those that failed recently, and applies the retry rules. */
 export class GatewayPool {
   readonly deletedVersions = new DeletedVersions();
-  /** In UTF-16 code units, each of which takes at most 3 bytes. It falls when a proxy refuses a request as too large. */
+  /** In UTF-16 code units, each of which takes at most 3 bytes. It falls when a request is too large for a proxy, or times out. */
   maxBatchLength = 4 << 20;
   readonly #options: ClientOptions;
   readonly #urls: string[];
@@ -182,15 +189,27 @@ export class GatewayPool {
     const timeoutMs = (this.#options.requestTimeoutMs ?? 30_000) + (request.serverWaitMs ?? 0);
     let code = "";
     for (const url of this.#orderGateways(backoff)) {
+      const startMs = performance.now();
       try {
-        return await this.#sendTo<T>(url, request, timeoutMs);
+        const attempt = await this.#sendTo<T>(url, request, timeoutMs);
+        if ("problem" in attempt && attempt.problem.status >= 500) {
+          const elapsedMs = performance.now() - startMs;
+          backoff.recordFailure(url, this.#urls.length, elapsedMs, false);
+          // A gateway that is cut off fails slowly.
+          if (elapsedMs >= SLOW_FAILURE_MS) this.#avoidGateway(url);
+        }
+        return attempt;
       } catch (error) {
-        this.#avoidedUntilMs.set(url, performance.now() + AVOIDANCE_PERIOD_MS);
+        this.#avoidGateway(url);
         const { name, cause = {} } = error as { name?: string; cause?: NetworkError };
-        if (name === "TimeoutError") backoff.recordTimeout(url, this.#urls.length, timeoutMs);
         code = cause.code ?? "";
         if (!isConnectFailure(cause) && !CERTIFICATE_ERROR_CODE.test(code)) {
-          return { problem: describeLostResponse(request.effect, `no valid response from ${url}: ${code || error}`) };
+          const timedOut = name === "TimeoutError";
+          backoff.recordFailure(url, this.#urls.length, performance.now() - startMs, timedOut);
+          return {
+            problem: describeLostResponse(request.effect, `no valid response from ${url}: ${code || error}`),
+            timedOut,
+          };
         }
       }
     }
@@ -201,12 +220,16 @@ export class GatewayPool {
     };
   }
 
-  #orderGateways({ timedOutUrls }: Backoff): string[] {
+  #orderGateways(backoff: Backoff): string[] {
     const start = this.#nextIndex++ % this.#urls.length;
     const nowMs = performance.now();
     const rankGateway = (url: string) =>
-      2 * Number(timedOutUrls.has(url)) + Number((this.#avoidedUntilMs.get(url) ?? 0) > nowMs);
+      2 * backoff.getFailureCount(url) + Number((this.#avoidedUntilMs.get(url) ?? 0) > nowMs);
     return [...this.#urls.slice(start), ...this.#urls.slice(0, start)].sort((a, b) => rankGateway(a) - rankGateway(b));
+  }
+
+  #avoidGateway(url: string): void {
+    this.#avoidedUntilMs.set(url, performance.now() + AVOIDANCE_PERIOD_MS);
   }
 
   async #sendTo<T>(url: string, request: ApiRequest, timeoutMs: number): Promise<Attempt<T>> {
@@ -220,6 +243,8 @@ export class GatewayPool {
       redirect: "manual",
       signal: AbortSignal.timeout(timeoutMs),
     });
+    // A gateway that is stopping closes its connections.
+    if (response.headers.get("Connection") === "close") this.#avoidGateway(url);
     const text = await response.text();
     if (response.ok)
       return { value: response.status === 204 ? (undefined as T) : decodeJson<T>(text, request.keepsNumberNotation) };

@@ -254,3 +254,56 @@ test("numbers of attributes survive a backup in a file, and are never rounded", 
   await client.searchWorkspace("w", { query: "q", filter: { id: { gte: id as NumberLiteral } } });
   assert.equal(requests[1]?.body, '{"query":"q","filter":{"id":{"gte":1234567890123456789}}}');
 });
+
+test("resends a refused put after a later patch if both have a source version", async (context) => {
+  const replies = [
+    { status: 200, body: { results: [createProblem(429), { status: 200, version: 1 }] } },
+    createBatchAck(1),
+  ];
+  const patch: WriteOperation = { op: "patch", workspace_id: "w", document_id: "d", title: "t", source_version: 2 };
+  assert.deepEqual(
+    await writeAndListStatuses(context, replies, [{ ...createPut("d"), source_version: 1 }, patch]),
+    [200, 200],
+  );
+});
+
+test("fails over after a 503 that takes the whole retry timeout", async (context) => {
+  const { url } = await startGateway(context, [ACK]);
+  const client = new WorthwiseClient({ gateways: [`${url}/isolated`, url], apiKey: "key", retryTimeoutMs: 3000 });
+  context.mock.method(globalThis, "fetch").mock.mockImplementationOnce(async () => {
+    await timers.sleepFor(3000);
+    return new Response("", { status: 503 });
+  });
+  assert.equal((await client.getDocument("w", "d"))?.version, 7);
+});
+
+test("avoids a gateway that closes its connections", async (context) => {
+  context.mock.method(performance, "now", () => 1);
+  const { mock } = context.mock.method(
+    globalThis,
+    "fetch",
+    async (url: string) => new Response("{}", { headers: url.includes("stopping") ? { Connection: "close" } : {} }),
+  );
+  const client = new WorthwiseClient({
+    gateways: ["http://127.0.0.1/stopping", "http://127.0.0.1/running"],
+    apiKey: "key",
+  });
+  for (let count = 0; count < 3; count++) await client.getWorkspace("w");
+  assert.deepEqual(
+    mock.calls.map((call) => String(call.arguments[0]).includes("stopping")),
+    [true, false, false],
+  );
+});
+
+test("sends smaller requests after a timeout", async (context) => {
+  const { client } = await startGateway(context, [createBatchAck(1), createBatchAck(1)]);
+  context.mock
+    .method(globalThis, "fetch")
+    .mock.mockImplementationOnce(() => Promise.reject(new DOMException("", "TimeoutError")));
+  const operations = ["a", "b", "c"].map((id) => ({ ...createPut(id), text: "x".repeat(1 << 20) }));
+  await client.writeBatch(operations);
+  assert.deepEqual(
+    (await client.writeBatch(operations.slice(1))).map((result) => result.status),
+    [200, 200],
+  );
+});

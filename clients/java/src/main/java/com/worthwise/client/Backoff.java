@@ -1,8 +1,8 @@
 package com.worthwise.client;
 
 import java.time.Duration;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** The delays between the attempts of one request: exponential with jitter, within a total timeout. */
@@ -10,7 +10,7 @@ final class Backoff {
     private static final long MAX_DELAY_MILLIS = 2000;
 
     private final Sleeper sleeper;
-    private final Set<Integer> timedOutGatewayIndexes = new HashSet<>();
+    private final Map<Integer, Integer> failureCountsByGatewayIndex = new HashMap<>();
     private long deadlineNanos;
     private long delayMillis = 50;
 
@@ -25,17 +25,18 @@ final class Backoff {
     }
 
     /**
-     * The first timeout on a gateway does not count towards the total, which it could use up before any retry. Only the
-     * last of several gateways is exempt from that, because no other is left to try.
+     * Records a lost response or a 5xx. One such attempt could use up the total timeout, so the first on each gateway does
+     * not count while another gateway is left to try. Nor does the first timeout of a single URL, which may be a proxy's.
      */
-    void recordTimeout(int gatewayIndex, int gatewayCount, Duration timeout) {
-        if (timedOutGatewayIndexes.add(gatewayIndex) && timedOutGatewayIndexes.size() < Math.max(2, gatewayCount)) {
-            deadlineNanos += timeout.toNanos();
+    void recordFailure(int gatewayIndex, int gatewayCount, long elapsedNanos, boolean timedOut) {
+        if (failureCountsByGatewayIndex.merge(gatewayIndex, 1, Integer::sum) == 1
+                && (failureCountsByGatewayIndex.size() < gatewayCount || (timedOut && gatewayCount == 1))) {
+            deadlineNanos += elapsedNanos;
         }
     }
 
-    boolean hasTimedOut(int gatewayIndex) {
-        return timedOutGatewayIndexes.contains(gatewayIndex);
+    int getFailureCount(int gatewayIndex) {
+        return failureCountsByGatewayIndex.getOrDefault(gatewayIndex, 0);
     }
 
     /**

@@ -7,6 +7,7 @@ import com.worthwise.client.model.Problem;
 import com.worthwise.client.model.RestoreOperation;
 import com.worthwise.client.model.WriteOperation;
 import java.io.ByteArrayOutputStream;
+import java.net.http.HttpTimeoutException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,11 +26,12 @@ final class BatchWriter {
     private static final int MAX_OPERATION_COUNT = 1000;
     private static final int MAX_BATCH_BYTES = 4 << 20;
     private static final int MIN_BATCH_BYTES = 64 << 10;
+    private static final int MIN_TIMED_OUT_BATCH_BYTES = 256 << 10;
 
     record BatchResponse(List<BatchResult> results) {}
 
     private final GatewayPool gateways;
-    /** Falls when a proxy refuses a request as too large. */
+    /** Falls when a proxy refuses a request as too large, or when a request times out, as it does on a slow link. */
     private final AtomicLong maxBatchBytes = new AtomicLong(MAX_BATCH_BYTES);
 
     BatchWriter(GatewayPool gateways) {
@@ -94,16 +96,15 @@ final class BatchWriter {
             GatewayPool.Attempt<BatchResponse> attempt =
                     gateways.sendOnce(buildRequest(pending), BatchResponse.class, backoff);
             Problem problem = attempt.problem();
+            if (attempt.cause() instanceof HttpTimeoutException) {
+                halveBatchSize(pending, MIN_TIMED_OUT_BATCH_BYTES);
+            } else if (problem != null && problem.status() == 413) {
+                halveBatchSize(pending, MIN_BATCH_BYTES);
+            }
             // Either refusal of a whole request can be caused by one operation.
             if (problem != null
                     && (problem.status() == 413 || problem.code().equals(BatchEntry.INVALID_REQUEST))
                     && pending.size() > 1) {
-                if (problem.status() == 413) {
-                    long refusedBytes = pending.stream()
-                            .mapToLong(entry -> entry.json.length)
-                            .sum();
-                    maxBatchBytes.accumulateAndGet(Math.max(MIN_BATCH_BYTES, refusedBytes / 2), Math::min);
-                }
                 sendWithRetries(pending.subList(0, pending.size() / 2), unsettled);
                 sendWithRetries(pending.subList(pending.size() / 2, pending.size()), unsettled);
                 break;
@@ -119,6 +120,14 @@ final class BatchWriter {
             }
         }
         batch.forEach(unsettled::addIfUnsettled);
+    }
+
+    private void halveBatchSize(List<BatchEntry> failedEntries, int minBytes) {
+        long failedBytes =
+                failedEntries.stream().mapToLong(entry -> entry.json.length).sum();
+        if (failedBytes > minBytes) {
+            maxBatchBytes.accumulateAndGet(Math.max(minBytes, failedBytes / 2), Math::min);
+        }
     }
 
     /** All operations of a workspace get the same condition, so that its refusal cannot reorder them. */
@@ -157,7 +166,7 @@ final class BatchWriter {
         return Collections.nCopies(operationCount, BatchResult.ofProblem(problem));
     }
 
-    /** Returns the entries to resend. None of them precedes an operation on its document that has or may have applied for good. */
+    /** Returns the entries to resend. Only source versions let one follow a later operation on its document. */
     private static List<BatchEntry> recordResults(List<BatchEntry> entries, List<BatchResult> results) {
         UnsettledDocuments unsettled = new UnsettledDocuments();
         Map<DocumentKey, Set<BatchEntry>> resendsByKey = new HashMap<>();
@@ -170,7 +179,10 @@ final class BatchWriter {
                     && isResendable(entry, result.toProblem(), resendsByKey.containsKey(entry.key))) {
                 resendsByKey.computeIfAbsent(entry.key, _ -> new HashSet<>()).add(entry);
             } else if (result.isAcknowledged() || entry.mayHaveApplied) {
-                resendsByKey.remove(entry.key);
+                Set<BatchEntry> earlierResends = resendsByKey.get(entry.key);
+                if (earlierResends != null) {
+                    earlierResends.removeIf(earlier -> !(earlier.hasSourceVersion && entry.hasSourceVersion));
+                }
             }
             unsettled.addIfUnsettled(entry);
         }

@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 /** Sends requests to the gateways in turn, avoids those that failed recently, and applies the retry rules. */
 final class GatewayPool implements AutoCloseable {
     private static final Duration AVOIDANCE_PERIOD = Duration.ofSeconds(5);
+    private static final Duration SLOW_FAILURE = Duration.ofSeconds(1);
     /** Lets the JDK's own timeout expire first, which tells whether a connection was made. */
     private static final Duration BODY_TIMEOUT_MARGIN = Duration.ofMillis(100);
 
@@ -135,8 +136,19 @@ final class GatewayPool implements AutoCloseable {
         for (int attemptCount = 1; ; attemptCount++) {
             int index = indexes.get(attemptCount - 1);
             String url = gatewayUrls.get(index);
+            long startNanos = System.nanoTime();
             try {
                 HttpResponse<byte[]> response = exchangeWithin(buildRequest(url, request, timeout), timeout);
+                long elapsedNanos = System.nanoTime() - startNanos;
+                boolean failed = response.statusCode() >= 500;
+                if (failed) {
+                    backoff.recordFailure(index, gatewayUrls.size(), elapsedNanos, false);
+                }
+                // A gateway that is cut off fails slowly, and one that is stopping closes its connections.
+                if ((failed && elapsedNanos >= SLOW_FAILURE.toNanos())
+                        || response.headers().allValues("Connection").contains("close")) {
+                    avoidGateway(index);
+                }
                 return decodeResponse(url, request, response, responseType);
             } catch (ConnectException | HttpConnectTimeoutException | SSLHandshakeException e) {
                 avoidGateway(index);
@@ -147,9 +159,8 @@ final class GatewayPool implements AutoCloseable {
                 }
             } catch (IOException e) {
                 avoidGateway(index);
-                if (e instanceof HttpTimeoutException) {
-                    backoff.recordTimeout(index, gatewayUrls.size(), timeout);
-                }
+                backoff.recordFailure(
+                        index, gatewayUrls.size(), System.nanoTime() - startNanos, e instanceof HttpTimeoutException);
                 return Attempt.ofFailure(describeLostResponse(request, "no valid response from " + url + ": " + e), e);
             } catch (InterruptedException e) {
                 Thread.currentThread().interrupt();
@@ -185,7 +196,7 @@ final class GatewayPool implements AutoCloseable {
         int[] ranks = new int[gatewayUrls.size()];
         Arrays.setAll(
                 ranks,
-                index -> (backoff.hasTimedOut(index) ? 2 : 0) + (nowNanos - avoidedUntilNanos.get(index) < 0 ? 1 : 0));
+                index -> 2 * backoff.getFailureCount(index) + (nowNanos - avoidedUntilNanos.get(index) < 0 ? 1 : 0));
         return IntStream.range(startIndex, startIndex + ranks.length)
                 .mapToObj(index -> index % ranks.length)
                 .sorted(Comparator.comparingInt(index -> ranks[index]))

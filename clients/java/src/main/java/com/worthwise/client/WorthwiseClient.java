@@ -17,6 +17,7 @@ import com.worthwise.client.model.Workspace;
 import com.worthwise.client.model.WorkspaceListing;
 import com.worthwise.client.model.WriteOperation;
 import com.worthwise.client.model.WriteResult;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -128,6 +129,12 @@ public final class WorthwiseClient implements AutoCloseable {
         return readListing(formatWorkspacePath(workspaceId) + "/records", limit, cursor, RecordListing.class);
     }
 
+    /** Like {@link #listRecords}, but names the documents that have no intact copy instead of throwing. */
+    public RecordListing listIntactRecords(String workspaceId, int limit, @Nullable String cursor) {
+        return readListing(
+                formatWorkspacePath(workspaceId) + "/records?skip_damaged=1", limit, cursor, RecordListing.class);
+    }
+
     /** Returns up to {@code limit} (1 to 1,000) of the key's workspaces after {@code cursor}, which is null at first. */
     public WorkspaceListing listWorkspaces(int limit, @Nullable String cursor) {
         return readListing("/v1/workspaces", limit, cursor, WorkspaceListing.class);
@@ -182,7 +189,8 @@ public final class WorthwiseClient implements AutoCloseable {
     }
 
     private <T> T readListing(String path, int limit, @Nullable String cursor, Class<T> type) {
-        String query = "?limit=" + limit + (cursor == null ? "" : "&cursor=" + encodeComponent(cursor));
+        String query = (path.contains("?") ? "&" : "?") + "limit=" + limit
+                + (cursor == null ? "" : "&cursor=" + encodeComponent(cursor));
         return gateways.sendRequest(ApiRequest.ofRead(path + query), type);
     }
 
@@ -220,9 +228,10 @@ public final class WorthwiseClient implements AutoCloseable {
         /** Sets base URLs such as {@code https://search-1.example.com:7400}. */
         public Builder setGateways(List<String> urls) {
             for (String url : urls) {
-                if (!url.matches("https?://[^/?#\\s]+(/[^?#\\s]*)?")) {
-                    throw new IllegalArgumentException(
-                            "invalid gateway URL \"" + url + "\": expected http://HOST:PORT or https://HOST:PORT");
+                if (!url.matches("https?://[^/?#\\s]+(/[^?#\\s]*)?")
+                        || URI.create(url).getHost() == null) {
+                    throw new IllegalArgumentException("invalid gateway URL \"" + url
+                            + "\": expected http://HOST:PORT or https://HOST:PORT, without \"_\" in HOST");
                 }
             }
             gatewayUrls = urls.stream().map(url -> url.replaceFirst("/+$", "")).toList();
@@ -246,7 +255,7 @@ public final class WorthwiseClient implements AutoCloseable {
             return this;
         }
 
-        /** Sets the time after which no retry begins, without the wait for a silent gateway. The default is 30 s, and zero disables retries. */
+        /** Sets the time after which no retry begins, without the wait for a failing gateway. The default is 30 s, and zero disables retries. */
         public Builder setRetryTimeout(Duration retryTimeout) {
             this.retryTimeout = retryTimeout;
             return this;

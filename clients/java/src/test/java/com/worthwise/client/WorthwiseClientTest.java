@@ -22,8 +22,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -39,6 +41,7 @@ final class WorthwiseClientTest {
     private record Request(String target, String ifMatch, String body) {}
 
     private static final Reply DISCONNECT = new Reply(0, "", "", 0);
+    private static final Reply STALL = new Reply(1, "", "", 0);
     private static final Reply ACK = createReply("{\"version\": 7, \"chunk_count\": 1, \"unknown\": true}");
     private static final WriteOperation PUT = createPut("d");
     /** The operation after this one starts a new request. */
@@ -309,16 +312,22 @@ final class WorthwiseClientTest {
         assertThat(client.getDocument("w", "d")).isEmpty();
     }
 
-    /** As with the defaults, the retry timeout is no longer than the request timeout. */
+    /** As with the defaults, the first attempt takes the whole retry timeout. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
+    @ValueSource(strings = {"headers", "body", "503"})
     @Timeout(60)
-    void failsOverWhenAResponseStalls(boolean sendsHeaders) throws IOException {
+    void failsOverWhenAResponseStalls(String stalledPart) throws IOException {
         HttpServer stalled = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0, "/", exchange -> {
-            if (sendsHeaders) {
+            if (stalledPart.equals("body")) {
                 exchange.sendResponseHeaders(200, 100);
                 exchange.getResponseBody().write('{');
                 exchange.getResponseBody().flush();
+            } else if (stalledPart.equals("503")) {
+                exchange.sendResponseHeaders(
+                        new CompletableFuture<Integer>()
+                                .completeOnTimeout(503, 3, TimeUnit.SECONDS)
+                                .join(),
+                        -1);
             }
         });
         stalled.start();
@@ -326,7 +335,7 @@ final class WorthwiseClientTest {
         try (WorthwiseClient failingOver = createBuilder(
                         stalled.getAddress().getPort(), server.getAddress().getPort())
                 .setRequestTimeout(Duration.ofSeconds(5))
-                .setRetryTimeout(Duration.ofSeconds(5))
+                .setRetryTimeout(Duration.ofSeconds(3))
                 .build()) {
             assertThat(failingOver.writeDocument(PUT.withSourceVersion(1)).version())
                     .isEqualTo(7);
@@ -335,7 +344,45 @@ final class WorthwiseClientTest {
         }
     }
 
+    @Test
+    void sendsSmallerRequestsAfterATimeout() {
+        replies.addAll(List.of(STALL, createBatchAck(1), createBatchAck(1)));
+        List<WriteOperation> puts =
+                Collections.nCopies(2, WriteOperation.put("w", "d", DocumentWrite.ofText("x".repeat(300_000))));
+        try (WorthwiseClient slowClient = createBuilder(server.getAddress().getPort())
+                .setRequestTimeout(Duration.ofSeconds(8))
+                .build()) {
+            assertThat(slowClient.writeBatch(puts)).noneMatch(BatchResult::isAcknowledged);
+            assertThat(slowClient.writeBatch(puts)).allMatch(BatchResult::isAcknowledged);
+        }
+    }
+
+    @Test
+    void resendsRefusedPutAfterALaterPatchIfBothHaveASourceVersion() {
+        replies.add(createReply("{\"results\": [" + formatProblem(429) + ", {\"status\": 200, \"version\": 1}]}"));
+        replies.add(createBatchAck(1));
+        assertThat(client.writeBatch(List.of(
+                        PUT.withSourceVersion(1),
+                        WriteOperation.patch("w", "d", DocumentWrite.EMPTY.withSourceVersion(2)))))
+                .allMatch(BatchResult::isAcknowledged);
+    }
+
+    @Test
+    void keyForAllWorkspacesHasAnEmptyList() {
+        replies.add(createReply("{\"keys\": [{\"key_id\": \"k\", \"workspace_ids\": null}]}"));
+        assertThat(client.getAdmin().listKeys().getFirst().workspaceIds()).isEmpty();
+    }
+
+    @Test
+    void refusesHostThatTheJdkCannotAddress() {
+        assertThatThrownBy(() -> WorthwiseClient.builder().setGateways(List.of("http://gateway_1:7400")))
+                .hasMessageContaining("invalid gateway URL");
+    }
+
     private void handleRequest(HttpExchange exchange) throws IOException {
+        if (replies.remove(STALL)) {
+            return;
+        }
         try (exchange) {
             requests.add(new Request(
                     exchange.getRequestMethod() + " " + exchange.getRequestURI(),

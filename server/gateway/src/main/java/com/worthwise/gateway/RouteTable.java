@@ -149,7 +149,14 @@ final class RouteTable {
         reads.addRoute("search", "POST", WORKSPACE + "/search", search::searchWorkspace);
         reads.addRoute("get_document", "GET", DOCUMENT, api::getDocument);
         reads.addRoute("list_documents", "GET", WORKSPACE + "/documents", listings::listDocuments, "limit", "cursor");
-        reads.addRoute("list_records", "GET", WORKSPACE + "/records", listings::listRecords, "limit", "cursor");
+        reads.addRoute(
+                "list_records",
+                "GET",
+                WORKSPACE + "/records",
+                listings::listRecords,
+                "limit",
+                "cursor",
+                ListingApi.SKIP_DAMAGED);
         reads.addRouteWithPermissions(
                 "list_workspaces", "GET", "/v1/workspaces", listings::listWorkspaces, "limit", "cursor");
         reads.addRoute("get_workspace", "GET", WORKSPACE, api::getWorkspace);

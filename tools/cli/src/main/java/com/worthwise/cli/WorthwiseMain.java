@@ -101,6 +101,7 @@ public final class WorthwiseMain {
                 .setUsageHelpWidth(100)
                 .setUsageHelpLongOptionsMaxWidth(28)
                 .registerConverter(Duration.class, Setting::parseDuration)
+                .setExecutionStrategy(WorthwiseMain::executeCommand)
                 .setParameterExceptionHandler((error, _) -> reportUsageError(error))
                 .setExecutionExceptionHandler((error, _, _) -> reportFailure(error, errors));
         commandLine
@@ -113,6 +114,19 @@ public final class WorthwiseMain {
         }
         errors.flush();
         return exitCode;
+    }
+
+    /** The parser reads an ID such as "-hXy3" as "-h", and then ignores the rest, so the command would exit with 0. */
+    private static int executeCommand(CommandLine.ParseResult result) {
+        for (CommandLine command : result.asCommandLineList()) {
+            if (!command.getUnmatchedArguments().isEmpty()) {
+                throw new ParameterException(
+                        command,
+                        "unknown argument \"" + command.getUnmatchedArguments().getFirst()
+                                + "\"; put -- before an ID or query that starts with a dash");
+            }
+        }
+        return new CommandLine.RunLast().execute(result);
     }
 
     /** Registers only the named command, if there is one, because inspecting all of them slows every start. */

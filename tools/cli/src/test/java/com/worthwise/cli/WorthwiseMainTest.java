@@ -54,6 +54,12 @@ final class WorthwiseMainTest {
     }
 
     @Test
+    void idThatStartsLikeTheHelpOptionIsWrongUsage() {
+        assertThat(runCommand("delete", "--workspace", "w", "-hXy3")).isEqualTo(2);
+        assertThat(runCommand("delete", "-h")).isZero();
+    }
+
+    @Test
     void recoveryNeedsConfirmation() {
         assertThat(runCommand("recover", "--data-dir", directory.toString(), "--node", "log-1", "--partition", "1"))
                 .isEqualTo(1);

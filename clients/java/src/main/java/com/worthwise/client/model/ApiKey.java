@@ -1,6 +1,8 @@
 package com.worthwise.client.model;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +12,6 @@ public record ApiKey(
         String keyId,
         String name,
         List<String> scopes,
-        List<String> workspaceIds,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> workspaceIds,
         boolean revoked,
         @Nullable String key) {}

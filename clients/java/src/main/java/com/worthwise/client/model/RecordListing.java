@@ -1,5 +1,7 @@
 package com.worthwise.client.model;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -8,6 +10,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param nextCursor null in the last response
  * @param deletedVersion the version of the workspace's latest deletion, or 0 if it was never reopened
+ * @param damagedDocumentIds the documents that {@code listIntactRecords} has left out
  */
 public record RecordListing(
-        List<DocumentRecord> records, @Nullable String nextCursor, long deletedVersion) {}
+        List<DocumentRecord> records,
+        @Nullable String nextCursor,
+        long deletedVersion,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> damagedDocumentIds) {}

@@ -24,6 +24,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -31,6 +32,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The paginated listings. A cursor is a key in Base64, so it stays valid across writes and splits. */
 public final class ListingApi {
+    public static final String SKIP_DAMAGED = "skip_damaged";
+
     private static final int DEFAULT_LIMIT = 100;
     private static final int MAX_LIMIT = 1000;
     /** Bounds the work for one response, if most rows are tombstones or most partitions are empty. */
@@ -73,11 +76,12 @@ public final class ListingApi {
     public CompletableFuture<HttpResponse> listRecords(ApiRequest request) {
         Admission admission = request.getAdmission();
         admission.reserveBytes(MAX_RECORDS_BYTES);
+        boolean skipsDamaged = Objects.equals(request.findIntegerParameter(SKIP_DAMAGED, 0, 1), 1L);
         return readListing(LogMethods.LIST_RECORDS, parseDocumentListing(request))
                 .thenApplyAsync(
                         response -> {
                             ReadApi.requireLive(response.getWorkspace());
-                            if (response.getLostDocumentKeysCount() > 0) {
+                            if (response.getLostDocumentKeysCount() > 0 && !skipsDamaged) {
                                 throw ReadApi.createDamagedException(response.getLostDocumentKeys(0));
                             }
                             return createResponse(
@@ -85,7 +89,18 @@ public final class ListingApi {
                                     "records",
                                     response.getRecordsList(),
                                     RecordJson::writeRecord,
-                                    response.getWorkspace().getDeletedVersion(),
+                                    json -> {
+                                        writeDeletedVersion(
+                                                json, response.getWorkspace().getDeletedVersion());
+                                        if (skipsDamaged) {
+                                            JsonOutput.writeStringsField(
+                                                    json,
+                                                    "damaged_document_ids",
+                                                    response.getLostDocumentKeysList().stream()
+                                                            .map(Keys::getDocumentId)
+                                                            .toList());
+                                        }
+                                    },
                                     response.hasNextAfterKey() ? response.getNextAfterKey() : null);
                         },
                         workerExecutor);
@@ -153,7 +168,7 @@ public final class ListingApi {
                     "documents",
                     entries,
                     ListingApi::writeDocument,
-                    0,
+                    _ -> {},
                     response.hasNextAfterKey() ? response.getNextAfterKey() : null));
         });
     }
@@ -215,7 +230,7 @@ public final class ListingApi {
                 "workspaces",
                 entries,
                 ListingApi::writeWorkspace,
-                0,
+                _ -> {},
                 nextKey.isEmpty() ? null : WORKSPACE_CURSOR_PREFIX.concat(nextKey));
     }
 
@@ -224,11 +239,11 @@ public final class ListingApi {
             String fieldName,
             List<T> entries,
             JsonOutput.ElementWriter<T> writer,
-            long deletedVersion,
+            JsonOutput.FieldWriter extraFields,
             @Nullable ByteString cursor) {
         return HttpResponse.ofJson(200, JsonOutput.encodeObject(admission, json -> {
             JsonOutput.writeObjectsField(json, fieldName, entries, writer);
-            writeDeletedVersion(json, deletedVersion);
+            extraFields.writeFields(json);
             json.writeStringField(
                     "next_cursor",
                     cursor == null

@@ -21,19 +21,13 @@ public final class ApiException extends RuntimeException {
 
     private final ErrorCode code;
     private final boolean retryable;
-    private final transient ExtraFields extraFields;
-
-    /** Writes the fields that only some errors have. */
-    @FunctionalInterface
-    private interface ExtraFields {
-        void writeFields(JsonGenerator json) throws IOException;
-    }
+    private final transient JsonOutput.FieldWriter extraFields;
 
     public ApiException(ErrorCode code, String detail) {
         this(code, detail, code.isRetryableRefusal(), _ -> {});
     }
 
-    private ApiException(ErrorCode code, String detail, boolean retryable, ExtraFields extraFields) {
+    private ApiException(ErrorCode code, String detail, boolean retryable, JsonOutput.FieldWriter extraFields) {
         super(detail, null, false, false);
         this.code = code;
         this.retryable = retryable;

@@ -128,6 +128,7 @@ final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject>
         } else if (!tryChargeHeads()) {
             closeConnection(context, HttpRefusals.TOO_MANY_HEADS);
         } else if (insideBody && bodyDeadline == null) {
+            server.addUnfinishedBodies(1);
             bodyDeadline = new TransferDeadline(
                     context.executor(), () -> receivedBodyBytes, () -> abortRequest(context, HttpRefusals.TOO_SLOW));
         }
@@ -197,6 +198,7 @@ final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject>
         if (!insideBody && bodyDeadline != null) {
             bodyDeadline.cancel();
             bodyDeadline = null;
+            server.addUnfinishedBodies(-1);
         }
     }
 
@@ -278,6 +280,7 @@ final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject>
             decompressor.skipRemainingBody();
         }
         receivingExchange = null;
+        server.recordReceivedRequest();
         queuedExchanges.add(exchange);
         serveNextRequest(context);
     }

@@ -5,6 +5,7 @@ import com.worthwise.runtime.memory.FairPool;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.ChannelGroupFuture;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.HttpDecoderConfig;
@@ -17,11 +18,14 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** What the HTTP connections of one server share: the handler, the memory budgets and the load of threads. */
 public final class HttpServerConnections {
     private static final int IDLE_TIMEOUT_SECONDS = 120;
+    private static final Duration MAX_DRAIN_TIME = Duration.ofSeconds(10);
     private static final int MAX_HEAD_BYTES = 32 << 10;
     /** Unusually large heads share a pool of this fraction of the handler's, so that they take nothing from requests with a key. */
     private static final int HEAD_POOL_DIVISOR = 4;
@@ -33,6 +37,8 @@ public final class HttpServerConnections {
     private final FairPool headPool;
     private final int maxConnectionCount = ProcessResources.getMaxInboundConnectionCount();
     private final Map<EventExecutor, ThreadLoad> loadsByThread = new ConcurrentHashMap<>();
+    private final AtomicInteger unfinishedBodyCount = new AtomicInteger();
+    private final AtomicBoolean receivedWhileDraining = new AtomicBoolean();
     private volatile boolean draining;
 
     /** The delay of {@code searchThreads}, if there are any, counts as that of the thread that reads a request. */
@@ -70,12 +76,19 @@ public final class HttpServerConnections {
     }
 
     /**
-     * Closes each connection after its next response, and blocks until none is left or {@code timeout} has passed.
-     * Closing an idle connection at once would race with a request that the client is sending.
+     * Closes each connection after its next response. Blocks until none is left, or none has been receiving a request for
+     * {@code quietPeriod}, but at most for {@link #MAX_DRAIN_TIME}. Closing an idle connection at once would race with a
+     * request that the client is sending.
      */
-    public void drainConnections(Duration timeout) {
+    public void drainConnections(Duration quietPeriod) {
         draining = true;
-        channels.newCloseFuture().awaitUninterruptibly(timeout.toMillis());
+        long deadlineNanos = System.nanoTime() + MAX_DRAIN_TIME.toNanos();
+        ChannelGroupFuture closed = channels.newCloseFuture();
+        boolean active = true;
+        while (active && !closed.awaitUninterruptibly(quietPeriod.toMillis())) {
+            active = (receivedWhileDraining.getAndSet(false) || unfinishedBodyCount.get() > 0)
+                    && System.nanoTime() - deadlineNanos < 0;
+        }
     }
 
     /** Closes the remaining connections, so that no client sends a request on one while the process exits. */
@@ -99,6 +112,17 @@ public final class HttpServerConnections {
 
     FairPool getMemoryPool() {
         return memoryPool;
+    }
+
+    void recordReceivedRequest() {
+        if (draining) {
+            receivedWhileDraining.set(true);
+        }
+    }
+
+    /** Counts the bodies that did not arrive with their head and have not ended. */
+    void addUnfinishedBodies(int delta) {
+        unfinishedBodyCount.addAndGet(delta);
     }
 
     boolean isDraining() {

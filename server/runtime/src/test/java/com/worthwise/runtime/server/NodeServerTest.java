@@ -19,11 +19,14 @@ import com.worthwise.runtime.rpc.RpcStatus;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.util.concurrent.EventExecutor;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -192,6 +195,28 @@ class NodeServerTest {
         }
         assertThat(echoCount).hasValue(responseCount);
         assertThat(getFailure(unanswered).getStatus()).isEqualTo(RpcStatus.CONNECTION_LOST);
+    }
+
+    @Test
+    void drainWaitsForABodyThatIsArriving() throws IOException {
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort())) {
+            BufferedReader response =
+                    new BufferedReader(new InputStreamReader(socket.getInputStream(), StandardCharsets.US_ASCII));
+            socket.getOutputStream()
+                    .write("PUT / HTTP/1.1\r\nHost: a\r\nExpect: 100-continue\r\nContent-Length: 1\r\n\r\n"
+                            .getBytes(StandardCharsets.US_ASCII));
+            assertThat(response.readLine() + response.readLine()).contains("100 Continue");
+            // Each network thread has then finished the read that it was in.
+            threads.getGroup().forEach(loop -> loop.submit(() -> {}).syncUninterruptibly());
+
+            CompletableFuture<Void> drain = CompletableFuture.runAsync(
+                    () -> server.drainConnections(Duration.ofMillis(10)), Thread::startVirtualThread);
+
+            assertThat(drain).failsWithin(Duration.ofMillis(500));
+            socket.getOutputStream().write('1');
+            assertThat(response.readLine()).contains("200");
+            assertThat(drain).succeedsWithin(TIMEOUT);
+        }
     }
 
     @Test

@@ -16,6 +16,7 @@ import com.worthwise.launcher.Polling;
 import com.worthwise.launcher.TemporaryCluster;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.PageText;
+import com.worthwise.system.cli.CommandResult;
 import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -168,6 +169,10 @@ final class LogCorruptionTest {
         cluster.startCluster();
 
         checkDocuments(Set.of(5, 6, 7));
+        CommandResult export = CommandResult.runOnCluster(cluster, "export", "--workspace", workspaceId);
+        assertThat(export.output()).hasLineCount(DOCUMENT_COUNT - 3);
+        assertThat(export.errors()).contains(workspaceId, "\"d5\"", "\"d6\"", "\"d7\"");
+        assertThat(export.exitCode()).isEqualTo(1);
         putDocument(5);
         client.putDocument(workspaceId, "d6", DocumentWrite.ofText(createText(6)));
         long version =

@@ -29,6 +29,8 @@ public final class ExportCommand extends ClientCommand {
     @Option(names = "--all-workspaces", description = "Every workspace that the key may read, deleted ones too.")
     private boolean allWorkspaces;
 
+    private volatile boolean hasSkippedDocument;
+
     /** A workspace that is deleted, has been reopened or has no record. */
     record WorkspaceLine(
             String workspaceId,
@@ -50,7 +52,7 @@ public final class ExportCommand extends ClientCommand {
         } else {
             throw new CommandException("workspace \"" + workspaceId + "\" does not exist");
         }
-        return 0;
+        return hasSkippedDocument ? 1 : 0;
     }
 
     /** Prints the records, and returns the line of the workspace itself if it needs one. */
@@ -67,7 +69,7 @@ public final class ExportCommand extends ClientCommand {
 
     /** Returns the number of lines. Those of a reopened workspace start with one that says so. */
     private long printRecords(WorthwiseClient client, String id) {
-        RecordListing listing = client.listRecords(id, LISTING_LIMIT, null);
+        RecordListing listing = client.listIntactRecords(id, LISTING_LIMIT, null);
         long deletedVersion = listing.deletedVersion();
         long lineCount = 0;
         if (allWorkspaces && deletedVersion != 0) {
@@ -76,11 +78,12 @@ public final class ExportCommand extends ClientCommand {
         }
         while (listing.deletedVersion() == deletedVersion) {
             listing.records().forEach(record -> printLine(allWorkspaces ? record.withWorkspaceId(id) : record));
+            listing.damagedDocumentIds().forEach(documentId -> reportDamage(id, documentId));
             lineCount += listing.records().size();
             if (listing.nextCursor() == null || getOutput().checkError()) {
                 return lineCount;
             }
-            listing = client.listRecords(id, LISTING_LIMIT, listing.nextCursor());
+            listing = client.listIntactRecords(id, LISTING_LIMIT, listing.nextCursor());
         }
         if (!allWorkspaces) {
             throw new CommandException(
@@ -88,6 +91,13 @@ public final class ExportCommand extends ClientCommand {
         }
         printLine(new WorkspaceLine(id, true, false));
         return lineCount + 1 + printRecords(client, id);
+    }
+
+    private void reportDamage(String id, String documentId) {
+        hasSkippedDocument = true;
+        getErrors()
+                .println(TerminalText.escapeLine("document \"" + documentId + "\" of workspace \"" + id
+                        + "\" is not exported: every stored copy is damaged"));
     }
 
     private void printLine(Object value) {

@@ -102,7 +102,7 @@ final class ImportedWorkspaces {
         } else if (record.deleted()) {
             report.recordRefusal(record, "workspace \"" + workspaceId + "\" is live; --overwrite deletes it");
         } else if (record.reopened()
-                && callWithRetries(() -> client.listRecords(workspaceId, 1, null))
+                && callWithRetries(() -> client.listIntactRecords(workspaceId, 1, null))
                                 .deletedVersion()
                         == 0) {
             report.recordRefusal(

@@ -102,7 +102,9 @@ final class RecordWriter {
             probeVersions(pending.stream().filter(entry -> !entry.probed).toList());
             sendRestores(pending.stream().filter(entry -> entry.probed).toList());
             boolean mayWait = outage.recordAttempt(pending.stream()
-                    .anyMatch(entry -> isUnavailable(entry.getResult().toProblem())));
+                            .noneMatch(entry -> entry.getResult().isAcknowledged())
+                    && pending.stream()
+                            .anyMatch(entry -> isUnavailable(entry.getResult().toProblem())));
             List<PendingRecord> resends = new ArrayList<>();
             for (PendingRecord entry : pending) {
                 BatchResult result = entry.getResult();

@@ -15,8 +15,10 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.zip.CRC32;
+import java.util.zip.ZipException;
 import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
 import org.apache.commons.compress.archivers.zip.ZipFile;
+import org.apache.commons.compress.archivers.zip.ZipMethod;
 import org.apache.commons.io.input.ChecksumInputStream;
 
 /** The pages in a zip archive. If it holds nothing but further archives, as a large export of Notion does, those in these. */
@@ -97,6 +99,10 @@ final class ZipSource implements ImportSource {
 
     /** The library does not verify checksums. */
     private static InputStream openEntry(ZipFile archive, ZipArchiveEntry entry) throws IOException {
+        // The library would throw NoClassDefFoundError.
+        if (entry.getMethod() == ZipMethod.XZ.getCode()) {
+            throw new ZipException("the compression method XZ is not supported; unpack the archive first");
+        }
         return ChecksumInputStream.builder()
                 .setInputStream(archive.getInputStream(entry))
                 .setChecksum(new CRC32())

@@ -189,6 +189,17 @@ final class ImportSourceTest {
         assertThat(errors.toString()).hasLineCount(2).contains("cannot read the zip archive", "the file is not text");
     }
 
+    @Test
+    void reportsEntryThatIsCompressedWithXz() throws IOException {
+        byte[] archive = createArchive(UTF_8, Map.of("a.md", new byte[9]));
+        int methodOffset = new String(archive, StandardCharsets.ISO_8859_1).indexOf("PK\1\2") + 10;
+        archive[methodOffset] = 95;
+
+        readSource(new ZipSource(Files.write(directory.resolve("xz.zip"), archive), UTF_8, "w"));
+
+        assertThat(errors.toString()).contains("xz.zip/a.md: ", "XZ is not supported");
+    }
+
     private static byte[] createArchive(Charset nameEncoding, Map<String, byte[]> contentsByName) throws IOException {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         try (ZipOutputStream archive = new ZipOutputStream(bytes, nameEncoding)) {
