@@ -140,7 +140,14 @@ export interface Exchange<K extends Kind = Kind> {
 export type Answered<K extends Kind> = Exchange<K> & { body: Endpoints[K]["body"] };
 
 export type ProbeName =
-  "ordered-writes" | "reopening" | "workspace-listing" | "backup" | "erasure" | "rejected-chunks" | "keyword-ranking";
+  | "ordered-writes"
+  | "reopening"
+  | "workspace-listing"
+  | "backup"
+  | "erasure"
+  | "rejected-chunks"
+  | "keyword-ranking"
+  | "hybrid-matches";
 
 /** Events other than client requests. */
 export interface Notes {

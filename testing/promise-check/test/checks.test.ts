@@ -50,6 +50,9 @@ const VIOLATIONS: Record<CheckName, Record<string, Edit>> = {
   "keyword-ranking": {
     "a common term before a rare one": (record) => assign(record.ranking, { actual: ["common", "rare"] }),
   },
+  "hybrid-matches": {
+    "a chunk without the term before a match": (record) => assign(record.hybridMatches, { actual: ["Decoy"] }),
+  },
   "keyword-matches": {
     "a hit without a query term": (record) => record.searchKeyword.body.hits.push(createHit(FIRST, 1)),
     "a hybrid hit with neither text nor a matching title": (record) =>

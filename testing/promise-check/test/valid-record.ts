@@ -174,6 +174,7 @@ export function createValidRecord() {
     backup: createComparison("backup", { status: 409, fields: 404 }),
     erasure: createComparison("erasure", []),
     rejected: createComparison("rejected-chunks", { rejectedCount: 1 }),
+    hybridMatches: createComparison("hybrid-matches", ["Falcon"]),
     ranking: createComparison("keyword-ranking", ["rare", "common"]),
     alpha: createNote("embedding", { text: "alpha", vector: [1, 0] }),
     beta: createNote("embedding", { text: "beta", vector: [0.6, 0.8] }),

@@ -48,6 +48,7 @@ const CHECKS = {
   reopening: createComparisonCheck("reopening"),
   "workspace-listing": createComparisonCheck("workspace-listing"),
   "keyword-ranking": createComparisonCheck("keyword-ranking"),
+  "hybrid-matches": createComparisonCheck("hybrid-matches"),
   backup: createComparisonCheck("backup"),
   erasure: createComparisonCheck("erasure"),
   "rejected-chunks": createComparisonCheck("rejected-chunks"),

@@ -2,6 +2,7 @@
 import type { Generator } from "../run/generator.js";
 import { probeBackup, RESTORED_WORKSPACE_ID } from "./backup.js";
 import { ERASURE_WORKSPACE_IDS, ErasureProbe } from "./erasure.js";
+import { HYBRID_WORKSPACE_ID, probeHybridMatches } from "./hybrid-matches.js";
 import { probeKeywordRanking, RANKING_WORKSPACE_IDS } from "./keyword-ranking.js";
 import { ORDERED_WORKSPACE_ID, OrderedWritesProbe } from "./ordered-writes.js";
 import type { ProbeClient } from "./probe-client.js";
@@ -16,6 +17,7 @@ export class Probes {
     ORDERED_WORKSPACE_ID,
     RESTORED_WORKSPACE_ID,
     REJECTED_WORKSPACE_ID,
+    HYBRID_WORKSPACE_ID,
     ...ERASURE_WORKSPACE_IDS,
     ...RANKING_WORKSPACE_IDS,
   ];
@@ -44,6 +46,7 @@ export class Probes {
   /** Runs after the faults. `otherWorkspaceIds` are the workspaces that other clients have written. */
   async runFinalProbes(otherWorkspaceIds: string[]): Promise<void> {
     await probeKeywordRanking(this.client);
+    await probeHybridMatches(this.client);
     await Promise.all([
       probeRejectedChunks(this.client),
       probeBackup(this.client, this.orderedWrites),

@@ -1,10 +1,18 @@
 /** Keyword search ranks by BM25 with the statistics of its own workspace, and needs no embedder. */
-import type { Endpoints } from "../record.js";
+import type { Endpoints, SearchRequest } from "../record.js";
 import { forEachConcurrently, waitUntil } from "../run/wait.js";
 import type { ProbeClient } from "./probe-client.js";
 
 export const RANKING_WORKSPACE_IDS = ["ranking-apple", "ranking-pear"] as const;
 const COMMON_DOCUMENT_COUNT = 12;
+
+export function searchUntilComplete(client: ProbeClient, workspaceId: string, search: SearchRequest) {
+  return waitUntil(`a ${search.mode} search of ${workspaceId} is not partial`, async () => {
+    const path = `workspaces/${workspaceId}/search`;
+    const body = await client.sendUntilAnswered<Endpoints["search"]["body"]>("POST", path, search);
+    return !body.partial && body;
+  });
+}
 
 /** All texts have three words, so only the frequencies of `rareWord` and `commonWord` decide the order. */
 async function compareRanking(
@@ -32,15 +40,8 @@ async function compareRanking(
   });
   const expectedTextsByQuery = { [`${commonWord} ${rareWord}`]: documents.map(({ text }) => text), headings: [""] };
   for (const [query, texts] of Object.entries(expectedTextsByQuery)) {
-    const { hits, freshness } = await waitUntil(`a keyword search of ${workspaceId} is not partial`, async () => {
-      const search = { query, mode: "keyword", top_k: 100, min_version };
-      const body = await client.sendUntilAnswered<Endpoints["search"]["body"]>(
-        "POST",
-        `workspaces/${workspaceId}/search`,
-        search,
-      );
-      return !body.partial && body;
-    });
+    const search = { query, mode: "keyword", top_k: 100, min_version } as const;
+    const { hits, freshness } = await searchUntilComplete(client, workspaceId, search);
     const actual = { texts: hits.map(({ text }) => text), lagMs: freshness.lag_ms };
     client.recordComparison("keyword-ranking", `"${query}" in ${workspaceId}`, { texts, lagMs: 0 }, actual);
   }
