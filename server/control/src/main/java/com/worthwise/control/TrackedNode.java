@@ -119,6 +119,7 @@ final class TrackedNode {
         return previous.getAppliedVersion() != current.getAppliedVersion()
                 || previous.getChunkCount() != current.getChunkCount()
                 || previous.getPendingCount() != current.getPendingCount()
+                || previous.getPostingsProgress() != current.getPostingsProgress()
                 || current.getCopyingFiles()
                 || previous.getCopyProgress() != current.getCopyProgress();
     }

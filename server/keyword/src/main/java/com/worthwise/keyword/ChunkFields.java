@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.tokenattributes.BytesTermAttribute;
 import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
@@ -41,10 +42,10 @@ final class ChunkFields {
     static final String FINGERPRINT = "fingerprint";
     /** Stored: a Candidate without score, whose key lacks the workspace key. */
     static final String CANDIDATE = "candidate";
+    /** Stored without a value, and only if {@link #ACCESS} has the empty term. */
+    static final String UNFILTERED = "unfiltered";
 
     static final byte[] EMPTY_TERM = {};
-
-    private static final int DOCUMENT_HASH_BYTES = 12;
 
     private final TermStream text = new TermStream();
     private final TermStream workspace = new TermStream();
@@ -59,6 +60,9 @@ final class ChunkFields {
             document,
             fingerprint,
             candidate);
+    private final List<Field> unfilteredFields = Stream.concat(
+                    fields.stream(), Stream.of(new StoredField(UNFILTERED, EMPTY_TERM)))
+            .toList();
 
     static BytesRef createTerm(int workspaceNumber, byte[] term) {
         return new BytesRef(ByteBuffer.allocate(Integer.BYTES + term.length)
@@ -74,10 +78,7 @@ final class ChunkFields {
     static Term createDocumentTerm(int workspaceNumber, ByteString documentKey) {
         ByteString hash = ChunkHash.hashText(documentKey.toByteArray(), 0, documentKey.size())
                 .toBytes();
-        return new Term(
-                DOCUMENT,
-                createTerm(
-                        workspaceNumber, hash.substring(0, DOCUMENT_HASH_BYTES).toByteArray()));
+        return new Term(DOCUMENT, createTerm(workspaceNumber, hash.toByteArray()));
     }
 
     /** The result is valid until the next call. */
@@ -98,7 +99,7 @@ final class ChunkFields {
                 .setVersion(source.getDocument().version())
                 .build()
                 .toByteArray());
-        return fields;
+        return source.isAccessIndexed() ? fields : unfilteredFields;
     }
 
     private static FieldType createType(IndexOptions options, boolean hasNorms) {

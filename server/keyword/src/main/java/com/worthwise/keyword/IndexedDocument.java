@@ -4,17 +4,21 @@ import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.List;
+import org.apache.lucene.index.IndexWriter;
 
 /** A document as a {@link PostingsIndex} should hold it. */
 public final class IndexedDocument {
-    /** Each chunk repeats the access terms. Beyond this size in all, they are left to the join of a search. */
+    /** Each chunk repeats the access terms. Beyond this size in all, they are left to the {@link DocumentCheck} of a search. */
     private static final long MAX_ACCESS_BYTES = 4 << 20;
 
     private static final int BYTES_PER_POSTING = 16;
+    /** Lucene's limit, less the workspace number. Release 0.1.0 accepted longer readers. */
+    private static final int MAX_TERM_BYTES = IndexWriter.MAX_TERM_LENGTH - Integer.BYTES;
 
     private final int workspaceNumber;
     private final KeywordDocument document;
     private final List<byte[]> accessTerms;
+    private final boolean accessIndexed;
     private final long accessHash;
 
     /** {@code accessTerms} encodes the readers and attributes, for the clauses of {@link PostingsSearch#findCandidates}. */
@@ -24,9 +28,9 @@ public final class IndexedDocument {
         long bytesPerChunk = accessTerms.stream()
                 .mapToLong(term -> term.length + BYTES_PER_POSTING)
                 .sum();
-        this.accessTerms = bytesPerChunk * document.text().getChunks().getChunkCount() > MAX_ACCESS_BYTES
-                ? List.of(ChunkFields.EMPTY_TERM)
-                : accessTerms;
+        accessIndexed = bytesPerChunk * document.text().getChunks().getChunkCount() <= MAX_ACCESS_BYTES
+                && accessTerms.stream().allMatch(term -> term.length <= MAX_TERM_BYTES);
+        this.accessTerms = accessIndexed ? accessTerms : List.of(ChunkFields.EMPTY_TERM);
         HashStream64 hash = Hashing.xxh3_64().hashStream();
         this.accessTerms.forEach(hash::putByteArray);
         accessHash = hash.getAsLong();
@@ -42,6 +46,10 @@ public final class IndexedDocument {
 
     List<byte[]> getAccessTerms() {
         return accessTerms;
+    }
+
+    boolean isAccessIndexed() {
+        return accessIndexed;
     }
 
     long computeFingerprint(KeywordDocument.Chunk chunk) {

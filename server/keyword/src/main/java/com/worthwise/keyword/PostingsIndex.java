@@ -96,8 +96,11 @@ public final class PostingsIndex {
         if (DirectoryReader.indexExists(files)) {
             Map<String, String> commitData =
                     SegmentInfos.readLatestCommit(files).getUserData();
-            StoredFormat.KEYWORD_POSTINGS.checkReadable(
-                    Integer.parseInt(commitData.getOrDefault(FORMAT_VERSION, "0")), "a keyword index");
+            int formatVersion = Integer.parseInt(commitData.getOrDefault(FORMAT_VERSION, "0"));
+            StoredFormat.KEYWORD_POSTINGS.checkReadable(formatVersion, "a keyword index");
+            if (formatVersion < StoredFormat.KEYWORD_POSTINGS.getCurrentVersion()) {
+                throw new PostingsException.OutdatedFormatException(formatVersion);
+            }
             commitNumber = Long.parseLong(commitData.getOrDefault(COMMIT_NUMBER, "0"));
         }
         if (commitNumber < minCommitNumber) {
@@ -202,6 +205,10 @@ public final class PostingsIndex {
     /** Applies {@code action} to a search of the last refresh. {@code isExpired} tells it when to stop. */
     public <R> R searchWorkspace(
             int workspaceNumber, QueryTerms terms, BooleanSupplier isExpired, Function<PostingsSearch, R> action) {
+        // Cached blocks stay readable, but the queues that complete a discarded index are deleted.
+        if (closed) {
+            throw createClosedFailure();
+        }
         DirectoryReader reader = callLucene(readers::acquire);
         try {
             return action.apply(

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The threads and the memory that all {@link PostingsIndex}es of a node share. Thread-safe. */
 public final class PostingsResources {
-    private static final double INDEXING_CORE_SHARE = 0.25;
+    public static final double INDEXING_CORE_SHARE = 0.25;
+
     private static final double MERGE_CORE_SHARE = 0.125;
     private static final double SEARCH_CORE_SHARE = 0.75;
     private static final double MIB = 1 << 20;

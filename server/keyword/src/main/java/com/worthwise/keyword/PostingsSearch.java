@@ -9,13 +9,17 @@ import com.worthwise.runtime.rpc.RpcStatus;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import org.apache.lucene.document.Document;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexReaderContext;
 import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.index.ReaderUtil;
 import org.apache.lucene.index.StoredFields;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.index.TermStates;
@@ -25,7 +29,11 @@ import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.CollectionStatistics;
 import org.apache.lucene.search.Collector;
+import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.search.FilterCollector;
+import org.apache.lucene.search.FilterLeafCollector;
 import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.LeafCollector;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.ScoreDoc;
 import org.apache.lucene.search.TermQuery;
@@ -34,14 +42,17 @@ import org.apache.lucene.search.TopScoreDocCollectorManager;
 import org.apache.lucene.search.Weight;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IOBooleanSupplier;
+import org.apache.lucene.util.SparseFixedBitSet;
 
 /** One query on one workspace of a {@link PostingsIndex}. For use by one thread. It throws a TIMEOUT once it has expired. */
 public final class PostingsSearch {
-    /** Further clauses are left to the join of the search. */
+    /** Further clauses are left to the {@link DocumentCheck}. */
     private static final int MAX_CLAUSE_COUNT = 64;
 
     private static final int MIN_PARALLEL_CHUNK_COUNT = 500_000;
     private static final int MAX_PREFETCH_COUNT = 256;
+    /** Bounds the hits that one pass collects beyond the requested count, to replace rejected ones. */
+    private static final int MAX_SPARE_HIT_COUNT = 16_384;
 
     /** Read once: concurrent first calls of {@link DirectoryReader#getContext} return different objects. */
     private final IndexReaderContext readerContext;
@@ -55,6 +66,10 @@ public final class PostingsSearch {
     private final List<LeafReaderContext> leaves = new ArrayList<>();
 
     private final KeywordStatistics statistics;
+    /** The Lucene IDs of the chunks of rejected documents. It changes only between passes, so the executor's threads may read it. */
+    private final SparseFixedBitSet rejectedIds;
+
+    private boolean appliesAllClauses;
 
     /** A lookup whose block of the term dictionary is being read. */
     private record Lookup(LeafReaderContext leaf, TermsEnum dictionary, IOBooleanSupplier found, TermStates states) {}
@@ -67,6 +82,7 @@ public final class PostingsSearch {
             BooleanSupplier isExpired)
             throws IOException {
         readerContext = reader.getContext();
+        rejectedIds = new SparseFixedBitSet(Math.max(1, reader.maxDoc()));
         this.executor = executor;
         this.workspaceNumber = workspaceNumber;
         this.isExpired = isExpired;
@@ -96,15 +112,15 @@ public final class PostingsSearch {
     }
 
     /**
-     * Returns the best {@code count} chunks, in descending score, except those of the documents {@code excludedKeys}.
+     * Returns the best {@code count} chunks, in descending score, of the documents that {@code check} accepts.
      *
-     * @param clauses a chunk must have an access term in one range of each. The result can include some that do not.
+     * @param clauses a chunk must have an access term in one range of each.
      */
     public List<Candidate> findCandidates(
             KeywordStatistics workspaceStatistics,
             List<List<TermRange>> clauses,
             ByteString workspaceKey,
-            Set<ByteString> excludedKeys,
+            DocumentCheck check,
             int count) {
         if (count == 0 || termStates.stream().allMatch(states -> states.docFreq() == 0)) {
             return List.of();
@@ -112,14 +128,18 @@ public final class PostingsSearch {
         Bm25 bm25 = new Bm25(workspaceStatistics);
         IndexSearcher searcher = createSearcher(bm25);
         Query query = createQuery(clauses);
+        appliesAllClauses = clauses.size() <= MAX_CLAUSE_COUNT;
         try {
-            for (int requestedCount = excludedKeys.isEmpty() ? count : 2 * count; ; requestedCount *= 4) {
+            for (int spareCount = count; ; spareCount *= 4) {
+                spareCount = Math.min(spareCount, MAX_SPARE_HIT_COUNT);
+                int requestedCount = count + spareCount;
                 ScoreDoc[] hits = searcher.search(
                                 query, new TopScoreDocCollectorManager(requestedCount, requestedCount))
                         .scoreDocs;
                 requireNotExpired();
-                List<Candidate> candidates = readCandidates(hits, bm25, workspaceKey, excludedKeys, count);
-                if (candidates.size() == count || hits.length < requestedCount) {
+                List<Candidate> candidates = new ArrayList<>();
+                if (readCandidates(hits, bm25, workspaceKey, check, count, candidates)
+                        || hits.length < requestedCount) {
                     return candidates;
                 }
             }
@@ -183,7 +203,7 @@ public final class PostingsSearch {
                             throws IOException {
                         if (leaves.contains(leaf)) {
                             requireNotExpired();
-                            super.searchLeaf(leaf, minId, maxId, weight, collector);
+                            super.searchLeaf(leaf, minId, maxId, weight, skipRejectedChunks(collector));
                         }
                     }
                 };
@@ -191,6 +211,22 @@ public final class PostingsSearch {
         searcher.setQueryCache(null);
         searcher.setTimeout(isExpired::getAsBoolean);
         return searcher;
+    }
+
+    private Collector skipRejectedChunks(Collector collector) {
+        return new FilterCollector(collector) {
+            @Override
+            public LeafCollector getLeafCollector(LeafReaderContext leaf) throws IOException {
+                return new FilterLeafCollector(super.getLeafCollector(leaf)) {
+                    @Override
+                    public void collect(int id) throws IOException {
+                        if (!rejectedIds.get(leaf.docBase + id)) {
+                            super.collect(id);
+                        }
+                    }
+                };
+            }
+        };
     }
 
     private Query createQuery(List<List<TermRange>> clauses) {
@@ -209,29 +245,60 @@ public final class PostingsSearch {
         return query.build();
     }
 
-    private List<Candidate> readCandidates(
-            ScoreDoc[] hits, Bm25 bm25, ByteString workspaceKey, Set<ByteString> excludedKeys, int count)
+    /** Adds the accepted {@code hits} to {@code candidates}. Returns true if that reaches {@code count}, or {@code check} stops the search. */
+    private boolean readCandidates(
+            ScoreDoc[] hits,
+            Bm25 bm25,
+            ByteString workspaceKey,
+            DocumentCheck check,
+            int count,
+            List<Candidate> candidates)
             throws IOException {
         StoredFields storedFields = readerContext.reader().storedFields();
-        List<Candidate> candidates = new ArrayList<>();
+        Set<ByteString> acceptedKeys = new HashSet<>();
         for (int index = 0, prefetchedCount = 0; index < hits.length && candidates.size() < count; index++) {
+            if (rejectedIds.get(hits[index].doc)) {
+                continue;
+            }
             requireNotExpired();
+            prefetchedCount = Math.max(prefetchedCount, index);
             while (prefetchedCount
                     < Math.min(hits.length, index + Math.min(MAX_PREFETCH_COUNT, count - candidates.size()))) {
                 storedFields.prefetch(hits[prefetchedCount++].doc);
             }
-            BytesRef value = storedFields.document(hits[index].doc).getBinaryValue(ChunkFields.CANDIDATE);
+            Document fields = storedFields.document(hits[index].doc);
+            BytesRef value = fields.getBinaryValue(ChunkFields.CANDIDATE);
             Candidate.Builder candidate = Candidate.newBuilder().mergeFrom(value.bytes, value.offset, value.length);
             ByteString key = ByteString.copyFrom(
                     workspaceKey.concat(candidate.getDocumentKey()).toByteArray());
-            if (!excludedKeys.contains(key)) {
+            if (acceptedKeys.contains(key)
+                    || check.acceptsDocument(
+                            key, appliesAllClauses && fields.getField(ChunkFields.UNFILTERED) == null)) {
+                acceptedKeys.add(key);
                 candidates.add(candidate
                         .setDocumentKey(key)
                         .setScore(bm25.normalizeScore(hits[index].score))
                         .build());
+            } else if (check.stopsSearch()) {
+                return true;
+            } else {
+                rejectChunks(key, hits[index].doc);
             }
         }
-        return candidates;
+        return candidates.size() == count;
+    }
+
+    /** Rejects the chunks that a document has in the segment of {@code luceneId}, so that their stored fields are never read. */
+    private void rejectChunks(ByteString documentKey, int luceneId) throws IOException {
+        LeafReaderContext leaf = readerContext.leaves().get(ReaderUtil.subIndex(luceneId, readerContext.leaves()));
+        PostingsEnum postings =
+                leaf.reader().postings(ChunkFields.createDocumentTerm(workspaceNumber, documentKey), PostingsEnum.NONE);
+        if (postings == null) {
+            throw new IOException("the chunk with luceneId=" + luceneId + " lacks the term of its document");
+        }
+        for (int id = postings.nextDoc(); id != DocIdSetIterator.NO_MORE_DOCS; id = postings.nextDoc()) {
+            rejectedIds.set(leaf.docBase + id);
+        }
     }
 
     private void requireNotExpired() {

@@ -14,9 +14,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class TextAnalyzer {
     private static final int MAX_CACHED_WORD_BYTES = 2 * Long.BYTES;
-    private static final int CACHE_INDEX_BITS = 16;
-    /** Two-way set-associative, about 4 MiB when full. Entries are immutable, so a race only loses one. */
-    private static final @Nullable CachedTerm[] CACHE = new CachedTerm[1 << CACHE_INDEX_BITS];
+    /** Five CJK characters have this many. NFKC can expand a word of the same size to 59 terms. */
+    private static final int MAX_CACHED_TERM_COUNT = 9;
+
+    /**
+     * The caches are two-way set-associative. Entries are immutable, so a race only loses one. A cached term takes at most 72 bytes,
+     * so both together hold at most 7.3 MiB.
+     */
+    private static final @Nullable CachedTerm[] SINGLE_TERM_CACHE = new CachedTerm[1 << 16];
+
+    private static final @Nullable CachedTerm[] MULTIPLE_TERM_CACHE = new CachedTerm[1 << 12];
 
     private static final int MAX_PLAIN_WORD_BYTES = 64;
     private static final long EACH_BYTE = 0x0101010101010101L;
@@ -118,19 +125,47 @@ final class TextAnalyzer {
         // A word has no zero byte, so these identify it.
         long head = packBytes(text, start, Math.min(end, start + Long.BYTES));
         long tail = packBytes(text, start + Long.BYTES, end);
-        int slot = (int) (HashCommon.murmurHash3(head + 31 * tail) >>> (Long.SIZE - CACHE_INDEX_BITS)) & ~1;
-        CachedTerm recent = CACHE[slot];
-        if (recent != null && recent.head == head && recent.tail == tail) {
-            return recent;
+        int wordHash = (int) HashCommon.murmurHash3(head + 31 * tail);
+        CachedTerm terms = findCachedTerms(SINGLE_TERM_CACHE, wordHash, head, tail);
+        if (terms == null) {
+            terms = findCachedTerms(MULTIPLE_TERM_CACHE, wordHash, head, tail);
         }
-        CachedTerm terms = CACHE[slot + 1];
-        if (terms != null && terms.head == head && terms.tail == tail) {
-            return terms;
+        if (terms == null) {
+            terms = analyzeWord(decodeWord(text, start, end), head, tail);
+            if (terms != null && fitsCache(terms)) {
+                @Nullable CachedTerm[] cache = terms.next == null ? SINGLE_TERM_CACHE : MULTIPLE_TERM_CACHE;
+                int slot = getFirstSlot(cache, wordHash);
+                cache[slot + 1] = cache[slot];
+                cache[slot] = terms;
+            }
         }
-        terms = analyzeWord(decodeWord(text, start, end), head, tail);
-        CACHE[slot] = terms;
-        CACHE[slot + 1] = recent;
         return terms;
+    }
+
+    private static @Nullable CachedTerm findCachedTerms(
+            @Nullable CachedTerm[] cache, int wordHash, long head, long tail) {
+        int firstSlot = getFirstSlot(cache, wordHash);
+        for (int slot = firstSlot; slot <= firstSlot + 1; slot++) {
+            CachedTerm terms = cache[slot];
+            if (terms != null && terms.head == head && terms.tail == tail) {
+                return terms;
+            }
+        }
+        return null;
+    }
+
+    private static int getFirstSlot(@Nullable CachedTerm[] cache, int wordHash) {
+        return wordHash & (cache.length - 2);
+    }
+
+    private static boolean fitsCache(CachedTerm terms) {
+        int termCount = 0;
+        for (CachedTerm term = terms; term != null; term = term.next) {
+            if (++termCount > MAX_CACHED_TERM_COUNT || term.term.length > MAX_CACHED_WORD_BYTES) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private static @Nullable CachedTerm analyzeWord(String word, long head, long tail) {

@@ -1,23 +1,23 @@
 package com.worthwise.keyword;
 
+import com.worthwise.protocol.ChunkHash;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.CharArraySet;
 import org.apache.lucene.analysis.StopFilter;
 import org.apache.lucene.analysis.TokenStream;
-import org.apache.lucene.analysis.Tokenizer;
 import org.apache.lucene.analysis.cjk.CJKBigramFilter;
 import org.apache.lucene.analysis.el.GreekLowerCaseFilter;
 import org.apache.lucene.analysis.en.EnglishAnalyzer;
 import org.apache.lucene.analysis.en.EnglishPossessiveFilter;
 import org.apache.lucene.analysis.en.PorterStemFilter;
 import org.apache.lucene.analysis.miscellaneous.ASCIIFoldingFilter;
-import org.apache.lucene.analysis.miscellaneous.WordDelimiterGraphFilter;
 import org.apache.lucene.analysis.standard.StandardTokenizer;
 import org.apache.lucene.analysis.tokenattributes.TermToBytesRefAttribute;
 import org.apache.lucene.util.BytesRef;
@@ -31,10 +31,25 @@ final class WordAnalyzer extends Analyzer {
     static final WordAnalyzer FOR_STOP_WORD_QUERIES = new WordAnalyzer(false, CharArraySet.EMPTY_SET);
 
     private static final Pattern CJK_RUN = Pattern.compile("[\\p{IsHan}\\p{IsHiragana}\\p{IsKatakana}\\p{IsHangul}ー]+");
-    private static final int IDENTIFIER_FLAGS = WordDelimiterGraphFilter.GENERATE_WORD_PARTS
-            | WordDelimiterGraphFilter.GENERATE_NUMBER_PARTS
-            | WordDelimiterGraphFilter.CATENATE_ALL
-            | WordDelimiterGraphFilter.SPLIT_ON_CASE_CHANGE;
+    /** Variation selectors and skin tones. */
+    private static final Pattern GLYPH_MODIFIER =
+            Pattern.compile("[\\x{FE00}-\\x{FE0F}\\x{E0100}-\\x{E01EF}\\p{IsEmoji_Modifier}]");
+
+    private static final Pattern LEGAL_SYMBOL = Pattern.compile("[™℠®©]");
+    private static final Pattern EMOJI = Pattern.compile("(?=[\\p{IsExtended_Pictographic}\\x{1F1E6}-\\x{1F1FF}])\\X");
+    /** NFKC turns many of these into letters or digits, which would join the adjacent word. Subscripts do belong to it, as in CO₂. */
+    private static final Pattern SYMBOL = Pattern.compile("[\\p{S}\\p{No}&&[^⁰¹²³⁴-⁹₀-₉]]");
+    /** A footnote reference or an exponent, which becomes a part of an identifier. */
+    private static final Pattern SUPERSCRIPT_NUMBER = Pattern.compile("[⁰¹²³⁴-⁹]+");
+    /** The tokenizer keeps an identifier whole only at underscores, and at points between digits. */
+    private static final Pattern CONNECTORS = Pattern.compile("(?!(?<=\\p{Nd})\\.\\p{Nd})[-_.‐]+");
+
+    private static final Pattern OUTER_UNDERSCORE = Pattern.compile("(?<![\\p{L}\\p{N}\\p{M}])_|_(?![\\p{L}\\p{N}])");
+
+    /** The tokenizer divides longer tokens. This exceeds the length of every chunk, title and query. */
+    private static final int MAX_TOKEN_LENGTH = 16_384;
+    /** A longer term is replaced by its hash. */
+    private static final int MAX_TERM_BYTES = 255;
 
     private final boolean emitsUnigrams;
     private final CharArraySet stopWords;
@@ -51,7 +66,13 @@ final class WordAnalyzer extends Analyzer {
             TermToBytesRefAttribute attribute = stream.getAttribute(TermToBytesRefAttribute.class);
             stream.reset();
             while (stream.incrementToken()) {
-                terms.add(BytesRef.deepCopyOf(attribute.getBytesRef()).bytes);
+                byte[] term = BytesRef.deepCopyOf(attribute.getBytesRef()).bytes;
+                terms.add(
+                        term.length <= MAX_TERM_BYTES
+                                ? term
+                                : ChunkHash.hashText(term, 0, term.length)
+                                        .toBytes()
+                                        .toByteArray());
             }
             stream.end();
         } catch (IOException e) {
@@ -62,27 +83,54 @@ final class WordAnalyzer extends Analyzer {
 
     @Override
     protected TokenStreamComponents createComponents(String fieldName) {
-        Tokenizer tokenizer = new StandardTokenizer();
+        StandardTokenizer tokenizer = new StandardTokenizer();
+        tokenizer.setMaxTokenLength(MAX_TOKEN_LENGTH);
         TokenStream stream = new CJKBigramFilter(
                 tokenizer,
                 CJKBigramFilter.HAN | CJKBigramFilter.HIRAGANA | CJKBigramFilter.KATAKANA | CJKBigramFilter.HANGUL,
                 emitsUnigrams);
-        stream = new WordDelimiterGraphFilter(new EnglishPossessiveFilter(stream), IDENTIFIER_FLAGS, null);
+        stream = new IdentifierFilter(new EnglishPossessiveFilter(stream));
         // The Greek filter lowercases every script, and also folds Greek accents and the final sigma.
         stream = new StopFilter(new GreekLowerCaseFilter(stream), stopWords);
-        return new TokenStreamComponents(tokenizer, new PorterStemFilter(new ASCIIFoldingFilter(stream)));
+        return new TokenStreamComponents(
+                tokenizer, new PorterStemFilter(new ASCIIFoldingFilter(new AccentFilter(stream))));
     }
 
-    /** The tokenizer keeps an identifier whole only at underscores, and would join Hangul with Latin letters. */
-    private static String normalizeWord(String word) {
-        String normalized = word;
-        for (int index = 0; index < word.length(); index++) {
-            if (word.charAt(index) >= 0x80) {
-                normalized = CJK_RUN.matcher(Normalizer.normalize(word, Normalizer.Form.NFKC))
-                        .replaceAll(" $0 ");
-                break;
+    static boolean isAscii(CharSequence text) {
+        for (int index = 0; index < text.length(); index++) {
+            if (text.charAt(index) >= 0x80) {
+                return false;
             }
         }
-        return normalized.replace('-', '_').replace('.', '_');
+        return true;
+    }
+
+    private static String normalizeWord(String word) {
+        if (isAscii(word)) {
+            return CONNECTORS.matcher(word).replaceAll("_");
+        }
+        String text = LEGAL_SYMBOL
+                .matcher(GLYPH_MODIFIER.matcher(word).replaceAll(""))
+                .replaceAll(" ");
+        // Emoji bypass NFKC, which would turn some into letters or punctuation.
+        StringBuilder normalized = new StringBuilder();
+        int position = 0;
+        for (Matcher emoji = EMOJI.matcher(text); emoji.find(); position = emoji.end()) {
+            normalized.append(normalizeUnicode(text.substring(position, emoji.start())));
+            normalized.append(' ').append(emoji.group()).append(' ');
+        }
+        return normalized.append(normalizeUnicode(text.substring(position))).toString();
+    }
+
+    private static String normalizeUnicode(String text) {
+        String separated = SUPERSCRIPT_NUMBER
+                .matcher(SYMBOL.matcher(text).replaceAll(" $0 "))
+                .replaceAll("_$0_");
+        // The tokenizer would join Hangul with Latin letters.
+        String normalized = CJK_RUN.matcher(Normalizer.normalize(separated, Normalizer.Form.NFKC))
+                .replaceAll(" $0 ");
+        return OUTER_UNDERSCORE
+                .matcher(CONNECTORS.matcher(normalized).replaceAll("_"))
+                .replaceAll(" ");
     }
 }

@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.lang.reflect.Field;
 import java.util.Collections;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.ExecutorService;
@@ -97,7 +96,7 @@ class ConcurrentSearchTest {
     }
 
     private static int countMatches(PostingsSearch search) {
-        return search.findCandidates(search.getStatistics(), List.of(), WORKSPACE_KEY, Set.of(), 100)
+        return search.findCandidates(search.getStatistics(), List.of(), WORKSPACE_KEY, (_, _) -> true, 100)
                 .size();
     }
 }

@@ -14,7 +14,9 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
@@ -36,6 +38,7 @@ public final class SimulatedNode implements NodeEnvironment, Clock {
     private final MeterRegistry meterRegistry = new SimpleMeterRegistry();
     private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
     private final List<RuntimeException> defects = new ArrayList<>();
+    private final Map<Double, Duration> poolDelaysByCoreShare = new HashMap<>();
     private final long monotonicOffsetNanos;
     private long wallClockOffsetMillis;
     private boolean running = true;
@@ -149,7 +152,17 @@ public final class SimulatedNode implements NodeEnvironment, Clock {
 
     @Override
     public Executor createWorkerPool(double coreShare) {
-        return getWorkerExecutor();
+        return task -> scheduleTask(
+                simulation.getRandom().nextLong(MAX_WORKER_DELAY_NANOS)
+                        + poolDelaysByCoreShare
+                                .getOrDefault(coreShare, Duration.ZERO)
+                                .toNanos(),
+                task);
+    }
+
+    /** Adds {@code delay} to each later task of the worker pools that were created with {@code coreShare}. */
+    public void delayWorkerPools(double coreShare, Duration delay) {
+        poolDelaysByCoreShare.put(coreShare, delay);
     }
 
     @Override

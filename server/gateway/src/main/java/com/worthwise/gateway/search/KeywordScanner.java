@@ -2,6 +2,7 @@ package com.worthwise.gateway.search;
 
 import com.worthwise.keyword.Bm25;
 import com.worthwise.keyword.QueryTerms;
+import com.worthwise.protocol.message.ReadTarget;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.SearchKeywordsRequest;
 import com.worthwise.protocol.message.SearchKeywordsResponse;
@@ -21,6 +22,13 @@ final class KeywordScanner implements ShardScanner {
     private final Map<Long, ShardAnswer<SearchKeywordsResponse>> missingAnswersByShardId = new HashMap<>();
 
     private SearchKeywordsRequest template;
+    /**
+     * Until this time, which is halfway through the first read, only a replica that can search the whole workspace may answer. Later
+     * one that is building its postings answers from those that it has.
+     */
+    private volatile long buildWaitEndMillis = Long.MAX_VALUE;
+
+    private volatile boolean incomplete;
 
     /** {@code template} holds the workspace, the terms and the filter. */
     KeywordScanner(ShardPlan plan, SearchQuery query, SearchKeywordsRequest template) {
@@ -50,9 +58,13 @@ final class KeywordScanner implements ShardScanner {
         return statistics
                 .thenCompose(_ -> readShards(shards, candidateCount, deadlineMillis))
                 .thenApply(answers -> answers.stream()
-                        .map(answer -> answer.mapResponse(
-                                response -> new Scan(response.getCandidatesList(), response.getExhausted())))
+                        .map(answer -> answer.mapResponse(this::recordScan))
                         .toList());
+    }
+
+    @Override
+    public boolean isIncomplete() {
+        return incomplete;
     }
 
     /** The join checks the text by its hash, but the shard can have matched a title that has since been replaced. */
@@ -67,11 +79,9 @@ final class KeywordScanner implements ShardScanner {
 
     private CompletableFuture<List<ShardAnswer<SearchKeywordsResponse>>> readShards(
             List<ShardDescriptor> shards, int candidateCount, long deadlineMillis) {
-        SearchKeywordsRequest request = template.toBuilder()
-                .setCandidateCount(candidateCount)
-                .setTimeoutMillis(
-                        (int) Math.max(1, deadlineMillis - plan.context().getNowMillis()))
-                .build();
+        buildWaitEndMillis = Math.min(buildWaitEndMillis, (plan.context().getNowMillis() + deadlineMillis) / 2);
+        SearchKeywordsRequest request =
+                template.toBuilder().setCandidateCount(candidateCount).build();
         List<CompletableFuture<ShardAnswer<SearchKeywordsResponse>>> reads = new ArrayList<>();
         for (ShardDescriptor shard : shards) {
             ShardAnswer<SearchKeywordsResponse> missing = missingAnswersByShardId.get(shard.getShardId());
@@ -79,9 +89,28 @@ final class KeywordScanner implements ShardScanner {
                     missing != null
                             ? CompletableFuture.completedFuture(missing)
                             : plan.readShard(
-                                    shard, ShardRequest.forKeywords(request), query.getMinVersion(), deadlineMillis));
+                                    shard,
+                                    ShardRequest.forKeywords(target -> createAttempt(request, target, deadlineMillis)),
+                                    query.getMinVersion(),
+                                    deadlineMillis));
         }
         return Futures.collectResults(reads);
+    }
+
+    private SearchKeywordsRequest createAttempt(SearchKeywordsRequest request, ReadTarget target, long deadlineMillis) {
+        long nowMillis = plan.context().getNowMillis();
+        return request.toBuilder()
+                .setTarget(target)
+                .setTimeoutMillis((int) Math.max(1, deadlineMillis - nowMillis))
+                .setAcceptsIncomplete(nowMillis >= buildWaitEndMillis)
+                .build();
+    }
+
+    private Scan recordScan(SearchKeywordsResponse response) {
+        if (response.getIncomplete()) {
+            incomplete = true;
+        }
+        return new Scan(response.getCandidatesList(), response.getExhausted());
     }
 
     private void sumStatistics(List<ShardAnswer<SearchKeywordsResponse>> answers) {

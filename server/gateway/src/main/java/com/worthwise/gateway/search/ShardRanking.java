@@ -100,7 +100,7 @@ final class ShardRanking implements Ranking {
 
     /** Returns true if a shard did not answer, or has candidates that will not be read. */
     boolean isIncomplete() {
-        return incomplete;
+        return incomplete || scanner.isIncomplete();
     }
 
     boolean hasOutdatedShard() {

@@ -35,12 +35,10 @@ record ShardRequest<Q extends MessageLite, R extends MessageLite>(
                 template.getExact());
     }
 
-    static ShardRequest<SearchKeywordsRequest, SearchKeywordsResponse> forKeywords(SearchKeywordsRequest template) {
+    static ShardRequest<SearchKeywordsRequest, SearchKeywordsResponse> forKeywords(
+            Function<ReadTarget, SearchKeywordsRequest> createRequest) {
         return new ShardRequest<>(
-                StoreMethods.SEARCH_KEYWORDS,
-                target -> template.toBuilder().setTarget(target).build(),
-                SearchKeywordsResponse::getFreshness,
-                false);
+                StoreMethods.SEARCH_KEYWORDS, createRequest, SearchKeywordsResponse::getFreshness, false);
     }
 
     /** Returns a read that asks a shard of {@code store} for nothing but its freshness. */

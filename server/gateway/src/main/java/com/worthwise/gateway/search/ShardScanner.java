@@ -26,6 +26,11 @@ interface ShardScanner {
         return scanShards(shards, candidateCount, deadlineMillis);
     }
 
+    /** Returns true if a shard has answered without searching all of its part of the workspace. */
+    default boolean isIncomplete() {
+        return false;
+    }
+
     /** As {@link Ranking#acceptsHit}. */
     default boolean acceptsHit(Hit hit) {
         return true;

@@ -27,8 +27,8 @@ public enum StoredFormat {
     /** The rows of a text replica. */
     TEXT_ROWS(1, 2),
 
-    /** The Lucene index of a text replica: its blocks, its fields and the analysis of its terms. */
-    KEYWORD_POSTINGS(1, 1),
+    /** The Lucene index of a text replica: its blocks, its fields and the analysis of its terms. An older one is built again. */
+    KEYWORD_POSTINGS(1, 2),
 
     /** The rows of a metadata replica. */
     METADATA_ROWS(1, 2),

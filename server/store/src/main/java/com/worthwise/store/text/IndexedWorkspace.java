@@ -22,6 +22,9 @@ final class IndexedWorkspace {
     /** As of its latest search of the postings. */
     volatile long chunkCount;
 
+    /** True once a search during the build has found it too large for a scan. Later ones need not measure it again. */
+    volatile boolean exceedsScanLimit;
+
     /** Set after the refresh that makes it true. */
     volatile Progress progress;
 

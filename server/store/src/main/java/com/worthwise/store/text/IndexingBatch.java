@@ -10,11 +10,11 @@ import com.worthwise.protocol.message.MetadataRow;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.store.AccessTerms;
-import io.micrometer.core.instrument.Counter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntConsumer;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
@@ -48,11 +48,12 @@ final class IndexingBatch {
                         metadata.getReadersList(), metadata.getHeader().getAttributesList()));
     }
 
-    void updatePostings(Database database, Counter indexedChunks) {
+    /** {@code onIndexedChunks} receives the number of added chunks of each document. */
+    void updatePostings(Database database, IntConsumer onIndexedChunks) {
         try (Database.Snapshot snapshot = database.createPrefixSnapshot(workspace.key.toByteArray())) {
             DocumentReader reader = new DocumentReader(
                     snapshot,
-                    document -> indexedChunks.increment(index.updateDocument(prepareDocument(workspace, document))));
+                    document -> onIndexedChunks.accept(index.updateDocument(prepareDocument(workspace, document))));
             ByteString buildKey = progress.buildKey();
             if (buildKey == null) {
                 readQueue(snapshot, reader);

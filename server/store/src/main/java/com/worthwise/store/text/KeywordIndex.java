@@ -81,12 +81,14 @@ final class KeywordIndex implements CheckpointSource {
             Change change = documentChange.change();
             ByteString workspaceKey = Keys.getWorkspaceKey(change.getKey());
             IndexedWorkspace workspace = table.findWorkspace(workspaceKey);
-            int cost = DocumentReader.estimateCost(change);
+            int newCost = DocumentReader.estimateCost(change);
+            int previousCost = documentChange.replacesDocument() ? 1 + documentChange.getPreviousChunkCount() : 0;
             if (workspace == null || batch.deletedWorkspaceKeys().contains(workspaceKey)) {
-                int previousCost = documentChange.replacesDocument() ? 1 + documentChange.getPreviousChunkCount() : 0;
-                discovery.recordGrowth(workspaceKey, change.getVersion(), cost - previousCost);
+                discovery.recordGrowth(workspaceKey, change.getVersion(), newCost - previousCost);
                 continue;
             }
+            // Until the change is indexed, searches must skip the chunks that it replaces.
+            int cost = Math.max(newCost, previousCost);
             KeywordTable.putEntry(
                     mutations,
                     workspaceKey,
@@ -144,6 +146,11 @@ final class KeywordIndex implements CheckpointSource {
     @Override
     public long getSizeBytes() {
         return replica.getDatabase().getSizeBytes() + indexer.getSizeBytes();
+    }
+
+    /** Returns a number that every stage of a build raises. Thread-safe. */
+    long getProgressCount() {
+        return backfill.getScannedDocumentCount() + discovery.getPassedRowCount() + indexer.getIndexedChunkCount();
     }
 
     /** Applies {@code action} to the postings. If they are damaged, it discards them and throws UNAVAILABLE. Thread-safe. */

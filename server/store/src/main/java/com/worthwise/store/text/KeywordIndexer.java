@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,7 @@ final class KeywordIndexer {
     private final Consumer<PostingsException> onDamage;
     private final Queue<IndexedWorkspace> dueWorkspaces = new LinkedBlockingQueue<>();
     private final Queue<Erasure> erasures = new ConcurrentLinkedQueue<>();
+    private final AtomicLong indexedChunkCount = new AtomicLong();
     private final AtomicBoolean stepRequested = new AtomicBoolean();
     private final AtomicBoolean commitRequested = new AtomicBoolean();
     /** Initially true, because a crash can have undone the deletion of a workspace's chunks. */
@@ -130,6 +132,10 @@ final class KeywordIndexer {
             }
             onDamage.accept(damage);
         });
+    }
+
+    long getIndexedChunkCount() {
+        return indexedChunkCount.get();
     }
 
     long getSizeBytes() {
@@ -216,13 +222,18 @@ final class KeywordIndexer {
             IndexedWorkspace workspace = dueWorkspaces.remove();
             if (table.containsWorkspace(workspace)) {
                 batches.add(new IndexingBatch(workspace, postings, batchCost));
-                batches.getLast().updatePostings(replica.getDatabase(), context.indexedChunks);
+                batches.getLast().updatePostings(replica.getDatabase(), this::countIndexedChunks);
                 cost += batches.getLast().getCost();
             }
         }
         postings.refreshReader();
         batches.forEach(this::finishBatch);
         return cost >= STEP_COST || batches.stream().anyMatch(batch -> batch.getCost() >= batchCost);
+    }
+
+    private void countIndexedChunks(int chunkCount) {
+        context.indexedChunks.increment(chunkCount);
+        indexedChunkCount.addAndGet(chunkCount);
     }
 
     private void finishBatch(IndexingBatch batch) {

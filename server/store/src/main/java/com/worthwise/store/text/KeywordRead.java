@@ -46,6 +46,9 @@ record KeywordRead(SearchKeywordsRequest request, long deadlineMillis)
     public boolean reflectsVersion(SearchableTextStore store, long minVersion) {
         KeywordIndex index = store.getKeywordIndex();
         IndexedWorkspace workspace = index.table.findWorkspace(request.getWorkspaceKey());
+        if (workspace != null && workspace.exceedsScanLimit && !workspace.progress.isBuilt()) {
+            return false;
+        }
         return workspace == null
                 || workspace.progress.indexedVersion() >= minVersion
                 || KeywordSearch.canScanQueue(workspace, index.context);

@@ -35,17 +35,26 @@ final class KeywordSearch {
     private static final int SHORT_QUEUE_DIVISOR = 64;
     /** Building postings costs about this many scans, so a small workspace gets them after that many on average. */
     private static final int SCANS_PER_BUILD = 11;
+    /** The remaining time divided by this is kept for the response and the gateway's join. */
+    private static final int RESPONSE_TIME_DIVISOR = 3;
 
     private final KeywordIndex index;
     private final KeywordContext context;
     private final SearchKeywordsRequest request;
     private final long deadlineMillis;
+    /** From this time, a search that can give an incomplete response does so instead of risking its timeout. */
+    private final long stopMillis;
+
     private final QueryTerms terms;
     private final TextScan scan;
     private final Set<ByteString> queuedKeys = new TreeSet<>(Keys::compareKeys);
     private Freshness freshness;
     /** True if a read of the statistics leaves a long queue to the search that follows it. */
     private boolean queueSkipped;
+    /** True if the postings are too far behind the rows to leave their outdated documents to the gateway. */
+    private boolean postingsOutdated;
+
+    private boolean incomplete;
 
     KeywordSearch(KeywordIndex index, SearchKeywordsRequest request, Freshness freshness, long deadlineMillis) {
         this.index = index;
@@ -53,6 +62,7 @@ final class KeywordSearch {
         this.freshness = freshness;
         this.deadlineMillis = deadlineMillis;
         context = index.context;
+        stopMillis = deadlineMillis - (deadlineMillis - context.getNowMillis()) / RESPONSE_TIME_DIVISOR;
         terms = new QueryTerms(request.getTermsList());
         scan = new TextScan(terms, request.getFilter());
     }
@@ -64,15 +74,25 @@ final class KeywordSearch {
     SearchKeywordsResponse runSearch() {
         requireNotExpired();
         IndexedWorkspace workspace = index.table.findWorkspace(request.getWorkspaceKey());
-        if (workspace == null || !workspace.progress.isBuilt()) {
-            scanWorkspace();
+        if (workspace != null && workspace.progress.isBuilt()) {
+            // The queue is read before the postings, so a document that is indexed meanwhile is in at least one of
+            // them.
+            if (workspace.queuedCost.get() > 0) {
+                scanQueue(workspace);
+            }
+            index.postingsUsed = true;
+        } else if ((workspace == null || !workspace.exceedsScanLimit) && tryScanWorkspace()) {
             return createResponse(null);
+        } else {
+            if (workspace != null) {
+                workspace.exceedsScanLimit = true;
+            }
+            omitDocumentsOrRefuse("the workspace's keyword index is being built");
+            if (workspace == null) {
+                return createResponse(null);
+            }
+            postingsOutdated = true;
         }
-        // The queue is read before the postings, so a document that is indexed meanwhile is in at least one of them.
-        if (workspace.queuedCost.get() > 0) {
-            scanQueue(workspace);
-        }
-        index.postingsUsed = true;
         context.indexSearches.increment();
         return index.callIndex(
                 postings -> postings.searchWorkspace(workspace.number, terms, this::isExpired, search -> {
@@ -81,7 +101,8 @@ final class KeywordSearch {
                 }));
     }
 
-    private void scanWorkspace() {
+    /** Returns false if the workspace is too large for a scan. */
+    private boolean tryScanWorkspace() {
         ByteString workspaceKey = request.getWorkspaceKey();
         try (Database.Snapshot snapshot = createSnapshot()) {
             long maxCost = (long) MAX_WORKSPACE_SCAN_FACTOR * context.scanThreshold;
@@ -92,22 +113,41 @@ final class KeywordSearch {
                 index.requestPostings(workspaceKey);
             }
             if (cost >= maxCost) {
-                throw new RpcException(RpcStatus.UNAVAILABLE, "the workspace's keyword index is being built");
+                return false;
             }
             DocumentReader reader = new DocumentReader(snapshot, this::scanDocument);
             try (DatabaseReader.Cursor cursor = DocumentReader.openCursor(snapshot, workspaceKey)) {
                 while (cursor.advance()) {
+                    if (request.getTarget().getMinVersion() == 0 && isNearDeadline()) {
+                        omitDocuments();
+                        return true;
+                    }
                     byte[] row = cursor.getValue();
                     if (!TextLayout.hasMetadata(row)) {
                         index.backfill.backfillRange(Keys.getPrefixRange(workspaceKey));
-                        throw new RpcException(
-                                RpcStatus.UNAVAILABLE, "the workspace's titles are being read from the log");
+                        omitDocumentsOrRefuse("the workspace's titles are being read from the log");
+                        break;
                     }
                     reader.addDocument(cursor.getKey(), row);
                 }
             }
             reader.readBatch();
+            return true;
         }
+    }
+
+    /** A refusal lets the gateway try the other replicas, and this one again. */
+    private void omitDocumentsOrRefuse(String reason) {
+        if (!request.getAcceptsIncomplete()) {
+            throw new RpcException(RpcStatus.UNAVAILABLE, reason);
+        }
+        omitDocuments();
+    }
+
+    /** Scans and builds go by key, so an omitted document can have any version. */
+    private void omitDocuments() {
+        incomplete = true;
+        freshness = Freshness.getDefaultInstance();
     }
 
     /**
@@ -126,6 +166,7 @@ final class KeywordSearch {
             }
         }
         boolean scannable = canScanQueue(workspace, context);
+        postingsOutdated = !scannable;
         long minVersion = isShort ? freshness.getVersion() : request.getTarget().getMinVersion();
         long minLogTimeMillis = workspace.getDeferredLogTimeMillis();
         try (Database.Snapshot snapshot = createSnapshot()) {
@@ -169,16 +210,20 @@ final class KeywordSearch {
         int count = request.getCandidateCount();
         List<Candidate> candidates = new ArrayList<>(scan.findCandidates(statistics, count));
         if (postings != null) {
-            candidates.addAll(postings.findCandidates(
-                    statistics,
-                    AccessTerms.listClauses(request.getFilter()),
-                    request.getWorkspaceKey(),
+            RowCheck check = new RowCheck(
+                    index.replica.getDatabase(),
+                    request.getFilter(),
                     queuedKeys,
-                    count));
+                    postingsOutdated,
+                    this::isNearDeadline);
+            candidates.addAll(postings.findCandidates(
+                    statistics, AccessTerms.listClauses(request.getFilter()), request.getWorkspaceKey(), check, count));
+            incomplete |= check.hasStoppedSearch();
             candidates.sort((left, right) -> Float.compare(right.getScore(), left.getScore()));
         }
         return response.addAllCandidates(candidates.subList(0, Math.min(count, candidates.size())))
                 .setExhausted(candidates.size() < count)
+                .setIncomplete(incomplete)
                 .build();
     }
 
@@ -186,6 +231,10 @@ final class KeywordSearch {
         return index.replica
                 .getDatabase()
                 .createPrefixSnapshot(request.getWorkspaceKey().toByteArray());
+    }
+
+    private boolean isNearDeadline() {
+        return context.getNowMillis() > stopMillis;
     }
 
     private boolean isExpired() {

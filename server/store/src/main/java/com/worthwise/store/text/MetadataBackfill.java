@@ -16,6 +16,7 @@ import com.worthwise.store.ReplicaHandle;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Adds the title, attributes and readers to document rows of format version 1, from a scan of the log. A row that is older
@@ -29,6 +30,7 @@ final class MetadataBackfill {
 
     private final ReplicaHandle replica;
     private final Set<KeyRange> activeRanges = ConcurrentHashMap.newKeySet();
+    private final AtomicLong scannedDocumentCount = new AtomicLong();
 
     MetadataBackfill(ReplicaHandle replica) {
         this.replica = replica;
@@ -40,6 +42,10 @@ final class MetadataBackfill {
         if (activeRanges.size() < MAX_RANGE_COUNT && activeRanges.add(range)) {
             replica.getLoop().execute(() -> scanLog(range, range.getStartKey(), 0));
         }
+    }
+
+    long getScannedDocumentCount() {
+        return scannedDocumentCount.get();
     }
 
     private void scanLog(KeyRange range, ByteString startKey, int failureCount) {
@@ -55,6 +61,7 @@ final class MetadataBackfill {
                 replica.getLoop(),
                 response -> {
                     writeRows(response);
+                    scannedDocumentCount.addAndGet(response.getChangesCount());
                     if (response.hasNextKey()) {
                         scanLog(range, response.getNextKey(), 0);
                     } else {

@@ -13,6 +13,7 @@ import com.worthwise.store.ReplicaHandle;
 import com.worthwise.store.Store;
 import com.worthwise.store.VerificationReport;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -81,7 +82,7 @@ final class SearchableTextStore implements Store {
 
     @Override
     public void addToStatus(StoreReplicaStatus.Builder status) {
-        status.setPostingsUsed(keywordIndex.postingsUsed);
+        status.setPostingsUsed(keywordIndex.postingsUsed).setPostingsProgress(keywordIndex.getProgressCount());
     }
 
     @Override
@@ -111,14 +112,22 @@ final class SearchableTextStore implements Store {
 
     /** After a crash between the two deletions, the table names a commit that is absent, and so this runs again. */
     private void discardPostings(PostingsException failure) {
-        LOGGER.error("rebuilding a damaged keyword index: replicaId={}", replica.getReplicaId(), failure);
-        context.discardedIndexes.increment();
+        // After damage only a search starts a build, because the failure can repeat.
+        List<IndexedWorkspace> rebuiltWorkspaces = List.of();
+        if (failure.isFormatOutdated()) {
+            LOGGER.info("rebuilding a keyword index of an earlier release: replicaId={}", replica.getReplicaId());
+            rebuiltWorkspaces = List.copyOf(keywordIndex.table.getWorkspaces());
+        } else {
+            LOGGER.error("rebuilding a damaged keyword index: replicaId={}", replica.getReplicaId(), failure);
+            context.discardedIndexes.increment();
+        }
         keywordIndex.close();
         context.environment.getDisk().deletePath(KeywordIndexer.getPath(replica));
         WriteBatch batch = new WriteBatch();
         batch.deleteRange(KeywordTable.TABLE, new byte[0], new byte[0]);
         replica.getDatabase().write(batch);
         keywordIndex = new KeywordIndex(replica, context, backfill, this::discardPostings);
+        rebuiltWorkspaces.forEach(workspace -> keywordIndex.requestPostings(workspace.key));
         replica.getLoop().schedule(REBUILD_DELAY, keywordIndex::start);
     }
 }

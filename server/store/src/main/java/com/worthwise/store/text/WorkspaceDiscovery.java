@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
@@ -31,6 +32,7 @@ final class WorkspaceDiscovery {
     private final MetadataBackfill backfill;
     private final Consumer<ByteString> onLargeWorkspace;
     private final Set<ByteString> sampledKeys = new LinkedHashSet<>();
+    private final AtomicLong passedRowCount = new AtomicLong();
     private boolean started;
     private boolean measuring;
     private volatile boolean closed;
@@ -55,6 +57,10 @@ final class WorkspaceDiscovery {
             started = true;
             scheduleStep(ByteString.EMPTY, Duration.ZERO);
         }
+    }
+
+    long getPassedRowCount() {
+        return passedRowCount.get();
     }
 
     void close() {
@@ -120,6 +126,7 @@ final class WorkspaceDiscovery {
                     workspaceKey = rowWorkspaceKey;
                     cost = 0;
                     if (rowCount >= STEP_ROW_COUNT) {
+                        passedRowCount.addAndGet(rowCount);
                         scheduleStep(workspaceKey, Duration.ZERO);
                         return;
                     }

@@ -137,7 +137,7 @@ class KeywordIndexSimulationTest {
                         .searchLatest("{'mode': 'keyword', 'query': 'apollo'}")
                         .listHitValues("document_id"))
                 .containsExactly("public");
-        assertThat(api.readCounter("search.stale.candidates")).isEqualTo(200);
+        assertThat(api.readCounter("search.stale.candidates")).isZero();
         assertThat(workspace
                         .searchLatest("{'mode': 'keyword', 'query': 'apollo', 'principals': ['reader7']}")
                         .listHitValues("document_id"))

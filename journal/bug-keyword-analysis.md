@@ -1,0 +1,19 @@
+# Keywords missed matches and gave wrong ones
+
+**Found by** an independent tester of keyword search (a model).
+
+**Symptom.** `exception` did not find `IOException`, nor `acme` `ACME™`. Words with combining marks, emoji below U+10000 and a part at
+character 255 of an identifier were not found. `15` found "1.5 mg", and ⚠️ found ❤️.
+
+**Cause.** Assumptions about Lucene's filters that nobody had checked. `WordDelimiterGraphFilter` splits only from lower to upper case,
+concatenates digits, and takes an emoji for a delimiter but its variation selector for a letter. `ASCIIFoldingFilter` knows only precomposed
+Latin letters. The tokenizer divides tokens at 255 characters. NFKC turned ™ and ¹ into letters and digits of the word before them.
+
+**Fix.** `IdentifierFilter` and `AccentFilter` take over those steps, and symbols and emoji are separated before NFKC. The usual rule, a
+split before every upper-case letter that a lower-case one follows, was rejected: `IPv6` would find "I", and `NVMe` "me". Accents are
+removed after the stop words, or `thé` would be dropped as "the". The parts of a decimal still match, as those of a version must.
+
+**Test.** `AnalysisTest`, and `KeywordAvailabilitySimulationTest.postingsOfAnEarlierFormatAreBuiltAgainWithoutASearch`.
+
+**Cost.** `KEYWORD_POSTINGS` has version 2. At its first start, a replica deletes older postings and builds them again, and keyword searches
+of large workspaces are `partial` meanwhile. `5551234` no longer finds `555-1234`.

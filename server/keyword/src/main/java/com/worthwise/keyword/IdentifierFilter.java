@@ -1,0 +1,94 @@
+package com.worthwise.keyword;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.regex.Pattern;
+import org.apache.lucene.analysis.TokenFilter;
+import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.standard.StandardTokenizer;
+import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
+import org.apache.lucene.analysis.tokenattributes.TypeAttribute;
+
+/**
+ * Replaces an identifier by its concatenation and its parts. Lucene's WordDelimiterGraphFilter does not split after an acronym or
+ * a digit, concatenates 1.5 to 15, and drops most emoji. Positions and offsets are not maintained.
+ */
+final class IdentifierFilter extends TokenFilter {
+    private static final String EMOJI_TYPE = StandardTokenizer.TOKEN_TYPES[StandardTokenizer.EMOJI];
+    private static final String DELIMITER = "[^\\p{L}\\p{N}\\p{M}]";
+    /** Any other pair of letters belongs to the acronym before it, as in URLs, NVMe and IPv6. */
+    private static final String CAPITALIZED_WORD = "(?:\\p{Lu}\\p{Ll}{2}|At|By|Id|In|Of|Ok|On|Or|To|Up)";
+
+    private static final Pattern PART_BOUNDARY = Pattern.compile(String.join(
+            "|",
+            DELIMITER + "+",
+            // userName
+            "(?=\\p{Lu})(?<=\\p{Ll}\\p{M}{0,2})",
+            // IOException, s3Bucket
+            "(?=" + CAPITALIZED_WORD + ")(?<=[\\p{Lu}\\p{Nd}])",
+            // base64URL, but not 0x1FAB
+            "(?=\\p{Lu}{2})(?<=[\\p{Ll}&&[^x]]\\d{1,3})",
+            // The single letter of ETag or IPsec is no part.
+            "(?<!\\p{Lu})\\p{Lu}(?=" + CAPITALIZED_WORD + ")"));
+
+    /** A decimal, a range or a power. Its concatenation would be another number. */
+    private static final Pattern NUMBER_PAIR =
+            Pattern.compile("[\\p{L}\\p{N}\\p{M}]*\\p{Nd}[^\\p{L}\\p{N}\\p{M}\\p{Cf}]\\p{Nd}[\\p{L}\\p{N}\\p{M}]*");
+
+    private static final Pattern DELIMITER_EXCEPT_DECIMAL_POINT =
+            Pattern.compile("(?!(?<=\\p{Nd})\\.\\p{Nd})" + DELIMITER);
+
+    private final CharTermAttribute term = addAttribute(CharTermAttribute.class);
+    private final TypeAttribute type = addAttribute(TypeAttribute.class);
+    private final Deque<String> pendingTerms = new ArrayDeque<>();
+
+    IdentifierFilter(TokenStream input) {
+        super(input);
+    }
+
+    @Override
+    public boolean incrementToken() throws IOException {
+        while (pendingTerms.isEmpty()) {
+            if (!input.incrementToken()) {
+                return false;
+            }
+            if (isSingleAsciiPart() || type.type().equals(EMOJI_TYPE)) {
+                return true;
+            }
+            splitIdentifier(term.toString());
+        }
+        term.setEmpty().append(pendingTerms.removeFirst());
+        return true;
+    }
+
+    @Override
+    public void reset() throws IOException {
+        super.reset();
+        pendingTerms.clear();
+    }
+
+    private boolean isSingleAsciiPart() {
+        for (int index = 0; index < term.length(); index++) {
+            char character = term.charAt(index);
+            if (character >= 0x80
+                    || !Character.isLetterOrDigit(character)
+                    || (index > 0 && Character.isUpperCase(character))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void splitIdentifier(String identifier) {
+        Collections.addAll(pendingTerms, PART_BOUNDARY.split(identifier, -1));
+        pendingTerms.removeIf(String::isEmpty);
+        String concatenation = NUMBER_PAIR.matcher(identifier).matches()
+                ? identifier
+                : DELIMITER_EXCEPT_DECIMAL_POINT.matcher(identifier).replaceAll("");
+        if (!concatenation.isEmpty() && !pendingTerms.contains(concatenation)) {
+            pendingTerms.addFirst(concatenation);
+        }
+    }
+}

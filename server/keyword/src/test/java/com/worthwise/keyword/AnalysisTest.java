@@ -1,0 +1,151 @@
+package com.worthwise.keyword;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The terms of identifiers, numbers, symbols, emoji and words with diacritics. */
+class AnalysisTest {
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            exception     | IOException
+            io            | IOException
+            ioexception   | IOException
+            response      | parseHTTPResponse
+            http          | parseHTTPResponse
+            xml           | XMLHttpRequest
+            xml           | XMLToJson
+            bucket        | s3Bucket
+            s3            | s3Bucket
+            url           | base64URL
+            etag          | ETag
+            tag           | ETag
+            url           | getURLsByName
+            nvme          | NVMeDevice
+            acme          | ACME™ launch
+            widget2       | Widget2™ launch
+            revenue       | Net revenue¹ grew
+            m2            | 40 m²
+            co2           | CO₂
+            20            | 20℃
+            1.5           | Dose 1.5 mg
+            cve202144228  | CVE-2021-44228
+            email         | e\u2011mail
+            budget        | bud\u00ADget
+            αρχη          | ἀρχὴ
+            oyo           | Ọ\u0300yọ\u0301
+            İzmir         | i\u0307zmir
+            отчет         | отчёт
+            thé vert      | du thé
+            مدير          | م\u064Fد\u0650ي\u0640ر
+            שלום          | ש\u05B8\u05C1לו\u05B9ם
+            ✅            | ✅done
+            done          | ✅done
+            ⚠\uFE0F       | ⚠
+            note          | ℹ\uFE0FNote
+            👍            | 👍🏽
+            🇩🇪            | 🇫🇷🇩🇪
+            """)
+    void matchesVariant(String query, String text) {
+        assertThat(matchesText(query, text)).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            15       | Dose 1.5 mg
+            15mg     | Dose 1.5mg
+            15mg     | Dose 1-5mg
+            15       | １．５
+            2500     | Price 25.00
+            v123     | v1.2.3
+            102      | 10²
+            11       | 1½
+            ACME®    | Other®
+            IPv6     | I agree
+            IPsec    | I agree
+            NVMe     | ask me
+            ⚠\uFE0F  | ❤\uFE0F thanks
+            ℹ\uFE0F  | I agree
+            👍🏽       | 👎🏽
+            🇩🇪       | 🇪🇸🇩🇰
+            мои      | мой
+            कम       | काम
+            カス     | ガス
+            """)
+    void ignoresDifferentWord(String query, String text) {
+        assertThat(matchesText(query, text)).isFalse();
+    }
+
+    @Test
+    void everyEmojiIsOneDistinctTerm() {
+        List<List<ByteString>> terms = IntStream.rangeClosed(0, Character.MAX_CODE_POINT)
+                .filter(codePoint -> Character.isEmoji(codePoint) && Character.isExtendedPictographic(codePoint))
+                .mapToObj(Character::toString)
+                .filter(emoji -> !"©®™".contains(emoji))
+                .map(emoji -> {
+                    assertThat(matchesText(emoji, "ab" + emoji + "\uFE0Fcd"))
+                            .as(emoji)
+                            .isTrue();
+                    return QueryTerms.analyzeQuery(ByteString.copyFromUtf8(emoji))
+                            .getTerms();
+                })
+                .toList();
+        assertThat(terms)
+                .hasSizeGreaterThan(1000)
+                .allMatch(list -> list.size() == 1)
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void findsAPartAtAnyOffsetOfALongIdentifier() {
+        for (int segmentCount = 0; segmentCount < 500; segmentCount++) {
+            assertThat(matchesText("quarterly", "segment-".repeat(segmentCount) + "quarterly-report"))
+                    .as("segmentCount=%d", segmentCount)
+                    .isTrue();
+        }
+    }
+
+    @Test
+    void longWordMatchesOnlyItselfAndHasAShortTerm() {
+        String prefix = "k".repeat(1000);
+        assertThat(matchesText(prefix + "1", prefix + "1")).isTrue();
+        assertThat(matchesText(prefix + "1", prefix + "2")).isFalse();
+        TextAnalyzer.visitTerms(
+                "ก".repeat(50_000).getBytes(UTF_8),
+                (term, _) -> assertThat(term).hasSizeLessThan(256));
+    }
+
+    /** A term that a second analysis returns as the same array was retained. The words consist of Han or of squared katakana. */
+    @ParameterizedTest
+    @ValueSource(ints = {0x4E00, 0x3310})
+    void cacheRetainsABoundedNumberOfTerms(int firstCodePoint) {
+        List<byte[]> words = IntStream.range(0, 16_384)
+                .mapToObj(number -> new String(
+                                IntStream.range(0, 5)
+                                        .map(digit -> firstCodePoint + ((number >> (3 * digit)) & 7))
+                                        .toArray(),
+                                0,
+                                5)
+                        .getBytes(UTF_8))
+                .toList();
+        Set<byte[]> terms = Collections.newSetFromMap(new IdentityHashMap<>());
+        words.forEach(word -> TextAnalyzer.visitTerms(word, (term, _) -> terms.add(term)));
+        int termCount = terms.size();
+        words.reversed().forEach(word -> TextAnalyzer.visitTerms(word, (term, _) -> terms.remove(term)));
+        assertThat(termCount - terms.size()).isLessThanOrEqualTo(9 * 4096);
+    }
+
+    private static boolean matchesText(String query, String text) {
+        return QueryTerms.analyzeQuery(ByteString.copyFromUtf8(query)).matchesText(ByteString.copyFromUtf8(text));
+    }
+}
