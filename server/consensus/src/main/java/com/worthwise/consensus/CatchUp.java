@@ -15,6 +15,7 @@ import com.worthwise.consensus.replica.ReplicaContext;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.disk.DiskSpace;
 import com.worthwise.runtime.timing.RetryPolicy;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -50,6 +51,7 @@ final class CatchUp {
     private long copiedStateBytes;
     private String splitWaitReason = "";
     private boolean cancelled;
+    private boolean waitingForSpace;
 
     /**
      * @param resultListener is given true once the log covers {@code target} and the state covers the log's snapshot, or
@@ -93,6 +95,9 @@ final class CatchUp {
     String describeWait() {
         if (!splitWaitReason.isEmpty()) {
             return "waiting to copy state, because " + splitWaitReason;
+        }
+        if (waitingForSpace) {
+            return "waiting for free disk space to copy the state of other replicas";
         }
         return stateImport.isRunning()
                 ? stateImport.describeProgress()
@@ -197,6 +202,11 @@ final class CatchUp {
         if (state.coversSnapshot(snapshot)) {
             state.setAwaitingCopy(false);
             continuation.run();
+            return;
+        }
+        waitingForSpace = context.host().environment.getDisk().getSpace().isNearlyFull();
+        if (waitingForSpace) {
+            context.loop().schedule(DiskSpace.RETRY_DELAY, () -> fetchBatch(snapshot, sourceIndex, continuation));
             return;
         }
         pipeline.addSources(stateAddresses);

@@ -1,5 +1,7 @@
 package com.worthwise.keyword;
 
+import com.worthwise.runtime.disk.DiskException;
+import com.worthwise.runtime.disk.DiskSpace;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
@@ -17,6 +19,7 @@ final class MergeRunner extends MergeScheduler {
     private final PostingsResources resources;
     private final Consumer<@Nullable RuntimeException> listener;
     private final Set<MergePolicy.OneMerge> unfinishedMerges = ConcurrentHashMap.newKeySet();
+    private volatile boolean closed;
 
     MergeRunner(PostingsResources resources, Consumer<@Nullable RuntimeException> listener) {
         this.resources = resources;
@@ -28,7 +31,7 @@ final class MergeRunner extends MergeScheduler {
         for (MergePolicy.OneMerge next = source.getNextMerge(); next != null; next = source.getNextMerge()) {
             MergePolicy.OneMerge merge = next;
             unfinishedMerges.add(merge);
-            resources.getMergeExecutor(merge.totalBytesSize()).execute(() -> runMerge(source, merge));
+            submitMerge(source, merge);
         }
     }
 
@@ -36,6 +39,29 @@ final class MergeRunner extends MergeScheduler {
     BooleanSupplier createCompletionCheck() {
         List<MergePolicy.OneMerge> merges = List.copyOf(unfinishedMerges);
         return () -> Collections.disjoint(unfinishedMerges, merges);
+    }
+
+    /** Abandons the merges that wait for disk space. */
+    @Override
+    public void close() {
+        closed = true;
+    }
+
+    private void submitMerge(MergeScheduler.MergeSource source, MergePolicy.OneMerge merge) {
+        resources.getMergeExecutor(merge.totalBytesSize()).execute(() -> {
+            // A merge writes the files of a segment, and can then copy them into a compound file.
+            try (DiskSpace.Reservation _ = resources
+                    .disk
+                    .getSpace()
+                    .reserveForRewrite(2 * merge.estimatedMergeBytes, "merge keyword segments")) {
+                runMerge(source, merge);
+            } catch (DiskException refusal) {
+                if (!closed) {
+                    listener.accept(refusal);
+                    resources.timer.schedule(DiskSpace.RETRY_DELAY, () -> submitMerge(source, merge));
+                }
+            }
+        });
     }
 
     private void runMerge(MergeScheduler.MergeSource source, MergePolicy.OneMerge merge) {

@@ -66,6 +66,7 @@ public final class PostingsIndex {
      * Opens the last commit at {@code path}, whose number must be at least {@code minCommitNumber}, or an empty index for 0.
      *
      * @param mergeListener is called on any thread after each merge, with its failure or null. A refresh then releases space.
+     * A merge that fails as NO_SPACE is retried.
      */
     public static PostingsIndex openIndex(
             PostingsResources resources,
@@ -258,6 +259,7 @@ public final class PostingsIndex {
     /** Closes the files without a commit. Running merges, updates and searches fail, and are not waited for. */
     public void close() {
         closed = true;
+        merges.close();
         resources.releaseSegmentBuffer(directory);
         files.close();
     }

@@ -1,5 +1,6 @@
 package com.worthwise.keyword;
 
+import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.disk.Disk;
 import com.worthwise.runtime.memory.HeapBudget;
@@ -22,6 +23,7 @@ public final class PostingsResources {
     private static final long MAX_SHORT_MERGE_BYTES = 8 << 20;
 
     final Disk disk;
+    final EventLoop timer;
     /** Helps with the segments of a large search, whose own thread takes those that no other has started. */
     final Executor searchExecutor;
 
@@ -36,6 +38,7 @@ public final class PostingsResources {
 
     public PostingsResources(NodeEnvironment environment) {
         disk = environment.getDisk();
+        timer = environment.getTimer();
         partBytes = environment.getMemoryPlan().getBytes(HeapBudget.KEYWORD_POSTINGS) / 4;
         blockCache = new BlockFile.CachedBlock[(int) (partBytes / BlockFile.BLOCK_BYTES)];
         searchExecutor = environment.createWorkerPool(SEARCH_CORE_SHARE);

@@ -120,7 +120,9 @@ final class PartitionEraser implements ErasureTarget {
                 .thenCompose(_ -> database.eraseObsoleteData())
                 .thenRun(() -> rangeInFiles = partition.getRange())
                 .whenComplete((_, failure) -> {
-                    if (failure != null && Futures.unwrapFailure(failure) instanceof DiskException diskFailure) {
+                    if (failure != null
+                            && Futures.unwrapFailure(failure) instanceof DiskException diskFailure
+                            && !diskFailure.isSpaceRefusal()) {
                         group.reportDiskFailure(diskFailure);
                     }
                 });

@@ -71,6 +71,7 @@ public final class NodeProcess {
                 .setFailureDomain(options.failureDomain())
                 .setCoreCount(Runtime.getRuntime().availableProcessors())
                 .build();
+        ReserveFile.releaseIfNeeded(disk);
         DataDirectory.claimDirectory(
                 disk, options.dataDirectory(), nodeSecret.deriveClusterId(), options.advertiseAddress());
         if (options.roles().contains(Role.VECTOR)) {
@@ -95,6 +96,7 @@ public final class NodeProcess {
         NodeServer server = environment.startServer(
                 Addresses.resolveAddress(options.listenAddress()), new NodeEndpoints(environment, node, saturation));
         node.start();
+        ReserveFile.scheduleFill(environment);
         saturation.start();
         TimeSlices.startAdjusting();
         LOGGER.info(

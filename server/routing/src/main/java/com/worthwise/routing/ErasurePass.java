@@ -5,6 +5,7 @@ import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.Futures;
+import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.timing.RetryPolicy;
 import java.util.HashSet;
 import java.util.List;
@@ -20,6 +21,9 @@ import java.util.function.Supplier;
 final class ErasurePass {
     /** An attempt can flush databases, so a lasting failure is not retried often. */
     private static final RetryPolicy RETRY_POLICY = RetryPolicy.ofMillis(100, 3000);
+
+    /** An attempt can scan a replica and retrain its codebooks before it finds that the disk lacks space. */
+    private static final RetryPolicy SPACE_RETRY_POLICY = RetryPolicy.ofMillis(1000, 30_000);
 
     private final Clock clock;
     private final EventLoop loop;
@@ -136,8 +140,11 @@ final class ErasurePass {
                 failure -> {
                     runningTargets.remove(target);
                     int count = previous == null ? 1 : previous.count() + 1;
+                    boolean lacksSpace = failure instanceof DiskException diskFailure && diskFailure.isSpaceRefusal();
                     long retryMillis = clock.getMonotonicMillis()
-                            + RETRY_POLICY.getDelay(count).toMillis();
+                            + (lacksSpace ? SPACE_RETRY_POLICY : RETRY_POLICY)
+                                    .getDelay(count)
+                                    .toMillis();
                     failures.put(target, new Failure(String.valueOf(failure.getMessage()), count, retryMillis));
                     startErasures();
                 });

@@ -4,6 +4,7 @@ import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.Disk;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.DiskFile;
+import com.worthwise.runtime.disk.DiskSpace;
 import com.worthwise.runtime.disk.FileRead;
 import com.worthwise.runtime.disk.Table;
 import com.worthwise.runtime.disk.ValueCache;
@@ -198,6 +199,11 @@ public class StorageEngine implements Disk {
     @Override
     public long getFreeBytes() {
         return volume.getFreeBytes();
+    }
+
+    @Override
+    public DiskSpace getSpace() {
+        return volume.getSpace();
     }
 
     @Override

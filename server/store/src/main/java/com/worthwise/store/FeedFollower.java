@@ -1,11 +1,14 @@
 package com.worthwise.store;
 
+import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.FetchChangesRequest;
 import com.worthwise.protocol.message.FetchChangesResponse;
 import com.worthwise.protocol.message.ReplicaCheckpoint;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.routing.PartitionRoute;
 import com.worthwise.runtime.Clock;
+import com.worthwise.runtime.disk.Disk;
+import com.worthwise.runtime.disk.DiskSpace;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import com.worthwise.runtime.settings.Settings;
@@ -25,6 +28,8 @@ final class FeedFollower implements FeedFetch.Listener {
     private static final int IDLE_WAIT_MILLIS = 1000;
     private static final long RESPONSE_TIMEOUT_MILLIS = 500;
     private static final long MAX_SOURCE_LAG_MILLIS = 1000;
+    private static final long SPACE_CHECK_INTERVAL_MILLIS = 100;
+    private static final int MAX_UNCHECKED_BATCH_BYTES = 16 << 10;
 
     /** Small batches occupy a worker of the source briefly, and are not humongous objects for G1. */
     private static final int THROTTLED_BATCH_BYTES = 448 << 10;
@@ -49,6 +54,8 @@ final class FeedFollower implements FeedFetch.Listener {
     private boolean behindSource = true;
     private int failureCount;
     private int timeoutCount;
+    private boolean lackingSpace;
+    private long nextSpaceCheckMillis = Long.MIN_VALUE;
     private long lastInSyncMillis;
     private long lastResponseMillis;
 
@@ -61,6 +68,8 @@ final class FeedFollower implements FeedFetch.Listener {
 
         /** Returns true if a read waits for a version or epoch that the replica does not have. */
         boolean hasReadWaitingForFeed();
+
+        boolean hasCaughtUp();
     }
 
     FeedFollower(
@@ -182,6 +191,11 @@ final class FeedFollower implements FeedFetch.Listener {
         if (tracker.isRetired()) {
             return;
         }
+        if (lacksSpaceFor(response)) {
+            behindSource = true;
+            loop.schedule(DiskSpace.RETRY_DELAY, this::fetchChanges);
+            return;
+        }
         behindSource = response.getThroughVersion() < response.getSourceAppliedVersion();
         idle = response.getThroughVersion() == response.getAfterVersion();
         assessSource(
@@ -208,6 +222,32 @@ final class FeedFollower implements FeedFetch.Listener {
         } else if (!behindSource) {
             fetchChanges();
         }
+    }
+
+    /**
+     * A replica that filled its disk could not flush, and would stop serving. So it falls behind instead, which makes the log refuse
+     * puts. One that must catch up before it serves may use more of the disk.
+     */
+    private boolean lacksSpaceFor(FetchChangesResponse response) {
+        if (response.getChangesList().stream().noneMatch(change -> change.getKind() == Change.Kind.DOCUMENT)) {
+            return false;
+        }
+        if (context.getNowMillis() >= nextSpaceCheckMillis
+                || response.getSerializedSize() > MAX_UNCHECKED_BATCH_BYTES) {
+            nextSpaceCheckMillis = context.getNowMillis() + SPACE_CHECK_INTERVAL_MILLIS;
+            Disk disk = context.environment().getDisk();
+            long requiredBytes = disk.getSpace().getMinimumBytes() / (listener.hasCaughtUp() ? 1 : 4);
+            long freeBytes = disk.getFreeBytes();
+            if (freeBytes < requiredBytes && !lackingSpace) {
+                LOGGER.warn(
+                        "a replica applies no changes until its disk has space: replicaId={} freeBytes={} requiredBytes={}",
+                        tracker.getManifest().getReplicaId(),
+                        freeBytes,
+                        requiredBytes);
+            }
+            lackingSpace = freeBytes < requiredBytes;
+        }
+        return lackingSpace;
     }
 
     private void assessSource(PartitionRoute route, String address, FetchChangesResponse response, boolean newEpoch) {

@@ -113,12 +113,14 @@ final class ReplicaDatabase {
         return chunkCount;
     }
 
-    /** Blocks while it compacts {@code range} in the range tables. */
-    void compactRange(KeyRange range) {
+    /** Blocks while it compacts {@code range} in the range tables. Returns false if the disk lacked the space for one. */
+    boolean compactRange(KeyRange range) {
+        boolean complete = true;
         for (Table table : rangeTables) {
-            database.compactRange(
+            complete &= database.tryCompactRange(
                     table, range.getStartKey().toByteArray(), range.getEndKey().toByteArray());
         }
+        return complete;
     }
 
     private static ReplicaCheckpoint readCheckpoint(Database database) {

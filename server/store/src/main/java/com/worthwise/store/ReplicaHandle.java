@@ -69,6 +69,6 @@ public interface ReplicaHandle {
     /** The same on {@code executor}. */
     void runOnExecutor(Executor executor, Runnable task);
 
-    /** Closes the replica and reopens it from its last flush, or rebuilds it if it is corrupt. Ignores CLOSED. */
+    /** Closes the replica and reopens it from its last flush, or rebuilds it if it is corrupt. Ignores CLOSED and NO_SPACE. */
     void reportFailure(DiskException failure);
 }

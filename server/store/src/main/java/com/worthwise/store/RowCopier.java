@@ -10,6 +10,7 @@ import com.worthwise.protocol.message.ReplicaCheckpoint;
 import com.worthwise.protocol.message.ReplicaManifest;
 import com.worthwise.protocol.message.ShardDescriptor;
 import com.worthwise.runtime.Futures;
+import com.worthwise.runtime.disk.DiskSpace;
 import com.worthwise.runtime.disk.Table;
 import com.worthwise.runtime.disk.WriteBatch;
 import com.worthwise.runtime.timing.RetryPolicy;
@@ -115,6 +116,14 @@ final class RowCopier {
             storeRows(CopyRowsResponse.getDefaultInstance());
             return;
         }
+        if (!context.environment().getDisk().getSpace().hasSpaceForCopy()) {
+            LOGGER.warn(
+                    "a copy waits for free disk space: replicaId={}",
+                    tracker.getManifest().getReplicaId());
+            lastProgressMillis = context.getNowMillis() + DiskSpace.RETRY_DELAY.toMillis();
+            scheduleRetry(DiskSpace.RETRY_DELAY);
+            return;
+        }
         long heldCount = parts.stream().filter(part -> part.requested).count();
         // The first part is always requested, because the others cannot be stored before it.
         for (int index = 0; index < parts.size() && (index == 0 || heldCount < budget.getRequestCount()); index++) {
@@ -207,11 +216,7 @@ final class RowCopier {
         if (++failureCount % sourceCount != 0) {
             requestRows();
         } else if (context.getNowMillis() - lastProgressMillis < timeoutMillis) {
-            retryScheduled = true;
-            loop.schedule(RetryPolicy.BACKGROUND.getDelay(failureCount / sourceCount), () -> {
-                retryScheduled = false;
-                requestRows();
-            });
+            scheduleRetry(RetryPolicy.BACKGROUND.getDelay(failureCount / sourceCount));
         } else if (!tracker.isRetired()) {
             LOGGER.info(
                     "rebuilding from the log, because no replica serves the range: replicaId={} lastFailure={}",
@@ -219,6 +224,14 @@ final class RowCopier {
                     failure.getMessage());
             storeRows(CopyRowsResponse.getDefaultInstance());
         }
+    }
+
+    private void scheduleRetry(Duration delay) {
+        retryScheduled = true;
+        loop.schedule(delay, () -> {
+            retryScheduled = false;
+            requestRows();
+        });
     }
 
     private void storeRows(CopyRowsResponse response) {

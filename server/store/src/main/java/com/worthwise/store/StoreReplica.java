@@ -321,7 +321,9 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
 
     @Override
     public void reportFailure(DiskException failure) {
-        loop.reportFailure(failure);
+        if (!failure.isSpaceRefusal()) {
+            loop.reportFailure(failure);
+        }
     }
 
     @Override

@@ -27,6 +27,7 @@ final class WorkspaceDeleter {
 
     private static final int MAX_UNCOMPACTED_RANGE_COUNT = 64;
     private static final Duration COMPACTION_DELAY = Duration.ofSeconds(1);
+    private static final Duration COMPACTION_RETRY_DELAY = Duration.ofSeconds(30);
 
     private final ReplicaDatabase database;
     private final KeyRange range;
@@ -144,12 +145,19 @@ final class WorkspaceDeleter {
             return;
         }
         KeyRange first = database.getCheckpoint().getUncompactedRanges(0);
-        loop.runInBackground(() -> database.compactRange(first), () -> {
-            database.updateCheckpoint(database.getCheckpoint().toBuilder()
-                    .removeUncompactedRanges(0)
-                    .build());
-            compacting = false;
-            scheduleCompaction();
+        loop.runInBackground(() -> {
+            if (database.compactRange(first)) {
+                loop.execute(this::finishCompaction);
+            } else {
+                loop.schedule(COMPACTION_RETRY_DELAY, this::compactFirstRange);
+            }
         });
+    }
+
+    private void finishCompaction() {
+        database.updateCheckpoint(
+                database.getCheckpoint().toBuilder().removeUncompactedRanges(0).build());
+        compacting = false;
+        scheduleCompaction();
     }
 }

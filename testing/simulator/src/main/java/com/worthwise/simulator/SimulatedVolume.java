@@ -3,6 +3,7 @@ package com.worthwise.simulator;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.DiskFile;
+import com.worthwise.runtime.disk.DiskSpace;
 import com.worthwise.runtime.disk.FileRead;
 import com.worthwise.runtime.disk.Table;
 import com.worthwise.storage.RowStore;
@@ -21,6 +22,7 @@ final class SimulatedVolume implements Volume, RowStore {
     private final DirectoryTree tree;
     private final RandomGenerator random;
     private final Map<DatabaseContents, SimulatedDatabase> openDatabases = new HashMap<>();
+    private final DiskSpace space = new DiskSpace(this::getFreeBytes, this::getTotalBytes);
     private int operationsUntilCrash;
 
     SimulatedVolume(SimulatedNode node, SimulatedDisk contents, RandomGenerator random) {
@@ -143,6 +145,11 @@ final class SimulatedVolume implements Volume, RowStore {
     @Override
     public long getFreeBytes() {
         return Math.max(0, contents.getTotalBytes() - contents.getUsedBytes());
+    }
+
+    @Override
+    public DiskSpace getSpace() {
+        return space;
     }
 
     @Override

@@ -150,6 +150,7 @@ public final class RowPurger {
     }
 
     private void compactTable(Table table, byte[] startKey, byte[] endKey) {
-        compactionQueue.accept(() -> database.compactRange(table, startKey, endKey));
+        // Without space for it, automatic compactions and the next erasure release the rows.
+        compactionQueue.accept(() -> database.tryCompactRange(table, startKey, endKey));
     }
 }

@@ -171,6 +171,7 @@ final class FileDownload {
                     "invalid part of an export: path=" + source.getPath() + " offset=" + request.getOffset()
                             + " length=" + content.size() + " expectedLength=" + request.getLength());
         }
+        environment.getDisk().getSpace().requireSpaceForCopy(totalBytes - writtenBytes.get(), "copy a database");
         DiskFile file =
                 openFile != null ? openFile : environment.getDisk().openFile(directory + "/" + source.getPath());
         openFile = file;

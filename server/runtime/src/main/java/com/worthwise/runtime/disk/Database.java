@@ -30,8 +30,24 @@ public interface Database extends DatabaseReader, CheckpointSource, AutoCloseabl
         return createSnapshot();
     }
 
-    /** Blocks while the range is compacted, which releases the space of deleted rows. Empty keys are unbounded. */
+    /**
+     * Blocks while the range is compacted, which releases the space of deleted rows. Empty keys are unbounded. Like {@link
+     * #eraseObsoleteData}, it fails as NO_SPACE if the disk cannot hold the rewritten files.
+     */
     void compactRange(Table table, byte[] startKey, byte[] endKey);
+
+    /** The same, but returns false in place of NO_SPACE. */
+    default boolean tryCompactRange(Table table, byte[] startKey, byte[] endKey) {
+        try {
+            compactRange(table, startKey, endKey);
+            return true;
+        } catch (DiskException e) {
+            if (e.isSpaceRefusal()) {
+                return false;
+            }
+            throw e;
+        }
+    }
 
     /**
      * Flushes and rewrites the database in the background. The result completes, on any thread, once none of its files

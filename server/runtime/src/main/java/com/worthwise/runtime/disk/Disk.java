@@ -60,4 +60,6 @@ public interface Disk {
     long getFreeBytes();
 
     long getTotalBytes();
+
+    DiskSpace getSpace();
 }

@@ -12,6 +12,9 @@ public final class DiskException extends RuntimeException {
         CLOSED,
         /** The data has a format version that this release cannot read: never delete it. */
         UNSUPPORTED_FORMAT,
+        /** Background work was refused by {@link DiskSpace}. The data is intact and usable: repeat the work later. */
+        NO_SPACE,
+
         /** A read, write or fsync failed, or the disk is full. */
         IO_ERROR
     }
@@ -21,6 +24,10 @@ public final class DiskException extends RuntimeException {
     public DiskException(Kind kind, String message, @Nullable Throwable cause) {
         super(message, cause);
         this.kind = kind;
+    }
+
+    public boolean isSpaceRefusal() {
+        return kind == Kind.NO_SPACE;
     }
 
     public Kind getKind() {

@@ -93,6 +93,9 @@ public record RowFormat(StoredFormat format, Map<Integer, RowMigration> migratio
                 storedPosition != null);
         byte[] position = Objects.requireNonNullElse(storedPosition, new byte[0]);
         while (position != null) {
+            if (!migration.equals(RowMigration.COMPATIBLE)) {
+                target.disk().getSpace().requireSpaceForCopy(0, "migrate database " + target.path());
+            }
             WriteBatch batch = new WriteBatch();
             position = migration.migrateBatch(target, position, batch);
             if (position == null) {

@@ -285,7 +285,7 @@ public final class BlobDatabase implements Database {
         if (failure != null) {
             return;
         }
-        if (cause.getKind() == DiskException.Kind.IO_ERROR) {
+        if (cause.getKind() == DiskException.Kind.IO_ERROR || cause.isSpaceRefusal()) {
             LOGGER.warn(
                     "a collection failed and will be retried: path={} error={}",
                     log.directory.path,

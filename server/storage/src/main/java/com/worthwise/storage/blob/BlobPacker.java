@@ -2,6 +2,7 @@ package com.worthwise.storage.blob;
 
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.DiskFile;
+import com.worthwise.runtime.disk.DiskSpace;
 import com.worthwise.runtime.disk.FileRead;
 import com.worthwise.storage.file.Volume;
 import java.nio.ByteBuffer;
@@ -31,7 +32,10 @@ final class BlobPacker {
             return;
         }
         String path = Volume.joinPath(directory.path, "packed" + Volume.TEMPORARY_SUFFIX);
-        try (DiskFile target = directory.volume.openFile(path)) {
+        long liveBytes = sources.stream().mapToLong(LiveBlobs::getLiveBytes).sum();
+        try (DiskSpace.Reservation space =
+                        directory.volume.getSpace().reserveForRewrite(liveBytes, "rewrite blob files");
+                DiskFile target = directory.volume.openFile(path)) {
             target.truncate(0);
             BufferedFileWriter writer = new BufferedFileWriter(target, 0, writeBuffer);
             createExtents(sources).writeHeader(writer);
@@ -43,6 +47,7 @@ final class BlobPacker {
                     unsyncedBytes += length;
                     if (unsyncedBytes >= BlobLog.MAX_UNSYNCED_BYTES) {
                         unsyncedBytes = 0;
+                        space.checkSpace();
                         directory.context.syncFile(target);
                     }
                 });

@@ -2,6 +2,7 @@ package com.worthwise.storage.file;
 
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.DiskFile;
+import com.worthwise.runtime.disk.DiskSpace;
 import com.worthwise.runtime.disk.DurableFiles;
 import com.worthwise.runtime.disk.FileRead;
 import java.io.File;
@@ -21,6 +22,7 @@ import java.util.stream.Stream;
 /** A directory of the local file system. */
 public final class LocalVolume implements Volume {
     private final Path root;
+    private final DiskSpace space;
     private final IoStatistics statistics = new IoStatistics();
 
     private interface Operation {
@@ -29,6 +31,16 @@ public final class LocalVolume implements Volume {
 
     /** Creates {@code root} if it is missing. */
     public LocalVolume(Path root) {
+        this(
+                root,
+                new DiskSpace(
+                        root.toAbsolutePath().toFile()::getUsableSpace,
+                        root.toAbsolutePath().toFile()::getTotalSpace));
+    }
+
+    /** The same with another {@code space} than that of the file system. */
+    public LocalVolume(Path root, DiskSpace space) {
+        this.space = space;
         this.root = root.toAbsolutePath();
         runOperation("create", "", DurableFiles::createDirectories);
     }
@@ -161,6 +173,11 @@ public final class LocalVolume implements Volume {
     @Override
     public long getFreeBytes() {
         return root.toFile().getUsableSpace();
+    }
+
+    @Override
+    public DiskSpace getSpace() {
+        return space;
     }
 
     @Override

@@ -1,6 +1,7 @@
 package com.worthwise.storage.file;
 
 import com.worthwise.runtime.disk.DiskFile;
+import com.worthwise.runtime.disk.DiskSpace;
 import com.worthwise.runtime.disk.FileRead;
 import java.util.List;
 
@@ -48,6 +49,8 @@ public interface Volume {
     long getFreeBytes();
 
     long getTotalBytes();
+
+    DiskSpace getSpace();
 
     /** Creates a directory and its missing parents durably. */
     default void createDirectories(String path) {

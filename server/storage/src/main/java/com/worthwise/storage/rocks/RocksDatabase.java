@@ -1,6 +1,7 @@
 package com.worthwise.storage.rocks;
 
 import com.worthwise.runtime.disk.Database;
+import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.Table;
 import com.worthwise.runtime.disk.WriteBatch;
 import com.worthwise.runtime.format.RowFormat;
@@ -25,8 +26,10 @@ import org.rocksdb.FlushOptions;
 import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.ReadTier;
+import org.rocksdb.RocksDBException;
 import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
+import org.rocksdb.Status;
 
 /** A RocksDB database with one column family for each table. */
 final class RocksDatabase implements Database {
@@ -166,6 +169,7 @@ final class RocksDatabase implements Database {
     }
 
     void compactFiles(Table table, byte[] startKey, byte[] endKey, BottommostLevelCompaction lastLevelMode) {
+        resources.compactionLimit.updateLimit();
         handle.runGuarded(database -> {
             ColumnFamilyHandle family = handle.getFamily(table);
             try (CompactRangeOptions options = new CompactRangeOptions()
@@ -173,6 +177,16 @@ final class RocksDatabase implements Database {
                     .setBottommostLevelCompaction(lastLevelMode)) {
                 database.compactRange(
                         family, startKey.length == 0 ? null : startKey, endKey.length == 0 ? null : endKey, options);
+            } catch (RocksDBException e) {
+                // The Java binding has no code for the status CompactionTooLarge, which CompactionLimit causes.
+                if (e.getStatus() == null || e.getStatus().getCode() != Status.Code.Undefined) {
+                    throw e;
+                }
+                throw new DiskException(
+                        DiskException.Kind.NO_SPACE,
+                        "not enough free disk space to compact table " + table.name() + ": freeBytes="
+                                + volume.getFreeBytes(),
+                        e);
             }
         });
     }

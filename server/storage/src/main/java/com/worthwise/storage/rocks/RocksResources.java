@@ -1,5 +1,6 @@
 package com.worthwise.storage.rocks;
 
+import com.worthwise.runtime.disk.DiskSpace;
 import com.worthwise.runtime.disk.Table;
 import com.worthwise.storage.BufferBudget;
 import com.worthwise.storage.file.LocalVolume;
@@ -50,13 +51,15 @@ final class RocksResources {
     final Cache cache;
 
     final BufferBudget memtableBudget;
+    final CompactionLimit compactionLimit;
     final DBOptions databaseOptions;
     final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
     final ReadOptions readOptions = new ReadOptions();
 
     private final Map<Table.Layout, ColumnFamilyOptions> tableOptions = new EnumMap<>(Table.Layout.class);
 
-    RocksResources(long memoryBytes, Executor executor) {
+    RocksResources(long memoryBytes, Executor executor, DiskSpace space) {
+        compactionLimit = new CompactionLimit(space);
         cache = new LRUCache(memoryBytes, CACHE_SHARD_BITS, false, PROTECTED_CACHE_SHARE);
         memtableBudget = new BufferBudget(memoryBytes * 55 / 100, executor);
         int threadCount =
@@ -75,6 +78,7 @@ final class RocksResources {
                 // It flushes only if the unused parts of memtables, which memtableBudget omits, are large.
                 .setWriteBufferManager(new WriteBufferManager(memoryBytes * 3 / 4, cache))
                 .setRateLimiter(createRateLimiter())
+                .setSstFileManager(compactionLimit.fileManager)
                 .setMaxBackgroundJobs(4)
                 // Each input file of each compaction holds this much of the page cache.
                 .setCompactionReadaheadSize(Math.min(2 * MIB, Long.highestOneBit(memoryBytes / 512)))

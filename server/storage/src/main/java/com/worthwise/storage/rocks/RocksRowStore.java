@@ -83,7 +83,7 @@ public final class RocksRowStore implements RowStore {
 
     private synchronized RocksResources getResources() {
         if (resources == null) {
-            resources = new RocksResources(memoryBytes, executor);
+            resources = new RocksResources(memoryBytes, executor, volume.getSpace());
             volume.getStatistics().registerMemory("cache", resources.cache::getUsage);
             volume.getStatistics().registerMemory("pinned", resources.cache::getPinnedUsage);
         }

@@ -167,6 +167,11 @@ final class KeywordIndexer {
     private void handleMerge(@Nullable RuntimeException failure) {
         if (failure == null) {
             requestStep();
+        } else if (failure instanceof DiskException diskFailure && diskFailure.isSpaceRefusal()) {
+            // An erasure would wait for the merge, and delay those of other replicas, which can release space.
+            for (Erasure erasure = erasures.poll(); erasure != null; erasure = erasures.poll()) {
+                erasure.result.completeExceptionally(failure);
+            }
         } else {
             reportFailure(failure);
         }
@@ -183,6 +188,12 @@ final class KeywordIndexer {
             return;
         }
         stepActive = true;
+        if (erasures.isEmpty() && context.environment.getDisk().getSpace().isNearlyFull()) {
+            // Searches read the changes that are not indexed from the rows.
+            stepRequested.set(true);
+            finishStep(false, false);
+            return;
+        }
         replica.runOnExecutor(context.resources.getIndexingExecutor(), () -> {
             try {
                 runStep(openIndex());

@@ -68,7 +68,7 @@ public final class ExtentDatabase implements Database, ChunkReader {
             store.openSegments();
             recoverBuffer();
             if (rows.estimateRangeBytes(VectorTables.VERSION_1_VECTORS, new byte[0], new byte[0]) > 0) {
-                rows.compactRange(VectorTables.VERSION_1_VECTORS, new byte[0], new byte[0]);
+                rows.tryCompactRange(VectorTables.VERSION_1_VECTORS, new byte[0], new byte[0]);
             }
         } catch (DiskException e) {
             close();

@@ -1,5 +1,7 @@
 package com.worthwise.vector.extent;
 
+import com.worthwise.runtime.disk.DiskException;
+import com.worthwise.runtime.disk.DiskSpace;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -13,6 +15,9 @@ final class MergeScheduler {
     private final SegmentStore store;
     private final TaskScope scope;
     private final AtomicBoolean checkScheduled = new AtomicBoolean();
+
+    /** True until the latest merge has succeeded. The share of live vectors underestimates an output with large headers. */
+    private volatile boolean mergeIncomplete;
 
     /** The inputs of running tasks. A task that is only queued holds none, so waiting for them cannot deadlock. */
     private final List<Segment> busySegments = new ArrayList<>();
@@ -42,10 +47,9 @@ final class MergeScheduler {
                         context.replicaLayers.stream()
                                 .map(LayerSet::getSegments)
                                 .toList());
-        if (collectionDue && hasSpaceToMerge(segments) && context.collectionPermit.tryAcquire()) {
+        if (collectionDue && context.collectionPermit.tryAcquire()) {
             try {
-                if (tryReserveSegments(segments)) {
-                    mergeReservedSegments(segments);
+                if (tryMerge(segments)) {
                     return;
                 }
             } finally {
@@ -53,12 +57,28 @@ final class MergeScheduler {
             }
         }
         List<Segment> similarSegments = selectSimilarSegments();
-        if (!similarSegments.isEmpty() && hasSpaceToMerge(similarSegments) && tryReserveSegments(similarSegments)) {
-            mergeReservedSegments(similarSegments);
+        if (!similarSegments.isEmpty()) {
+            tryMerge(similarSegments);
         }
     }
 
-    /** Blocks until the present segments are merged into one, which has no ended vector. Call it in a task of the scope. */
+    private boolean tryMerge(List<Segment> segments) {
+        if (estimateOutputBytes(segments) > context.disk.getSpace().getRewriteBytes()
+                || !tryReserveSegments(segments)) {
+            return false;
+        }
+        try {
+            mergeReservedSegments(segments);
+            return true;
+        } catch (DiskException e) {
+            if (e.isSpaceRefusal()) {
+                return false;
+            }
+            throw e;
+        }
+    }
+
+    /** Blocks until the present segments are one without ended vectors, or throws NO_SPACE. Call it in a task of the scope. */
     void mergeAllSegments() {
         mergeReservedSegments(reserveAllSegments());
     }
@@ -79,8 +99,7 @@ final class MergeScheduler {
         return MergePolicy.selectSimilarSegments(layers.getSegments(), busySegments);
     }
 
-    /** A merge that fills the disk would close the replica. */
-    private boolean hasSpaceToMerge(List<Segment> segments) {
+    private long estimateOutputBytes(List<Segment> segments) {
         double vectorCount =
                 segments.stream().mapToLong(Segment::getVectorCount).sum() + 1.0;
         double liveShare = 1
@@ -88,8 +107,8 @@ final class MergeScheduler {
                                 .mapToLong(segment -> segment.descriptor.getRemovedCount())
                                 .sum()
                         / vectorCount;
-        return context.disk.getFreeBytes()
-                > liveShare * segments.stream().mapToLong(Segment::getSizeBytes).sum();
+        return (long) ((mergeIncomplete ? 1 : Math.max(0, liveShare))
+                * segments.stream().mapToLong(Segment::getSizeBytes).sum());
     }
 
     private synchronized List<Segment> reserveAllSegments() {
@@ -114,8 +133,11 @@ final class MergeScheduler {
             Semaphore permits = context.getMergePermits(
                     segments.stream().mapToLong(Segment::getSizeBytes).sum());
             permits.acquireUninterruptibly();
-            try {
-                store.mergeSegments(segments);
+            try (DiskSpace.Reservation space =
+                    context.disk.getSpace().reserveForRewrite(estimateOutputBytes(segments), "merge vector segments")) {
+                mergeIncomplete = true;
+                store.mergeSegments(segments, space);
+                mergeIncomplete = false;
             } finally {
                 permits.release();
             }

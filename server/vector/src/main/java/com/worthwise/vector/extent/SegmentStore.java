@@ -5,6 +5,7 @@ import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.DiskFile;
+import com.worthwise.runtime.disk.DiskSpace;
 import com.worthwise.runtime.disk.WriteBatch;
 import com.worthwise.vector.message.SegmentDescriptor;
 import com.worthwise.vector.message.SegmentManifest;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SegmentStore {
     static final byte[] MANIFEST_KEY = {0};
+    private static final int SPACE_CHECK_INTERVAL_BYTES = 1 << 20;
 
     private final ExtentContext context;
     private final Database rows;
@@ -80,22 +82,34 @@ final class SegmentStore {
         long removedCount =
                 Math.max(0, bufferRemovedCount) + (prefix == null ? 0 : prefix.descriptor.getRemovedCount());
         Function<SegmentFile, Segment> write =
-                file -> writePart(file, prefix, buffer.openCursor(), oldest, _ -> removedCount);
+                file -> writePart(file, prefix, buffer.openCursor(), oldest, _ -> removedCount, () -> {});
         Segment segment = prefix == null ? openFile(lastFileId.incrementAndGet(), write) : write.apply(prefix.file);
         installSegment(segment, prefix == null ? List.of() : List.of(prefix), mutations, true);
         return segment;
     }
 
-    /** Replaces the consecutive {@code inputs} by one segment. */
-    void mergeSegments(List<Segment> inputs) {
+    /** Replaces the consecutive {@code inputs} by one segment. It leaves no file if it exceeds {@code space}. */
+    void mergeSegments(List<Segment> inputs, DiskSpace.Reservation space) {
         boolean oldest = layers.getSegments().getLast().equals(inputs.getLast());
         long netCount = inputs.stream()
                 .mapToLong(input -> input.getVectorCount() - input.descriptor.getRemovedCount())
                 .sum();
-        Segment merged = openFile(
-                lastFileId.incrementAndGet(),
-                file -> writePart(
-                        file, null, new MergingCursor(inputs), oldest, vectorCount -> vectorCount - netCount));
+        long fileId = lastFileId.incrementAndGet();
+        Segment merged;
+        try {
+            merged = openFile(
+                    fileId,
+                    file -> writePart(
+                            file,
+                            null,
+                            new MergingCursor(inputs),
+                            oldest,
+                            vectorCount -> vectorCount - netCount,
+                            space::checkSpace));
+        } catch (DiskException e) {
+            context.disk.deletePath(SegmentFile.getDirectory(path) + "/" + fileId);
+            throw e;
+        }
         installSegment(merged, inputs, new WriteBatch(), false);
         try {
             rows.flush();
@@ -144,17 +158,24 @@ final class SegmentStore {
             @Nullable Segment prefix,
             EntryCursor source,
             boolean oldest,
-            LongUnaryOperator countRemovals) {
+            LongUnaryOperator countRemovals,
+            Runnable checkSpace) {
         long previousSizeBytes = prefix == null ? 0 : prefix.getSizeBytes();
         SegmentWriter writer =
                 new SegmentWriter(context.codec, file, previousSizeBytes, layers.getSegments(), context.indexThreshold);
         long vectorCount = 0;
+        long uncheckedBytes = 0;
         for (source.seek(new byte[0]); source.getKey() != null; ) {
             scope.checkUsable();
             DocumentEntry entry = source.takeEntry();
             vectorCount += entry.vectors.size();
             if (!oldest || !entry.isEmpty()) {
                 writer.addEntry(entry);
+                uncheckedBytes += entry.estimateHeapBytes();
+            }
+            if (uncheckedBytes >= SPACE_CHECK_INTERVAL_BYTES) {
+                uncheckedBytes = 0;
+                checkSpace.run();
             }
         }
         SegmentDescriptor descriptor = SegmentDescriptor.newBuilder()

@@ -37,7 +37,9 @@ final class TaskScope {
             checkUsable();
             task.run();
         } catch (RuntimeException e) {
-            failure.compareAndSet(null, e);
+            if (!(e instanceof DiskException diskFailure && diskFailure.isSpaceRefusal())) {
+                failure.compareAndSet(null, e);
+            }
             throw e;
         } finally {
             lock.readLock().unlock();

@@ -1,0 +1,25 @@
+# Background work filled the disk, and the nodes could not start again
+
+**Found by** an independent tester of storage (a model), on real processes.
+
+**Symptom.** With 15% of each disk free, `compact`, a workspace deletion or the erasure timer halted two of three nodes. They then
+failed at every start with `No space left on device`. The runbook for a low disk advises `compact`.
+
+**Cause.** Those three merged all segments of a vector replica without the check for space that other merges had. The merge wrote
+until the disk was full, which failed the next write of the log. Its partial file stayed, and only a replica that opens deletes it,
+after the log's databases have failed to open. The same mistake was in keyword merges, rewrites of blob files, RocksDB compactions,
+copies and migrations, and in the feed of a store node, whose free space no log leader checks. The existing check also ignored concurrent merges.
+
+**Fix.**
+
+- `DiskSpace` admits all such work, by the rules in [storage.md](../docs/internals/storage.md#disk-space). A refusal is no
+  disk failure: the replica keeps serving, the work is retried, and `compact` names the cause.
+- A vector merge also checks the space as it writes, because its estimate can be low, and deletes its output when it fails.
+- RocksDB's `SstFileManager` postpones compactions. Its limit also fails flushes, so the limit includes a huge buffer that only compactions must keep free.
+- A start on a nearly full disk releases a reserve file, for a disk that another program has filled.
+
+**Tests.** `LowDiskCompactionTest`, `MergeSpaceTest`, `CompactionLimitTest`, `LowDiskTest`, `ReserveFileTest`.
+
+**Cost.** Up to 32 MiB for each node. A replica that does not fit into the free space is not erased until there is more, even past
+`erasure.max_delay`; `worthwise_erasure_overdue_seconds` shows that. RocksDB judges a compaction by its input, and stalls the writes of a table that
+accumulates 50 uncompacted files. No format changes.

@@ -1,0 +1,44 @@
+package com.worthwise.storage.rocks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.worthwise.runtime.disk.Database;
+import com.worthwise.runtime.disk.DiskSpace;
+import com.worthwise.runtime.disk.Table;
+import com.worthwise.runtime.disk.WriteBatch;
+import com.worthwise.storage.file.LocalVolume;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CompactionLimitTest {
+    private static final Table TABLE = new Table("rows", Table.Layout.SMALL_VALUES);
+
+    @Test
+    void compactionsWaitForSpaceWhileFlushesContinue(@TempDir Path directory) {
+        AtomicLong freeBytes = new AtomicLong(1000);
+        LocalVolume volume = new LocalVolume(directory, new DiskSpace(freeBytes::get, () -> 1 << 30));
+        try (Database database =
+                new RocksRowStore(volume, Runnable::run, 16 << 20).openRows("", List.of(TABLE), null)) {
+            // An automatic compaction is due at 12 files.
+            for (int fileIndex = 0; fileIndex < 14; fileIndex++) {
+                WriteBatch batch = new WriteBatch();
+                batch.put(TABLE, new byte[] {1}, new byte[10_000 + fileIndex]);
+                database.write(batch);
+                database.flush();
+            }
+
+            assertThat(database.tryCompactRange(TABLE, new byte[0], new byte[0]))
+                    .isFalse();
+            assertThat(database.eraseObsoleteData().exceptionNow()).hasMessageContaining("not enough free disk space");
+            assertThat(database.getSizeBytes()).isGreaterThan(140_000);
+
+            freeBytes.set(1 << 30);
+            database.eraseObsoleteData().join();
+            assertThat(database.getSizeBytes()).isLessThan(30_000);
+            assertThat(database.getValue(TABLE, new byte[] {1})).hasSize(10_013);
+        }
+    }
+}

@@ -1,0 +1,63 @@
+package com.worthwise.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.message.Role;
+import com.worthwise.runtime.disk.DiskFile;
+import com.worthwise.runtime.settings.Settings;
+import com.worthwise.simulator.SimulatedDisk;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class LowDiskTest {
+    private static final List<ByteString> KEYS = StoreCluster.createKeys(StoreCluster.WORKSPACE, 500);
+
+    private final StoreCluster cluster =
+            new StoreCluster(1, Settings.DEFAULTS, StoreCluster.createShard(Role.TEXT, KeyRanges.ALL_KEYS, 1, 2));
+
+    @Test
+    void replicaOnANearlyFullDiskFallsBehindAndKeepsServing() {
+        cluster.log.putDocument(StoreCluster.createKey("early"), "early text");
+        cluster.waitUntilInSync();
+        SimulatedDisk disk = fillDisk();
+
+        KEYS.forEach(key -> cluster.log.putDocument(key, "text"));
+        cluster.simulation.runFor(Duration.ofMinutes(2));
+
+        assertThat(cluster.getCounter(1, "disk.failures")).isZero();
+        assertThat(cluster.readChunks(1, StoreCluster.createKey("early"), "early text"))
+                .containsExactly("early text");
+        disk.setTotalBytes(Long.MAX_VALUE);
+        cluster.assertConverged();
+    }
+
+    @Test
+    void copyWaitsForSpace() {
+        KEYS.forEach(key -> cluster.log.putDocument(key, "text"));
+        cluster.waitUntilInSync();
+        cluster.getNode(1).kill();
+        cluster.simulation.replaceDisk(StoreCluster.getAddress(1), new SimulatedDisk());
+        cluster.startNode(1);
+        SimulatedDisk disk = fillDisk();
+
+        cluster.simulation.runFor(Duration.ofMinutes(2));
+
+        assertThat(cluster.getCounter(1, "disk.failures")).isZero();
+        disk.setTotalBytes(Long.MAX_VALUE);
+        cluster.assertConverged();
+        assertThat(cluster.getCounter(1, "copied.bytes")).isPositive();
+    }
+
+    private SimulatedDisk fillDisk() {
+        try (DiskFile file = cluster.getNode(1).getDisk().openFile("other")) {
+            file.write(0, ByteBuffer.allocate(1 << 20));
+        }
+        SimulatedDisk disk = cluster.simulation.getDisk(StoreCluster.getAddress(1));
+        disk.setTotalBytes(disk.getUsedBytes() + 20_000);
+        return disk;
+    }
+}
