@@ -32,19 +32,30 @@ public final class EmbeddingException extends RuntimeException {
 
     private final Kind kind;
     private final @Nullable Duration retryDelay;
+    private final boolean throttling;
 
     public EmbeddingException(Kind kind, String message) {
         this(kind, message, null);
     }
 
     public EmbeddingException(Kind kind, String message, @Nullable Duration retryDelay) {
+        this(kind, message, retryDelay, retryDelay != null);
+    }
+
+    EmbeddingException(Kind kind, String message, @Nullable Duration retryDelay, boolean throttling) {
         super(message, null, false, false);
+        this.throttling = throttling;
         this.kind = kind;
         this.retryDelay = retryDelay;
     }
 
     public Kind getKind() {
         return kind;
+    }
+
+    /** Returns true if the server asked for fewer calls. It may accept short inputs meanwhile, so that blames no input. */
+    public boolean isThrottling() {
+        return throttling;
     }
 
     /** Returns the delay that the server requested, or null if it requested none. */

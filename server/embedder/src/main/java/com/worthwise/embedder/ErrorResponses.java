@@ -50,7 +50,8 @@ final class ErrorResponses {
                                 + EmbedderSettings.MAX_BATCH_INPUTS.key());
             // Ollama (500) and Text Embeddings Inference (424) report a model failure on one input in this way.
             case 424, 500 -> new EmbeddingException(Kind.INPUT, message, retryDelay);
-            case 408, 409, 429 -> new EmbeddingException(Kind.RETRYABLE, message, retryDelay);
+            case 429 -> new EmbeddingException(Kind.RETRYABLE, message, retryDelay, true);
+            case 408, 409 -> new EmbeddingException(Kind.RETRYABLE, message, retryDelay);
             case 401, 403 ->
                 new EmbeddingException(Kind.CONFIGURATION, message + "; check " + EmbedderSettings.API_KEY_FILE.key());
             default ->

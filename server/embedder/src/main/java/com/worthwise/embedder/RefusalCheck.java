@@ -1,16 +1,17 @@
 package com.worthwise.embedder;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.runtime.Clock;
 
 /**
  * Tells an input that the embedder refuses from an embedder that fails, which can answer with the same status. The
- * caller sends the input alone, or {@link #PROBE_TEXT} while {@link #isProbeDue}, and records each outcome.
+ * caller sends the input alone, or a {@link #createProbeText probe} while {@link #isProbeDue}, and records each outcome.
  *
  * <p>Round {@code r} needs {@code r} failures of the input and then {@code r} successes of the probe. A server that
  * fails at random passes four rounds with a probability of at most 2^-20, and one that fails periodically never does.
  */
 public final class RefusalCheck {
-    public static final ByteString PROBE_TEXT = ByteString.copyFromUtf8("availability probe");
+    private static final ByteString PROBE_PREFIX = ByteString.copyFromUtf8("availability probe ");
 
     private static final int AMBIGUOUS_ROUND_COUNT = 4;
 
@@ -20,6 +21,16 @@ public final class RefusalCheck {
     private int requiredRoundCount = AMBIGUOUS_ROUND_COUNT;
     private int round = 1;
     private int outcomeCount;
+
+    /** Each probe differs, because a proxy could answer a repeated one from its cache while the server is down. */
+    public static ByteString createProbeText(Clock clock) {
+        return PROBE_PREFIX.concat(
+                ByteString.copyFromUtf8(Long.toUnsignedString(clock.getMonotonicNanos(), Character.MAX_RADIX)));
+    }
+
+    public static boolean isProbeText(ByteString text) {
+        return text.startsWith(PROBE_PREFIX);
+    }
 
     public boolean isProbeDue() {
         return outcomeCount >= round;

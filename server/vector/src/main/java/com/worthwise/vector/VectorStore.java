@@ -180,12 +180,12 @@ final class VectorStore implements Store, VectorSink {
         if (readinessVersion < 0) {
             readinessVersion = replica.getAppliedVersion();
         }
-        return pendingSet.isLevelWithPeers(readinessVersion) && indexes.areLargeWorkspacesLoaded();
+        return supplier.isLevelWithPeers(readinessVersion) && indexes.areLargeWorkspacesLoaded();
     }
 
     @Override
     public boolean isReadyForCutOver() {
-        return isReadyToServe();
+        return isReadyToServe() && !supplier.isComparingBacklog();
     }
 
     @Override

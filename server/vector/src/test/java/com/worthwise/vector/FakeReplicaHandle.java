@@ -22,6 +22,7 @@ final class FakeReplicaHandle implements ReplicaHandle {
     ShardDescriptor shard = ShardDescriptor.getDefaultInstance();
     ShardDescriptor sourceShard;
     boolean transitionTarget;
+    boolean caughtUp = true;
     StoreReplicaStatus.State state = StoreReplicaStatus.State.SERVING;
     Freshness freshness = Freshness.getDefaultInstance();
 
@@ -64,7 +65,7 @@ final class FakeReplicaHandle implements ReplicaHandle {
 
     @Override
     public boolean hasCaughtUp() {
-        return true;
+        return caughtUp;
     }
 
     @Override

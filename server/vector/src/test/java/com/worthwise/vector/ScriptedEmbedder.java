@@ -69,7 +69,7 @@ final class ScriptedEmbedder implements Embedder {
                 result.completeExceptionally(failure);
                 return;
             }
-            if (!texts.equals(List.of(RefusalCheck.PROBE_TEXT))) {
+            if (!RefusalCheck.isProbeText(texts.getFirst())) {
                 embeddedTexts.addAll(inputs);
             }
             result.complete(inputs.stream().map(embedding).toList());

@@ -1,6 +1,8 @@
 package com.worthwise.embedder.fake;
 
 import com.fasterxml.jackson.databind.node.TextNode;
+import com.google.protobuf.UnsafeByteOperations;
+import com.worthwise.embedder.RefusalCheck;
 import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.http.HttpResponse;
@@ -165,8 +167,12 @@ final class EmbedderPool {
             indexes.add(vectors.size());
             vectors.add(FakeEmbedding.embedText(input, 0, input.length, dimensions));
         }
-        inputCount.add(vectors.size());
-        inputBytes.add(request.countInputBytes());
+        for (byte[] input : request.inputs()) {
+            if (!RefusalCheck.isProbeText(UnsafeByteOperations.unsafeWrap(input))) {
+                inputCount.increment();
+                inputBytes.add(input.length);
+            }
+        }
         if (random.nextDouble() < faults.nanRate()) {
             vectors.getLast()[0] = Float.NaN;
         }

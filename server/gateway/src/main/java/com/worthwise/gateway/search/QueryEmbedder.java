@@ -47,8 +47,8 @@ final class QueryEmbedder {
             this.text = text;
         }
 
-        ByteString getNextInput() {
-            return refusalCheck.isProbeDue() ? RefusalCheck.PROBE_TEXT : text;
+        ByteString getNextInput(Clock clock) {
+            return refusalCheck.isProbeDue() ? RefusalCheck.createProbeText(clock) : text;
         }
 
         boolean isRetry() {
@@ -111,22 +111,24 @@ final class QueryEmbedder {
     }
 
     private void sendBatch(List<Query> batch) {
-        embedder.embedTexts(batch.stream().map(Query::getNextInput).toList()).whenComplete((vectors, failure) -> {
-            boolean backlogged;
-            synchronized (this) {
-                backlogged = runningCallCount-- == MAX_CONCURRENT_CALL_COUNT;
-            }
-            for (int index = 0; index < batch.size(); index++) {
-                if (failure == null) {
-                    handleVector(batch.get(index), vectors.get(index));
-                } else {
-                    handleFailure(batch.get(index), batch.size() == 1, Futures.unwrapFailure(failure));
-                }
-            }
-            if (backlogged) {
-                trigger.requestFlush();
-            }
-        });
+        embedder.embedTexts(
+                        batch.stream().map(query -> query.getNextInput(clock)).toList())
+                .whenComplete((vectors, failure) -> {
+                    boolean backlogged;
+                    synchronized (this) {
+                        backlogged = runningCallCount-- == MAX_CONCURRENT_CALL_COUNT;
+                    }
+                    for (int index = 0; index < batch.size(); index++) {
+                        if (failure == null) {
+                            handleVector(batch.get(index), vectors.get(index));
+                        } else {
+                            handleFailure(batch.get(index), batch.size() == 1, Futures.unwrapFailure(failure));
+                        }
+                    }
+                    if (backlogged) {
+                        trigger.requestFlush();
+                    }
+                });
     }
 
     private void handleVector(Query query, float[] vector) {
@@ -147,7 +149,7 @@ final class QueryEmbedder {
     private void handleFailure(Query query, boolean alone, Throwable failure) {
         query.lastError = String.valueOf(failure.getMessage());
         if (!(failure instanceof EmbeddingException exception)
-                || exception.getKind() == EmbeddingException.Kind.CONFIGURATION) {
+                || (alone && exception.getKind() == EmbeddingException.Kind.CONFIGURATION)) {
             query.vector.completeExceptionally(query.createError());
             return;
         }

@@ -3,6 +3,7 @@ package com.worthwise.vector.embedding;
 import com.google.protobuf.ByteString;
 import com.worthwise.embedder.Embedder;
 import com.worthwise.embedder.EmbeddingException;
+import com.worthwise.embedder.RefusalCheck;
 import com.worthwise.index.AdaptiveEncoder;
 import com.worthwise.index.VectorCodec;
 import com.worthwise.routing.FairQueue;
@@ -12,6 +13,7 @@ import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.timing.RetryPolicy;
 import com.worthwise.vector.metrics.VectorMetrics;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -31,11 +33,18 @@ import org.slf4j.event.Level;
  * <p>A task is retried until it succeeds, is rejected or is withdrawn. After a failure that an input may have caused,
  * the batch is divided by workspace and then halved, and {@link EmbeddingTask} handles a single input that fails. Other
  * failures pause all calls, and make batches smaller if they persist.
+ *
+ * <p>An input can cause those too, through a content filter or a worker that crashes. So a batch that keeps failing is divided
+ * in the same way, and a probe decides whether calls pause.
  */
 public final class EmbeddingScheduler {
     private static final Logger LOGGER = LoggerFactory.getLogger(EmbeddingScheduler.class);
     private static final long LINGER_MILLIS = 10;
     private static final RetryPolicy RETRY_POLICY = RetryPolicy.ofMillis(50, 2000);
+
+    /** For a task after whose input the probe failed too. That input may be what takes the server down. */
+    private static final RetryPolicy SUSPECT_RETRY_POLICY = RetryPolicy.ofMillis(1000, 60_000);
+
     private static final long MAX_INPUT_BACKOFF_MILLIS = 200;
     private static final long CONFIGURATION_BACKOFF_MILLIS = 5000;
     private static final long MAX_REQUESTED_BACKOFF_MILLIS = 120_000;
@@ -55,9 +64,16 @@ public final class EmbeddingScheduler {
     private final AdaptiveEncoder encoder;
     private final VectorMetrics metrics;
     private final ConcurrencyLimit concurrencyLimit;
+    private final int maxCallCount;
     private final FairQueue<EmbeddingTask> queue = new FairQueue<>(EmbeddingTask::getWorkspaceKey);
 
+    final EmbedderHealth health = new EmbedderHealth();
+
     private int callCount;
+
+    /** The calls in flight whose tasks have failed ambiguously. They can hang, so they never hold the only slot. */
+    private int suspectCallCount;
+
     private long batchBytesLimit;
     private int consecutiveFailureCount;
     private long lastBackoffStartMillis = Long.MIN_VALUE;
@@ -78,6 +94,7 @@ public final class EmbeddingScheduler {
         this.workers = environment.getWorkerExecutor();
         encoder = new AdaptiveEncoder(codec);
         this.metrics = metrics;
+        this.maxCallCount = maxCallCount;
         concurrencyLimit = new ConcurrencyLimit(maxCallCount);
         batchBytesLimit = embedder.getMaxBatchBytes();
     }
@@ -113,10 +130,9 @@ public final class EmbeddingScheduler {
     private void startCalls() {
         for (Call next = prepareCall(); next != null; next = prepareCall()) {
             Call call = next;
-            List<ByteString> texts = new ArrayList<>(call.tasks.size());
-            for (EmbeddingTask task : call.tasks) {
-                texts.add(task.getNextInput());
-            }
+            List<ByteString> texts = call.probe
+                    ? List.of(RefusalCheck.createProbeText(clock))
+                    : call.tasks.stream().map(EmbeddingTask::getNextInput).toList();
             embedder.embedTexts(texts)
                     .whenComplete((vectors, failure) -> workers.execute(() -> finishCall(
                             failure == null
@@ -126,14 +142,15 @@ public final class EmbeddingScheduler {
     }
 
     private List<EmbeddingTask> recordVectors(Call call, List<float[]> vectors) {
-        for (int index = 0; index < vectors.size(); index++) {
+        for (int index = 0; index < call.tasks.size(); index++) {
             call.tasks.get(index).recordVector(vectors.get(index), encoder);
         }
         return recordSuccess(call);
     }
 
     private synchronized @Nullable Call prepareCall() {
-        if (queue.isEmpty() || callCount >= concurrencyLimit.getLimit()) {
+        int limit = Math.min(maxCallCount, concurrencyLimit.getLimit() + Math.min(1, suspectCallCount));
+        if (callCount >= limit || (!health.isProbeDue() && (queue.isEmpty() || health.isFailing()))) {
             return null;
         }
         long nowMillis = clock.getMonotonicMillis();
@@ -146,10 +163,17 @@ public final class EmbeddingScheduler {
             }
             return null;
         }
+        if (health.isProbeDue()) {
+            health.startProbe();
+            return new Call(List.of(), nowMillis, ++callCount, true, false);
+        }
         if (full) {
             lingerUntilMillis = nowMillis + LINGER_MILLIS;
         }
-        return new Call(takeBatch(), nowMillis, ++callCount);
+        List<EmbeddingTask> batch = takeBatch();
+        boolean suspect = batch.stream().anyMatch(task -> task.ambiguousFailureCount > 0 || task.chunk.isRetry());
+        suspectCallCount += suspect ? 1 : 0;
+        return new Call(batch, nowMillis, ++callCount, batch.getFirst().isProbing(), suspect);
     }
 
     private void wakeUp() {
@@ -195,12 +219,24 @@ public final class EmbeddingScheduler {
     }
 
     private synchronized List<EmbeddingTask> recordSuccess(Call call) {
-        callCount--;
+        releaseSlot(call);
+        health.recordSuccess();
+        if (call.tasks.isEmpty()) {
+            return List.of();
+        }
         consecutiveFailureCount = 0;
         batchBytesLimit = Math.min(embedder.getMaxBatchBytes(), batchBytesLimit + batchBytesLimit / 16);
         concurrencyLimit.recordSuccess(call.startMillis, clock.getMonotonicMillis(), call.concurrentCount);
         metrics.concurrencyLimit.set(concurrencyLimit.getLimit());
         return requeueTasks(call);
+    }
+
+    private void releaseSlot(Call call) {
+        callCount--;
+        suspectCallCount -= call.suspect ? 1 : 0;
+        if (call.tasks.isEmpty()) {
+            health.finishProbe();
+        }
     }
 
     /** Queues the unfinished tasks again, and returns the others. Those stay in flight, so that their clients wait. */
@@ -219,7 +255,7 @@ public final class EmbeddingScheduler {
 
     /** Returns the finished tasks of {@code call}. */
     private synchronized List<EmbeddingTask> recordFailure(Call call, Throwable failure) {
-        callCount--;
+        releaseSlot(call);
         long nowMillis = clock.getMonotonicMillis();
         EmbeddingException exception = failure instanceof EmbeddingException known
                 ? known
@@ -229,11 +265,25 @@ public final class EmbeddingScheduler {
             LOGGER.atLevel(exception.getKind() == EmbeddingException.Kind.CONFIGURATION ? Level.ERROR : Level.WARN)
                     .log(
                             "embedder call failed and will be retried: inputCount={} {}",
-                            call.tasks.size(),
+                            Math.max(1, call.tasks.size()),
                             exception.getMessage());
         }
-        pauseCalls(call, exception, nowMillis);
         EmbeddingException.Kind kind = exception.getKind();
+        boolean ambiguous = !kind.dependsOnInput() && !exception.isThrottling();
+        if (call.tasks.isEmpty() || (ambiguous && call.probe)) {
+            return recordProbeFailure(call, exception, nowMillis);
+        }
+        boolean inputSuspected =
+                kind.dependsOnInput() || (ambiguous && (call.suspect || kind == EmbeddingException.Kind.CONFIGURATION));
+        countFailure(call, kind, nowMillis);
+        if (ambiguous) {
+            call.tasks.forEach(task -> task.ambiguousFailureCount++);
+        }
+        if (!ambiguous || !inputSuspected) {
+            pauseCalls(call, exception, nowMillis);
+        } else if (call.tasks.size() > 1 || call.tasks.getFirst().chunk.isRetry()) {
+            health.requestProbe();
+        }
         if (kind == EmbeddingException.Kind.REQUEST_TOO_LARGE
                 || (kind == EmbeddingException.Kind.RETRYABLE && consecutiveFailureCount >= OVERSIZE_FAILURE_COUNT)) {
             long callBytes = call.tasks.stream()
@@ -242,34 +292,54 @@ public final class EmbeddingScheduler {
             batchBytesLimit = Math.clamp(callBytes / 2, MIN_BATCH_BYTES, batchBytesLimit);
         }
         EmbeddingTask first = call.tasks.getFirst();
-        if (kind.dependsOnInput()) {
+        if (inputSuspected) {
             boolean oneWorkspace =
                     call.tasks.stream().allMatch(task -> task.getWorkspaceKey().equals(first.getWorkspaceKey()));
             call.tasks.forEach(
                     task -> task.isolationSize = oneWorkspace ? (call.tasks.size() + 1) / 2 : call.tasks.size());
         }
-        if (kind.dependsOnInput() && call.tasks.size() == 1) {
+        if (inputSuspected && call.tasks.size() == 1) {
             boolean probeFailed = first.isProbing();
-            first.recordRefusal(kind);
+            first.recordRefusal(ambiguous ? EmbeddingException.Kind.INPUT : kind);
             if (probeFailed && !first.withdrawn) {
-                deferTask(first);
+                deferTask(first, RETRY_POLICY.getDelay(first.probeFailureCount));
                 return List.of();
             }
         }
         return requeueTasks(call);
     }
 
-    private void pauseCalls(Call call, EmbeddingException exception, long nowMillis) {
-        boolean inputSuspected = exception.getKind().dependsOnInput();
+    private List<EmbeddingTask> recordProbeFailure(Call call, EmbeddingException exception, long nowMillis) {
+        if (!exception.isThrottling()) {
+            health.recordProbeFailure(nowMillis);
+        }
+        consecutiveFailureCount++;
+        pauseCalls(call, exception, nowMillis);
+        if (call.tasks.isEmpty() || call.tasks.getFirst().withdrawn) {
+            return call.tasks;
+        }
+        EmbeddingTask task = call.tasks.getFirst();
+        task.recordRefusal(EmbeddingException.Kind.INPUT);
+        // The delays differ, so that a harmless input is not always sent together with one that takes the server down.
+        Duration delay = SUSPECT_RETRY_POLICY.getDelay(task.probeFailureCount);
+        long jitterMillis = Math.floorMod(HashCommon.mix(task.chunk.getHash().low() + nowMillis), delay.toMillis());
+        deferTask(task, delay.plusMillis(jitterMillis));
+        return List.of();
+    }
+
+    private void countFailure(Call call, EmbeddingException.Kind kind, long nowMillis) {
         // An input that failed alone before says nothing new about the server. Calls in flight together count once.
         EmbeddingTask first = call.tasks.getFirst();
-        if (inputSuspected
+        if (kind.dependsOnInput()
                 ? first.isProbing() || (first.isolationSize != 1 && !first.chunk.isRetry())
                 : call.startMillis >= lastBackoffStartMillis) {
             consecutiveFailureCount++;
             lastBackoffStartMillis = nowMillis + 1;
         }
-        if (inputSuspected && consecutiveFailureCount < SERVER_FAILURE_COUNT) {
+    }
+
+    private void pauseCalls(Call call, EmbeddingException exception, long nowMillis) {
+        if (exception.getKind().dependsOnInput() && consecutiveFailureCount < SERVER_FAILURE_COUNT) {
             return;
         }
         long backoffMillis = switch (exception.getKind()) {
@@ -286,9 +356,9 @@ public final class EmbeddingScheduler {
         metrics.concurrencyLimit.set(concurrencyLimit.getLimit());
     }
 
-    private void deferTask(EmbeddingTask task) {
+    private void deferTask(EmbeddingTask task, Duration delay) {
         task.inFlight = false;
-        timer.schedule(RETRY_POLICY.getDelay(task.probeFailureCount), () -> {
+        timer.schedule(delay, () -> {
             synchronized (this) {
                 if (!task.withdrawn) {
                     queue.addFirst(task);
@@ -298,5 +368,7 @@ public final class EmbeddingScheduler {
         });
     }
 
-    private record Call(List<EmbeddingTask> tasks, long startMillis, int concurrentCount) {}
+    /** A {@code probe} has one task that needs it, or none if {@link EmbedderHealth} does. */
+    private record Call(
+            List<EmbeddingTask> tasks, long startMillis, int concurrentCount, boolean probe, boolean suspect) {}
 }

@@ -30,6 +30,9 @@ final class EmbeddingTask {
     /** 0, or after a failure that an input may have caused: the most tasks, all of one workspace, in its next batch. */
     int isolationSize;
 
+    /** The consecutive calls with this task that failed as they do in an outage, without throttling. */
+    int ambiguousFailureCount;
+
     /** The failures of this task's probes. */
     int probeFailureCount;
 
@@ -69,8 +72,9 @@ final class EmbeddingTask {
         return code != null || rejected || withdrawn;
     }
 
+    /** A probe is sent in its place while {@link #isProbing}. */
     ByteString getNextInput() {
-        return isProbing() ? RefusalCheck.PROBE_TEXT : input.getNextPart();
+        return input.getNextPart();
     }
 
     /** Records the {@code vector} of {@link #getNextInput}. */
@@ -84,6 +88,7 @@ final class EmbeddingTask {
             return;
         }
         refusalCheck.resetOutcomes();
+        ambiguousFailureCount = 0;
         float[] chunkVector = input.addVector(vector);
         if (chunkVector != null) {
             code = UnsafeByteOperations.unsafeWrap(

@@ -28,6 +28,8 @@ import org.slf4j.LoggerFactory;
  * applied version, and the owner embeds a chunk at or below that version only after the peers turn out to lack it. A
  * replica that is not the owner embeds only while no peer ahead of it, in the order owner first, does.
  * It keeps probing those peers, and an owner that hears of the substitution takes over again.
+ *
+ * <p>A replica whose node has long failed to use the embedder acts as a follower, so that a peer substitutes for it.
  */
 final class PeerGroup {
     private static final Logger LOGGER = LoggerFactory.getLogger(PeerGroup.class);
@@ -93,6 +95,11 @@ final class PeerGroup {
         return false;
     }
 
+    /** Returns true if an owner has yet to apply changes whose vectors its peers may have. */
+    boolean isBehindPeers() {
+        return mode == Mode.OWNER && replica.getAppliedVersion() < peerAppliedVersion;
+    }
+
     boolean mayEmbedChunk(PendingChunk chunk) {
         return isEmbedding()
                 && (chunk.getPeerCheckGeneration() == generation
@@ -140,6 +147,8 @@ final class PeerGroup {
         }
         if (replica.getState() == StoreReplicaStatus.State.RETIRED) {
             changeMode(Mode.RETIRED);
+        } else if (context.scheduler().health.isUnavailable()) {
+            changeMode(Mode.FOLLOWER);
         } else if (replica.isOwner() && replica.getShard().getEpoch() >= fencingEpoch) {
             changeMode(Mode.OWNER);
         } else if (mode != Mode.SUBSTITUTE || ownerChanged) {
@@ -199,6 +208,7 @@ final class PeerGroup {
         long timeoutMillis = turnCount * context.ownerTimeout().toMillis();
         if (mode == Mode.FOLLOWER
                 && replica.hasCaughtUp()
+                && !context.scheduler().health.isUnavailable()
                 && replica.getShard().getEpoch() >= fencingEpoch
                 && peers.stream().noneMatch(peer -> peer.modelMismatched)
                 && clock.getMonotonicMillis() - ownerSilentSinceMillis >= timeoutMillis) {

@@ -75,6 +75,19 @@ final class VectorPuller {
                 });
     }
 
+    static RequestedChunk.Builder describeChunk(PendingChunk chunk) {
+        return RequestedChunk.newBuilder()
+                .setDocumentKey(chunk.getDocument().getKey())
+                .setChunkHash(chunk.getHash().toBytes())
+                .setDocumentVersion(chunk.getDocument().getVersion());
+    }
+
+    /** Returns true if the peer's {@code result} has raised the age of {@code chunk}. */
+    static boolean adoptAge(PendingChunk chunk, PulledVector result) {
+        return result.getPendingVersion() > 0
+                && chunk.raiseAge(new PendingAge(result.getPendingVersion(), result.getPendingLogTimeMillis()));
+    }
+
     void addChunk(PendingChunk chunk) {
         selectQueue(chunk).addLast(chunk);
     }
@@ -164,10 +177,7 @@ final class VectorPuller {
             long minVersion = Long.MAX_VALUE;
             for (PendingChunk chunk : chunks) {
                 minVersion = Math.min(minVersion, chunk.getDocument().getVersion());
-                request.addChunks(RequestedChunk.newBuilder()
-                        .setDocumentKey(chunk.getDocument().getKey())
-                        .setChunkHash(chunk.getHash().toBytes())
-                        .setDocumentVersion(chunk.getDocument().getVersion()));
+                request.addChunks(describeChunk(chunk));
             }
             long firstVersion = minVersion;
             PeerGroup.Peer peer = sources.next();
@@ -203,10 +213,7 @@ final class VectorPuller {
                 } else if (statuses.get(chunks.get(index)) != PulledVector.Status.EMBEDDING) {
                     statuses.put(chunks.get(index), vector.getStatus());
                 }
-                if (vector.getPendingVersion() > 0
-                        && chunks.get(index)
-                                .raiseAge(
-                                        new PendingAge(vector.getPendingVersion(), vector.getPendingLogTimeMillis()))) {
+                if (adoptAge(chunks.get(index), vector)) {
                     raisedChunks.add(chunks.get(index));
                     foundWorkspaceKeys.add(chunks.get(index).getWorkspaceKey());
                 }

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Drives each resident chunk of one replica until it has a vector, or is rejected or cancelled. At any time a chunk is with exactly
@@ -21,9 +22,12 @@ import java.util.function.IntSupplier;
 public final class VectorSupplier {
 
     private static final Duration STORE_LINGER = Duration.ofMillis(25);
+    private static final long MAX_CUT_OVER_DELAY_MILLIS = 60_000;
 
     private final EmbeddingContext context;
 
+    private final ReplicaHandle replica;
+    private final Runnable healthListener;
     private final VectorSink sink;
     private final PendingSet pendingSet;
     private final PeerGroup peers;
@@ -34,11 +38,13 @@ public final class VectorSupplier {
     private final Map<PendingChunk, EmbeddingTask> submittedTasks = new LinkedHashMap<>();
     private final Queue<List<EmbeddingTask>> returnedTasks = new ConcurrentLinkedQueue<>();
     private long taskGeneration;
+    private @Nullable BacklogComparison comparison;
 
     /** {@code capacity} is that of the replica's {@link PendingSet}. */
     public VectorSupplier(EmbeddingContext context, ReplicaHandle replica, IntSupplier capacity, VectorSink sink) {
         this.context = context;
 
+        this.replica = replica;
         this.sink = sink;
         pendingSet = new PendingSet(replica.getDatabase(), capacity, new PendingListener(), context.metrics());
         peers = new PeerGroup(context, replica, this::handlePeerChange);
@@ -46,6 +52,8 @@ public final class VectorSupplier {
         textFetcher = new TextFetcher(context, replica, sink, this::routeChunks);
         storeTask = new LingerPolicy(
                 replica.getLoop(), context.node().environment().getClock(), STORE_LINGER, this::storeReturnedTasks);
+        healthListener = () -> replica.getLoop().execute(peers::updatePeers);
+        context.scheduler().health.listeners.add(healthListener);
     }
 
     public PendingSet getPendingSet() {
@@ -60,10 +68,40 @@ public final class VectorSupplier {
     /** Reads the replica's shard, owner and state again. */
     public void updatePeers() {
         peers.updatePeers();
+        if (comparison == null && replica.hasCaughtUp()) {
+            restartComparison();
+        }
+    }
+
+    /** Returns true if, up to {@code version}, the replica lacks only what its peers lack. Polling it makes it become true. */
+    public boolean isLevelWithPeers(long version) {
+        if (pendingSet.isLevelWithPeers(version)) {
+            return true;
+        }
+        return (comparison == null || comparison.startVersion < version ? restartComparison() : comparison)
+                .isComplete();
+    }
+
+    /** Returns true while a cut-over should wait, because only the source knows the exact ages of the backlog. */
+    public boolean isComparingBacklog() {
+        return comparison != null
+                && !comparison.isComplete()
+                && context.node().environment().getClock().getMonotonicMillis() - comparison.startMillis
+                        < MAX_CUT_OVER_DELAY_MILLIS;
+    }
+
+    private BacklogComparison restartComparison() {
+        if (comparison != null) {
+            comparison.cancel();
+        }
+        comparison = new BacklogComparison(context, replica, peers, pendingSet, sink);
+        comparison.start();
+        return comparison;
     }
 
     public void close() {
         submittedTasks.values().forEach(context.scheduler()::withdrawTask);
+        context.scheduler().health.listeners.remove(healthListener);
         pendingSet.close();
     }
 
@@ -112,6 +150,10 @@ public final class VectorSupplier {
         if (taskGeneration != peers.getGeneration()) {
             taskGeneration = peers.getGeneration();
             pendingSet.setOwnerVersion(Long.MAX_VALUE);
+            if (peers.getMode() == PeerGroup.Mode.OWNER && comparison != null) {
+                // The previous owner has stopped embedding, and may be deleted soon.
+                restartComparison();
+            }
             // A task in flight stays submitted, which makes a new owner wait for its vector.
             submittedTasks
                     .values()

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -304,6 +306,65 @@ public final class PendingSet {
         database.write(mutations);
     }
 
+    /**
+     * Passes those of the documents {@code keys} that are pending to {@code update}, which may raise the ages of their chunks and
+     * complete them. Spilled ones are resident only during that call, and the listener does not receive their chunks.
+     */
+    public void updateDocuments(Collection<ByteString> keys, Consumer<List<PendingDocument>> update) {
+        List<PendingDocument> documents = new ArrayList<>();
+        Set<PendingDocument> spilledDocuments = new HashSet<>();
+        WriteBatch loads = new WriteBatch();
+        for (ByteString key : keys) {
+            WorkspaceBacklog backlog = backlogs.get(Keys.getWorkspaceKey(key));
+            if (backlog == null && backlogs.size() >= 2 * capacity.getAsInt()) {
+                continue;
+            }
+            backlog = backlog == null ? trackBacklog(Keys.getWorkspaceKey(key)) : backlog;
+            PendingDocument document = backlog.residentDocuments.get(key);
+            if (document == null && (document = readDocument(key)) != null) {
+                removeSpilledRow(backlog, SpilledRow.describeDocument(document), loads);
+                backlog.residentDocuments.put(key, document);
+                budget.countActiveChunks(backlog, document.chunks.size());
+                spilledDocuments.add(document);
+            }
+            if (document != null) {
+                documents.add(document);
+            }
+        }
+        database.write(loads);
+        List<PendingChunk> chunks =
+                documents.stream().flatMap(document -> document.chunks.stream()).toList();
+        update.accept(documents);
+        chunks.stream().filter(chunk -> !chunk.pending).forEach(listener::cancelChunk);
+        documents.removeIf(document -> document.chunks.isEmpty());
+        storeUpdatedDocuments(documents, spilledDocuments);
+    }
+
+    private void storeUpdatedDocuments(List<PendingDocument> documents, Set<PendingDocument> spilledDocuments) {
+        WriteBatch mutations = new WriteBatch();
+        for (PendingDocument document : documents) {
+            WorkspaceBacklog backlog = getBacklog(document.getWorkspaceKey());
+            document.writeRow(mutations);
+            if (spilledDocuments.contains(document)) {
+                evictDocument(backlog, document, mutations);
+            }
+            changedBacklogs.add(backlog);
+        }
+        database.write(mutations);
+        for (WorkspaceBacklog backlog : changedBacklogs) {
+            if (backlog.spilledCount > 0) {
+                try (DatabaseReader.Cursor cursor = SpilledRow.openCursor(
+                        database, backlog.key, backlog.getSpilledAge().version())) {
+                    if (cursor.advance()) {
+                        backlog.advanceSpilledVersion(
+                                SpilledRow.readRow(cursor).age().version());
+                    }
+                }
+            }
+        }
+        finishCommit();
+    }
+
     /** Refills memory from the spilled table, publishes the new ages, and gives new resident chunks to the listener. */
     public void finishCommit() {
         // A workspace that grows quickly is tracked beyond the capacity, so that backpressure can single it out.
@@ -509,6 +570,10 @@ public final class PendingSet {
                 if (!budget.hasCapacity(backlog)) {
                     break;
                 }
+                if (!budget.mayAdmitChunks(row.chunkCount())) {
+                    refillQueue.awaitMemory(backlog);
+                    break;
+                }
                 removeSpilledRow(backlog, row, mutations);
                 admitChunks(backlog, Objects.requireNonNull(readDocument(row.documentKey())), row.chunkCount());
             }
@@ -519,6 +584,7 @@ public final class PendingSet {
     private boolean mayAdmitDocument(WorkspaceBacklog backlog, PendingDocument document) {
         return backlog.spilledCount == 0
                 && budget.hasCapacity(backlog)
+                && budget.mayAdmitChunks(document.chunks.size())
                 && !(budget.isBlockedShareFull() && refillQueue.isAheadOfOwner(document.version));
     }
 

@@ -13,6 +13,9 @@ final class RefillQueue {
     private final SequencedSet<WorkspaceBacklog> readyBacklogs = new LinkedHashSet<>();
     private final SequencedSet<WorkspaceBacklog> blockedBacklogs = new LinkedHashSet<>();
 
+    /** The workspaces whose first spilled document is long, and did not fit. They can be in another queue too. */
+    private final SequencedSet<WorkspaceBacklog> longDocumentBacklogs = new LinkedHashSet<>();
+
     /** The workspaces whose first spilled document the owner has not applied. */
     private final SequencedSet<WorkspaceBacklog> deferredBacklogs =
             new TreeSet<>(Comparator.<WorkspaceBacklog>comparingLong(backlog -> backlog.awaitedVersion)
@@ -50,9 +53,15 @@ final class RefillQueue {
         }
     }
 
+    /** Refills {@code backlog} once a long document may become resident. */
+    void awaitMemory(WorkspaceBacklog backlog) {
+        longDocumentBacklogs.add(backlog);
+    }
+
     /** Leaves {@code backlog} in the one queue that fits its state, or in none if nothing is spilled. */
     void updateWorkspace(WorkspaceBacklog backlog) {
         if (backlog.spilledCount == 0) {
+            longDocumentBacklogs.remove(backlog);
             cancelDeferral(backlog);
             readyBacklogs.remove(backlog);
             blockedBacklogs.remove(backlog);
@@ -67,6 +76,14 @@ final class RefillQueue {
     WorkspaceBacklog pollWorkspace() {
         if (budget.isFull()) {
             return null;
+        }
+        while (!longDocumentBacklogs.isEmpty() && budget.mayAdmitLongDocument()) {
+            WorkspaceBacklog waiting = longDocumentBacklogs.removeFirst();
+            if (!waiting.blocked && waiting.awaitedVersion == 0) {
+                readyBacklogs.remove(waiting);
+                return waiting;
+            }
+            updateWorkspace(waiting);
         }
         if (!blockedBacklogs.isEmpty() && !budget.isBlockedShareFull()) {
             return blockedBacklogs.removeFirst();

@@ -5,10 +5,14 @@ import java.util.function.IntSupplier;
 /**
  * Divides a replica's capacity for resident chunks among its workspaces. Half of it is open to large shares, and the
  * other half keeps small workspaces moving beside them. Blocked workspaces together get a quarter.
+ *
+ * <p>A document is resident whole, so a long one can exceed the capacity. Only other long documents then wait: what workspaces
+ * hold beyond a short document counts as a quarter of the capacity at most.
  */
 final class ResidentBudget {
     static final int MAX_WORKSPACE_SHARE = 8192;
     static final int MIN_WORKSPACE_SHARE = 32;
+    private static final int MAX_SHORT_DOCUMENT_CHUNK_COUNT = 256;
 
     /** A workspace that is making progress misses for its newest edits, while other pulls are about to deliver. */
     private static final long EVICTION_DELAY_MILLIS = 1000;
@@ -19,13 +23,18 @@ final class ResidentBudget {
     /** The part of {@link #activeCount} in blocked workspaces. */
     private int blockedCount;
 
+    /** The part of {@link #activeCount} that exceeds one short document in each workspace. */
+    private int excessCount;
+
     ResidentBudget(IntSupplier capacity) {
         this.capacity = capacity;
     }
 
     /** Adds {@code difference}, which can be negative, to the active chunks of {@code backlog}. */
     void countActiveChunks(WorkspaceBacklog backlog, int difference) {
+        excessCount -= Math.max(0, backlog.activeCount - MAX_SHORT_DOCUMENT_CHUNK_COUNT);
         backlog.activeCount += difference;
+        excessCount += Math.max(0, backlog.activeCount - MAX_SHORT_DOCUMENT_CHUNK_COUNT);
         activeCount += difference;
         blockedCount += backlog.blocked ? difference : 0;
     }
@@ -66,7 +75,16 @@ final class ResidentBudget {
     }
 
     boolean isFull() {
-        return activeCount >= capacity.getAsInt();
+        return activeCount - Math.max(0, excessCount - capacity.getAsInt() / 4) >= capacity.getAsInt();
+    }
+
+    boolean mayAdmitLongDocument() {
+        return activeCount < capacity.getAsInt();
+    }
+
+    /** The condition on a document of {@code chunkCount} chunks, in addition to {@link #hasCapacity}. */
+    boolean mayAdmitChunks(int chunkCount) {
+        return chunkCount <= MAX_SHORT_DOCUMENT_CHUNK_COUNT || mayAdmitLongDocument();
     }
 
     boolean isBlockedShareFull() {

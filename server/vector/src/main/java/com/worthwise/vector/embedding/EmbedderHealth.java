@@ -1,0 +1,65 @@
+package com.worthwise.vector.embedding;
+
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/**
+ * Tells by probes whether the embedder fails every input. The lock of the {@link EmbeddingScheduler} guards it, except for
+ * the listeners and {@link #isUnavailable}.
+ */
+final class EmbedderHealth {
+    private static final long UNAVAILABLE_AFTER_MILLIS = 30_000;
+    private static final long NEVER = Long.MAX_VALUE;
+
+    /** They run under the scheduler's lock whenever {@link #isUnavailable} changes. */
+    final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+
+    private boolean probeRequested;
+    private boolean probeInFlight;
+    private long failingSinceMillis = NEVER;
+    private volatile boolean unavailable;
+
+    /** Returns true from a failed probe until a call succeeds. Only probes should be sent meanwhile. */
+    boolean isFailing() {
+        return failingSinceMillis != NEVER;
+    }
+
+    /** Returns true if the embedder has failed for so long that another node should try. */
+    boolean isUnavailable() {
+        return unavailable;
+    }
+
+    boolean isProbeDue() {
+        return !probeInFlight && (probeRequested || isFailing());
+    }
+
+    void requestProbe() {
+        probeRequested = true;
+    }
+
+    void startProbe() {
+        probeRequested = false;
+        probeInFlight = true;
+    }
+
+    void finishProbe() {
+        probeInFlight = false;
+    }
+
+    void recordProbeFailure(long nowMillis) {
+        failingSinceMillis = Math.min(failingSinceMillis, nowMillis);
+        setUnavailable(nowMillis - failingSinceMillis >= UNAVAILABLE_AFTER_MILLIS);
+    }
+
+    void recordSuccess() {
+        failingSinceMillis = NEVER;
+        setUnavailable(false);
+    }
+
+    private void setUnavailable(boolean newUnavailable) {
+        if (unavailable != newUnavailable) {
+            unavailable = newUnavailable;
+            listeners.forEach(Runnable::run);
+        }
+    }
+}
