@@ -1,6 +1,6 @@
 # A cached probe turned an outage into rejections
 
-**Found by** an independent tester of the connectors (a model), by reading.
+**Found by** an independent tester of the connectors (a model), on real processes.
 
 **Symptom.** Behind a caching proxy, an embedder that answered everything with 500 had its chunks rejected, and `searchable_version` passed them.
 

@@ -1,6 +1,6 @@
 # An owner that could not use the embedder kept its shard
 
-**Found by** an independent tester of the connectors (a model), by reading. The manual stated it as a limit.
+**Found by** an independent tester of the connectors (a model), on real processes. The manual stated it as a limit.
 
 **Symptom.** With a wrong key or no route on one vector node, its shards got no vector, although their other replicas could embed.
 

@@ -40,10 +40,11 @@ public final class RefusalCheck {
         return round > requiredRoundCount;
     }
 
-    /** {@code kind} must depend on the input. Fewer rounds confirm a failure whose response names the cause. */
+    /** Fewer rounds confirm a failure whose response names the cause. */
     public void recordInputFailure(EmbeddingException.Kind kind) {
-        requiredRoundCount =
-                kind == EmbeddingException.Kind.INPUT ? AMBIGUOUS_ROUND_COUNT : Math.max(round, MIN_ROUND_COUNT);
+        requiredRoundCount = kind == EmbeddingException.Kind.INPUT || !kind.dependsOnInput()
+                ? AMBIGUOUS_ROUND_COUNT
+                : Math.max(round, MIN_ROUND_COUNT);
         outcomeCount++;
     }
 

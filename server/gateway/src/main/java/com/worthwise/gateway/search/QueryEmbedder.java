@@ -149,11 +149,12 @@ final class QueryEmbedder {
     private void handleFailure(Query query, boolean alone, Throwable failure) {
         query.lastError = String.valueOf(failure.getMessage());
         if (!(failure instanceof EmbeddingException exception)
-                || (alone && exception.getKind() == EmbeddingException.Kind.CONFIGURATION)) {
+                || (query.refusalCheck.isProbeDue() && exception.getKind() == EmbeddingException.Kind.CONFIGURATION)) {
             query.vector.completeExceptionally(query.createError());
             return;
         }
-        if (alone && exception.getKind().dependsOnInput()) {
+        // A content filter answers as a server does to a wrong key.
+        if (alone && exception.getKind() != EmbeddingException.Kind.RETRYABLE) {
             if (!query.refusalCheck.isProbeDue()) {
                 query.refusalCheck.recordInputFailure(exception.getKind());
                 query.retryDelayMillis = Math.max(1, query.retryDelayMillis);

@@ -48,5 +48,6 @@ class QueryEmbedderTest {
         assertThat(vectors)
                 .extracting(CompletableFuture::state)
                 .containsExactly(Future.State.SUCCESS, Future.State.FAILED, Future.State.SUCCESS);
+        assertThat(vectors.get(1).exceptionNow()).hasMessageContaining("refuses this query and accepts others");
     }
 }

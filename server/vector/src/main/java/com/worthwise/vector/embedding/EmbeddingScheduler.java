@@ -300,7 +300,7 @@ public final class EmbeddingScheduler {
         }
         if (inputSuspected && call.tasks.size() == 1) {
             boolean probeFailed = first.isProbing();
-            first.recordRefusal(ambiguous ? EmbeddingException.Kind.INPUT : kind);
+            first.recordRefusal(kind);
             if (probeFailed && !first.withdrawn) {
                 deferTask(first, RETRY_POLICY.getDelay(first.probeFailureCount));
                 return List.of();
@@ -319,7 +319,7 @@ public final class EmbeddingScheduler {
             return call.tasks;
         }
         EmbeddingTask task = call.tasks.getFirst();
-        task.recordRefusal(EmbeddingException.Kind.INPUT);
+        task.recordRefusal(exception.getKind());
         // The delays differ, so that a harmless input is not always sent together with one that takes the server down.
         Duration delay = SUSPECT_RETRY_POLICY.getDelay(task.probeFailureCount);
         long jitterMillis = Math.floorMod(HashCommon.mix(task.chunk.getHash().low() + nowMillis), delay.toMillis());

@@ -96,7 +96,7 @@ final class EmbeddingTask {
         }
     }
 
-    /** Records that a call with only {@link #getNextInput} failed with a {@code kind} that depends on the input. */
+    /** Records that a call with only {@link #getNextInput} or its probe failed, possibly because of the input. */
     void recordRefusal(EmbeddingException.Kind kind) {
         boolean refusedBefore = chunk.isRetry() || input.isDivided();
         if (isProbing()) {
