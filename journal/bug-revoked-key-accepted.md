@@ -11,6 +11,9 @@ controller accepted it without a time bound.
 and saved it. A revocation gets 200 when every gateway has confirmed, and the remaining nodes are no majority of any partition. Otherwise it
 gets a 504 with their names after 5 s.
 
+A creation cannot fail like that, because its response has the only copy of the key. The first fix therefore still gave 401 at a gateway that had
+paused for the whole 5 s, in 1 of 20 tries. A gateway whose last answered heartbeat is older than that now answers an unknown key with 503.
+
 Two other designs were considered. A lease would let the revocation succeed without a silent gateway, but gateways would have to refuse
 requests when they cannot renew it, and requests must work without the controller. A check at the log leader does not help when the silent
 gateway is on the leader's node, unless every partition commits each revocation.

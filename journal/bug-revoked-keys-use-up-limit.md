@@ -6,7 +6,7 @@
 
 **Cause.** A revoked key kept its list of workspaces, and counted against the 4 MiB of all keys.
 
-**Fix.** When a new key needs the space, `ApiKeyRegistry` replaces the largest revoked keys by tombstones of 20 bytes, which do not count. They
+**Fix.** When a new key needs the space, `ApiKeyRegistry` replaces the largest revoked keys by tombstones of 54 bytes, which do not count. They
 cannot be deleted, because an old disk may still have the key. Until then a revoked key stays in the listing with all its fields. Nodes cache
 only the tombstone.
 

@@ -58,7 +58,7 @@ public final class GatewayService implements RoleService, HttpHandler {
     public GatewayService(NodeContext context, DirectoryCache directory, Embedder embedder, String administratorKey) {
         this.context = context;
         clock = context.environment().getClock();
-        authenticator = new Authenticator(administratorKey);
+        authenticator = new Authenticator(administratorKey, directory::hasAllCreatedKeys);
         metrics = new GatewayMetrics(context.environment().getMeterRegistry());
         this.directory = directory;
         directory.setKeyListener(authenticator::replaceKeys);

@@ -37,6 +37,9 @@ import org.slf4j.LoggerFactory;
  * controller merges the keys of all nodes that it can reach. A revocation is final, so lists merge in any order.
  */
 public final class DirectoryCache implements ControllerLink.Participant {
+    /** How long the creation of a key waits for a gateway to confirm it. */
+    public static final Duration KEY_DISTRIBUTION_TIMEOUT = Duration.ofSeconds(5);
+
     private static final Logger LOGGER = LoggerFactory.getLogger(DirectoryCache.class);
     private static final String PATH = "gateway-directory";
 
@@ -55,6 +58,8 @@ public final class DirectoryCache implements ControllerLink.Participant {
     /** 0 until the controller has answered, so that its first answer is complete. */
     private long version;
 
+    private long heartbeatSentMillis;
+    private long currentUntilMillis = Long.MIN_VALUE;
     private boolean saving;
     /** Completes when the changes since the start of the last save are durable. Null if there are none. */
     private @Nullable CompletableFuture<Empty> nextSave;
@@ -103,9 +108,15 @@ public final class DirectoryCache implements ControllerLink.Participant {
         return keysInstalled && coversAllKeys;
     }
 
+    /** Returns false if this node may lack a key whose creation has been answered. */
+    public synchronized boolean hasAllCreatedKeys() {
+        return context.environment().getClock().getMonotonicMillis() < currentUntilMillis;
+    }
+
     @Override
     public synchronized void addToHeartbeat(HeartbeatRequest.Builder heartbeat) {
         heartbeat.setDirectoryVersion(version);
+        heartbeatSentMillis = context.environment().getClock().getMonotonicMillis();
     }
 
     @Override
@@ -117,6 +128,7 @@ public final class DirectoryCache implements ControllerLink.Participant {
             requestSave();
             keyRestorer.compareKeys(keysById.values(), response.getDirectory().getApiKeysList());
         }
+        currentUntilMillis = heartbeatSentMillis + KEY_DISTRIBUTION_TIMEOUT.toMillis();
         keyRestorer.restoreNextKey();
     }
 

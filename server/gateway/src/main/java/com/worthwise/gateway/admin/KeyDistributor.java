@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * which starts from an old disk must meet one of them. Silence proves nothing: a paused or partitioned gateway can still serve.
  */
 final class KeyDistributor {
-    private static final Duration TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration TIMEOUT = DirectoryCache.KEY_DISTRIBUTION_TIMEOUT;
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
 
     private final NodeEnvironment environment;

@@ -16,8 +16,11 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Maps bearer tokens to permissions. Thread-safe. Lookups are by hash and comparisons take constant time, so their timing does not reveal a key. */
@@ -25,11 +28,14 @@ public final class Authenticator {
     private static final String BEARER_PREFIX = "Bearer ";
     private static final String KEY_PREFIX = "wwk_";
     private static final int SECRET_BYTES = 32;
+    private static final int KEY_LENGTH = KEY_PREFIX.length() + Math.ceilDiv(4 * SECRET_BYTES, 3);
 
     private static final int RECENT_KEY_COUNT = 256;
 
     private final ByteString administratorKeyHash;
     private final AtomicReferenceArray<@Nullable RecentKey> recentKeys = new AtomicReferenceArray<>(RECENT_KEY_COUNT);
+    private final BooleanSupplier hasAllCreatedKeys;
+    private volatile Set<ByteString> revokedHashes = Set.of();
     private volatile @Nullable Map<ByteString, Permissions> permissionsByHash;
 
     /** An accepted key with its hash. It saves the hashing only: permissions are looked up for every request. */
@@ -43,7 +49,9 @@ public final class Authenticator {
         }
     }
 
-    public Authenticator(String administratorKey) {
+    /** While {@code hasAllCreatedKeys} is false, a well-formed key that is unknown gets 503 instead of 401. */
+    public Authenticator(String administratorKey, BooleanSupplier hasAllCreatedKeys) {
+        this.hasAllCreatedKeys = hasAllCreatedKeys;
         if (administratorKey.isBlank()) {
             throw new IllegalArgumentException("administratorKey is blank");
         }
@@ -79,6 +87,8 @@ public final class Authenticator {
                                 Set.copyOf(key.getWorkspaceIdsList())));
             }
         }
+        revokedHashes =
+                keys.stream().filter(ApiKey::getRevoked).map(ApiKey::getKeyHash).collect(Collectors.toSet());
         permissionsByHash = replacement;
     }
 
@@ -109,6 +119,18 @@ public final class Authenticator {
             throw new ApiException(ErrorCode.UNAVAILABLE, "the gateway has not loaded the API keys yet");
         }
         Permissions permissions = known == null ? null : known.get(hash);
+        if (permissions == null
+                && key.startsWith(KEY_PREFIX)
+                && key.length() == KEY_LENGTH
+                && !revokedHashes.contains(hash)) {
+            if (!hasAllCreatedKeys.getAsBoolean()) {
+                throw new ApiException(
+                        ErrorCode.UNAVAILABLE,
+                        "the gateway does not know this API key, and the controller has not answered it");
+            }
+            // The keys can have become current since the first lookup.
+            permissions = Objects.requireNonNull(permissionsByHash).get(hash);
+        }
         if (permissions == null) {
             throw new ApiException(ErrorCode.UNAUTHORIZED, "the API key is unknown or revoked");
         }

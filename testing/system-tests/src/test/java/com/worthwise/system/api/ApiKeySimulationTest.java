@@ -3,6 +3,7 @@ package com.worthwise.system.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.worthwise.gateway.auth.Authenticator;
 import com.worthwise.protocol.ControlMethods;
 import com.worthwise.system.simulation.SimulatedCluster;
 import java.time.Duration;
@@ -31,6 +32,21 @@ class ApiKeySimulationTest {
         api.client.waitForReply(startRevocation(key)).requireSuccess();
 
         putAtOtherGateway(key).requireProblem(401, "unauthorized");
+    }
+
+    @Test
+    void gatewayThatMissedACreationDoesNotCallTheKeyUnknown() {
+        api.dropMessages(message ->
+                message.sender().startsWith(OTHER_GATEWAY) || message.receiver().startsWith(OTHER_GATEWAY));
+
+        JsonNode key = createKey();
+
+        putAtOtherGateway(key).requireProblem(503, "unavailable", "API key");
+        api.simulation.getNetwork().removeInterceptor();
+        api.simulation.runFor(Duration.ofSeconds(5));
+        putAtOtherGateway(key).requireSuccess();
+        putAtOtherGateway(ApiClient.parseJson(Map.of("key", Authenticator.generateKey())))
+                .requireProblem(401, "unauthorized");
     }
 
     @Test
