@@ -9,6 +9,7 @@ import com.worthwise.protocol.message.MetadataRow;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.lucene.search.similarities.Similarity;
 import org.apache.lucene.util.SmallFloat;
@@ -67,12 +68,13 @@ public final class TextScan {
     }
 
     /** Returns the best {@code count} chunks that pass the filter and have a term, in descending score. */
-    public List<Candidate> findCandidates(KeywordStatistics statistics, int count) {
+    public List<Candidate> findCandidates(KeywordStatistics statistics, Set<ByteString> excludedKeys, int count) {
         Bm25 bm25 = new Bm25(statistics);
         List<Similarity.SimScorer> scorers = IntStream.range(0, matchCounts.length)
                 .mapToObj(bm25::createScorer)
                 .toList();
         return matches.stream()
+                .filter(match -> !excludedKeys.contains(match.documentKey))
                 .map(match -> new ScoredMatch(match, computeScore(match, scorers)))
                 .sorted((left, right) -> Float.compare(right.score, left.score))
                 .limit(count)

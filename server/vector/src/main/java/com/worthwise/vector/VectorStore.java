@@ -109,6 +109,9 @@ final class VectorStore implements Store, VectorSink {
         if (request.getStandby() || request.hasDeferredChunks()) {
             return ReadCost.SHORT_SCAN;
         }
+        if (request.getExcludedDocumentKeysCount() > 0) {
+            return ReadCost.FULL_SCAN;
+        }
         return request.getCandidateCount() == 0
                 ? ReadCost.LOOKUP
                 : indexes.estimateSearchCost(request.getWorkspaceKey(), request.getExact());

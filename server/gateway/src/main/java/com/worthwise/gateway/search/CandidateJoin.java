@@ -150,6 +150,8 @@ final class CandidateJoin {
 
     /** Returns the hits among {@code candidates}, in their order. It fails without the version map, or with MOVED or OVERLOADED. */
     CompletableFuture<List<Hit>> joinCandidates(List<Candidate> candidates) {
+        // Later rounds read many texts that are dropped, and a hit would keep their whole response reachable.
+        boolean laterRound = hasCheckedVersions();
         List<DocumentState> newDocuments = new ArrayList<>();
         List<ChunkState> chunks = new ArrayList<>(candidates.size());
         for (Candidate candidate : candidates) {
@@ -176,6 +178,14 @@ final class CandidateJoin {
                 .thenApply(_ -> {
                     List<Hit> hits = new ArrayList<>(chunks.size());
                     chunks.forEach(chunk -> decideChunk(chunk, hits));
+                    memory.settleMetadata(
+                            newDocuments.size(),
+                            newDocuments.stream()
+                                    .mapToLong(document -> document.row.getSerializedSize())
+                                    .sum());
+                    if (laterRound) {
+                        hits.replaceAll(Hit::copyText);
+                    }
                     return hits;
                 });
     }

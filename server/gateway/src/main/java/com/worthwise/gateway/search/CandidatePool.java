@@ -1,5 +1,6 @@
 package com.worthwise.gateway.search;
 
+import com.google.protobuf.ByteString;
 import com.worthwise.protocol.message.Candidate;
 import com.worthwise.protocol.message.ShardDescriptor;
 import java.util.ArrayList;
@@ -37,6 +38,14 @@ final class CandidatePool {
         } else {
             openShardsById.put(shard.getShardId(), new OpenShard(shard, requestedCount, lowestScore));
         }
+    }
+
+    /** Forgets the chunks of these documents, and returns their number. */
+    int removeDocuments(Set<ByteString> documentKeys) {
+        int previousCount = seenChunks.size();
+        seenChunks.removeIf(chunk -> documentKeys.contains(chunk.documentKey()));
+        unusedCandidates.removeIf(candidate -> documentKeys.contains(candidate.getDocumentKey()));
+        return previousCount - seenChunks.size();
     }
 
     /** Stops expecting further candidates from {@code shard}. */

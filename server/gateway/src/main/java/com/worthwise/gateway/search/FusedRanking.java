@@ -1,5 +1,6 @@
 package com.worthwise.gateway.search;
 
+import com.google.protobuf.ByteString;
 import com.worthwise.protocol.message.Candidate;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.runtime.Futures;
@@ -24,6 +25,9 @@ import java.util.concurrent.CompletableFuture;
 final class FusedRanking implements Ranking {
     /** The candidates of each source beyond the requested count. They set its baseline. */
     private static final int EXTRA_CANDIDATE_COUNT = 30;
+
+    /** A source learns of full documents only between rounds. */
+    private static final int MAX_ROUND_SIZE = 4096;
 
     /** The weight of keywords relative to vectors is 1 plus this, divided by the query's words. Short queries name things. */
     private static final float SHORT_QUERY_WEIGHT = 6;
@@ -75,12 +79,21 @@ final class FusedRanking implements Ranking {
     @Override
     public CompletableFuture<?> refill() {
         int count = roundSize;
-        roundSize *= 2;
+        roundSize = Math.min(2 * roundSize, MAX_ROUND_SIZE);
         return Futures.collectResults(sources.stream()
                         .map(source -> readCandidates(source.ranking, count, new ArrayList<>())
                                 .thenApply(candidates -> scaleScores(source, candidates)))
                         .toList())
                 .thenAccept(this::fuseCandidates);
+    }
+
+    @Override
+    public void skipDocuments(Set<ByteString> documentKeys) {
+        fusedChunks.removeIf(chunk -> documentKeys.contains(chunk.documentKey()));
+        for (Source source : sources) {
+            source.takenChunks.removeIf(chunk -> documentKeys.contains(chunk.documentKey()));
+            source.ranking.skipDocuments(documentKeys);
+        }
     }
 
     @Override

@@ -22,6 +22,10 @@ record Hit(Candidate candidate, DocumentMetadata row, ChunkList chunks, int chun
         }
     }
 
+    Hit copyText() {
+        return new Hit(candidate, row, chunks, chunkIndex, ByteString.copyFrom(text.asReadOnlyByteBuffer()));
+    }
+
     static void writeFields(JsonGenerator json, Hit hit) throws IOException {
         DocumentHeader header = hit.parseHeader();
         json.writeStringField("document_id", Keys.getDocumentId(hit.candidate.getDocumentKey()));

@@ -6,6 +6,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** The hits of one search, with at most {@code max_hits_per_document} of each document. */
 final class HitList {
@@ -19,6 +21,12 @@ final class HitList {
 
     boolean isDocumentFull(ByteString documentKey) {
         return hitCountsByDocument.getOrDefault(documentKey, 0) >= maxHitsPerDocument;
+    }
+
+    Set<ByteString> listFullDocuments() {
+        return hitCountsByDocument.keySet().stream()
+                .filter(this::isDocumentFull)
+                .collect(Collectors.toSet());
     }
 
     /** Ignores {@code hit} if its document is full, so add the better hits first. */

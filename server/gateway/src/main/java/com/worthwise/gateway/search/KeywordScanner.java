@@ -1,5 +1,6 @@
 package com.worthwise.gateway.search;
 
+import com.google.protobuf.ByteString;
 import com.worthwise.keyword.Bm25;
 import com.worthwise.keyword.QueryTerms;
 import com.worthwise.protocol.message.ReadTarget;
@@ -12,13 +13,14 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Searches text shards by keyword. With several shards it first sums their statistics, so that their scores are comparable. */
 final class KeywordScanner implements ShardScanner {
     private final ShardPlan plan;
     private final SearchQuery query;
-    /** The shards that returned no statistics. They are not asked again. */
+    /** The shards that returned no statistics. They are not asked again, unless that holds for all. */
     private final Map<Long, ShardAnswer<SearchKeywordsResponse>> missingAnswersByShardId = new HashMap<>();
 
     private SearchKeywordsRequest template;
@@ -49,9 +51,14 @@ final class KeywordScanner implements ShardScanner {
 
     @Override
     public CompletableFuture<List<ShardAnswer<Scan>>> scanShards(
-            List<ShardDescriptor> shards, int candidateCount, long deadlineMillis) {
+            List<ShardDescriptor> shards, Set<ByteString> excludedKeys, int candidateCount, long deadlineMillis) {
+        template = template.toBuilder()
+                .clearExcludedDocumentKeys()
+                .addAllExcludedDocumentKeys(excludedKeys)
+                .build();
         CompletableFuture<?> statistics = CompletableFuture.completedFuture(null);
         if (shards.size() > 1 && !template.hasStatistics()) {
+            missingAnswersByShardId.clear();
             long halfwayMillis = (plan.context().getNowMillis() + deadlineMillis) / 2;
             statistics = readShards(shards, 0, halfwayMillis).thenAccept(this::sumStatistics);
         }

@@ -1,7 +1,9 @@
 package com.worthwise.gateway.search;
 
+import com.google.protobuf.ByteString;
 import com.worthwise.protocol.message.Candidate;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** The candidates of one search, in descending score. A method is called only after the previous call's result has completed. */
@@ -14,6 +16,9 @@ interface Ranking {
 
     /** Reads further candidates. Call it only if none could be taken, and the ranking is not exhausted. */
     CompletableFuture<?> refill();
+
+    /** Tells the ranking that no further chunks of these documents are needed. */
+    void skipDocuments(Set<ByteString> documentKeys);
 
     boolean isExhausted();
 

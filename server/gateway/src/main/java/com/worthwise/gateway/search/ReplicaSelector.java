@@ -82,7 +82,8 @@ final class ReplicaSelector {
     private static final class ShardState {
         final AtomicInteger readCount = new AtomicInteger();
         final HotWorkspace hotWorkspace = new HotWorkspace();
-        volatile Freshness lastFreshness = Freshness.getDefaultInstance();
+        volatile Map.Entry<ByteString, Freshness> lastFreshness =
+                Map.entry(ByteString.EMPTY, Freshness.getDefaultInstance());
         volatile long nextLagProbeMillis = Long.MIN_VALUE;
     }
 
@@ -256,13 +257,16 @@ final class ReplicaSelector {
         return true;
     }
 
-    void recordFreshness(ShardDescriptor shard, Freshness freshness) {
-        getShard(shard).lastFreshness = freshness;
+    void recordFreshness(ShardDescriptor shard, ByteString workspaceKey, Freshness freshness) {
+        getShard(shard).lastFreshness = Map.entry(workspaceKey, freshness);
     }
 
-    /** Returns the freshness that {@code shard} last reported, or version 0. */
-    Freshness getLastFreshness(ShardDescriptor shard) {
-        return getShard(shard).lastFreshness;
+    /** Returns the freshness that {@code shard} last reported, or version 0. That of a vector shard holds for one workspace only. */
+    Freshness getLastFreshness(ShardDescriptor shard, ByteString workspaceKey) {
+        Map.Entry<ByteString, Freshness> last = getShard(shard).lastFreshness;
+        return last.getKey().equals(workspaceKey) || !StoreTrait.PENDING_CHUNKS.appliesTo(shard.getStore())
+                ? last.getValue()
+                : Freshness.getDefaultInstance();
     }
 
     private int computeRotation(ShardDescriptor shard, ByteString workspaceKey) {

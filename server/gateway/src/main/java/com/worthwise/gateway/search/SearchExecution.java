@@ -4,7 +4,9 @@ import com.worthwise.gateway.metrics.GatewayMetrics;
 import com.worthwise.protocol.message.Candidate;
 import com.worthwise.protocol.message.Freshness;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -60,11 +62,16 @@ final class SearchExecution {
         List<Candidate> candidates =
                 takeCandidates(Math.min(MAX_JOIN_CANDIDATE_COUNT, missingCount << Math.min(joinCount, 10)));
         if (candidates.isEmpty() && join.hasCheckedVersions()) {
+            ranking.skipDocuments(hitList.listFullDocuments());
             return ranking.isExhausted() ? continueSearch() : ranking.refill().thenCompose(_ -> continueSearch());
         }
         joinCount++;
         query.getMemory().reserveChunks(candidates.size());
-        return join.joinCandidates(candidates).thenCompose(this::addHits).thenCompose(_ -> continueSearch());
+        int maxHitCount = hitList.getHitCount() + candidates.size();
+        return join.joinCandidates(candidates).thenCompose(this::addHits).thenCompose(_ -> {
+            query.getMemory().releaseChunks(maxHitCount - hitList.getHitCount());
+            return continueSearch();
+        });
     }
 
     /** Skips the candidates of documents that have all their hits. */
@@ -129,8 +136,15 @@ final class SearchExecution {
         boolean partial = join.hasMissingShard() || (hits.size() < query.getTopK() && candidatesRemain);
         for (ShardRanking source : ranking.listSources()) {
             partial |= source.isIncomplete();
+            Set<Long> countedShardIds = new HashSet<>();
             for (ShardAnswer<?> scan : source.getScans()) {
-                limits.add(scan.freshness());
+                // Every scan of a shard reports the same rejected chunks.
+                limits.add(
+                        countedShardIds.add(scan.shard().getShardId())
+                                ? scan.freshness()
+                                : scan.freshness().toBuilder()
+                                        .clearRejectedChunkCount()
+                                        .build());
                 if (scan.freshness().getVersion() < committedVersion
                         && logTimeMillis - scan.freshness().getLogTimeMillis() > SUSPICIOUS_LAG_MILLIS) {
                     plan.probeReplicas(scan.shard(), scan.freshness().getVersion() + 1);

@@ -14,6 +14,9 @@ final class SearchMemory {
     private static final int CHUNK_BYTES = 2500;
 
     private static final int DEFERRED_CHUNK_BYTES = Long.BYTES + Integer.BYTES + Float.BYTES;
+    /** The objects that a join keeps for each document, without its row. */
+    private static final int DOCUMENT_BYTES = 200;
+
     private static final int TYPICAL_METADATA_BYTES = 1024;
     /** Covers the chunk list of one long document among the typical ones. */
     private static final int SPARE_METADATA_BYTES = 16 << 10;
@@ -23,7 +26,10 @@ final class SearchMemory {
     private final Admission admission;
     private long reservedBytes;
     private long usedBytes;
+    /** The size of the rows that earlier joins have kept. */
     private long metadataBytes;
+    /** What the running join has reserved for rows. */
+    private long pendingMetadataBytes;
 
     SearchMemory(Admission admission) {
         this.admission = admission;
@@ -33,10 +39,16 @@ final class SearchMemory {
     synchronized void startExecution() {
         usedBytes = 0;
         metadataBytes = 0;
+        pendingMetadataBytes = 0;
     }
 
     void reserveCandidates(int candidateCount, ByteString workspaceKey) {
         reserveBytes((long) candidateCount * (CANDIDATE_BYTES + workspaceKey.size() + Keys.MAX_ID_BYTES));
+    }
+
+    /** Their keys stay charged, because a hit keeps the bytes of its whole scan reachable. */
+    synchronized void releaseCandidates(int candidateCount) {
+        usedBytes -= (long) candidateCount * CANDIDATE_BYTES;
     }
 
     void reserveDeferredChunks(int shardCount) {
@@ -47,17 +59,29 @@ final class SearchMemory {
         reserveBytes((long) chunkCount * CHUNK_BYTES);
     }
 
+    synchronized void releaseChunks(int chunkCount) {
+        usedBytes -= (long) chunkCount * CHUNK_BYTES;
+    }
+
     static long estimateMetadataBytes(int documentCount) {
         return SPARE_METADATA_BYTES + (long) documentCount * TYPICAL_METADATA_BYTES;
     }
 
     synchronized void reserveMetadata(long byteCount) {
-        metadataBytes += byteCount;
-        if (metadataBytes > MAX_METADATA_BYTES) {
+        pendingMetadataBytes += byteCount;
+        if (metadataBytes + pendingMetadataBytes > MAX_METADATA_BYTES) {
             throw ApiException.ofExceededLimit(
                     "the metadata of the matching documents", MAX_METADATA_BYTES, "bytes; lower top_k");
         }
         reserveBytes(byteCount);
+    }
+
+    /** Replaces the reservations of a finished join by what it keeps. The row of a deleted or hidden document is nearly empty. */
+    synchronized void settleMetadata(int documentCount, long rowBytes) {
+        usedBytes -= pendingMetadataBytes;
+        pendingMetadataBytes = 0;
+        metadataBytes += rowBytes;
+        reserveBytes(rowBytes + (long) documentCount * DOCUMENT_BYTES);
     }
 
     /** Throws a refusal if the workspace holds its share of the memory. */

@@ -1,5 +1,6 @@
 package com.worthwise.gateway.search;
 
+import com.google.protobuf.ByteString;
 import com.worthwise.gateway.http.ApiException;
 import com.worthwise.gateway.http.ErrorCode;
 import com.worthwise.gateway.metrics.GatewayMetrics;
@@ -10,14 +11,19 @@ import com.worthwise.protocol.message.ShardDescriptor;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** The candidates of all shards of one store, merged by score. */
 final class ShardRanking implements Ranking {
     private static final int MAX_SCAN_CANDIDATE_COUNT = 65_536;
+    private static final long MIN_SCAN_MILLIS = 100;
     private static final int REFILL_FACTOR = 4;
+    private static final int EXCLUDING_SCAN_CANDIDATE_COUNT = 1024;
 
     private final ShardPlan plan;
     private final SearchContext context;
@@ -27,6 +33,10 @@ final class ShardRanking implements Ranking {
     private final List<ShardDescriptor> shards;
     private final CandidatePool pool = new CandidatePool();
     private final List<ShardAnswer<?>> scans = new ArrayList<>();
+    /** The shards whose longest scan did not suffice, with the number of documents that their last scan excluded. */
+    private final Map<Long, Integer> excludedCountsByShardId = new HashMap<>();
+
+    private Set<ByteString> skippedKeys = Set.of();
     private boolean incomplete;
 
     ShardRanking(ShardPlan plan, SearchQuery query, ShardScanner scanner, long deadlineMillis) {
@@ -49,11 +59,7 @@ final class ShardRanking implements Ranking {
                 : deadlineMillis - getRemainingMillis() / 4;
         query.getMemory().reserveCandidates(candidateCount * shards.size(), plan.workspaceKey());
         return scanner.scanWorkspace(shards, count, candidateCount, scanDeadlineMillis)
-                .thenCompose(answers -> {
-                    answers.forEach(answer -> addScan(answer, candidateCount));
-                    requireAnyResponse(answers);
-                    return completeShortScans(count, scanDeadlineMillis);
-                });
+                .thenCompose(answers -> addFirstScans(answers, count, candidateCount, scanDeadlineMillis));
     }
 
     @Override
@@ -64,14 +70,33 @@ final class ShardRanking implements Ranking {
     @Override
     public CompletableFuture<?> refill() {
         CandidatePool.OpenShard open = Objects.requireNonNull(pool.findBestOpenShard());
-        if (open.requestedCount() >= MAX_SCAN_CANDIDATE_COUNT || getRemainingMillis() <= 0) {
+        long shardId = open.shard().getShardId();
+        boolean longestScan = open.requestedCount() >= MAX_SCAN_CANDIDATE_COUNT;
+        // A shard cannot use its vector index with exclusions, so longer scans come first.
+        boolean excluding = longestScan || excludedCountsByShardId.containsKey(shardId);
+        boolean excludesMore = excluding && skippedKeys.size() > excludedCountsByShardId.getOrDefault(shardId, 0);
+        if ((longestScan && !excludesMore) || getRemainingMillis() <= 0) {
             incomplete = true;
             pool.closeShard(open.shard());
             return CompletableFuture.completedFuture(null);
         }
         context.metrics().countEvent(GatewayMetrics.Event.REFILL);
         int candidateCount = Math.min(MAX_SCAN_CANDIDATE_COUNT, REFILL_FACTOR * open.requestedCount());
-        return scanShards(List.of(open.shard()), candidateCount, deadlineMillis - getRemainingMillis() / 4);
+        if (excludesMore) {
+            excludedCountsByShardId.put(shardId, skippedKeys.size());
+            query.getMemory().releaseCandidates(pool.removeDocuments(skippedKeys));
+            candidateCount = EXCLUDING_SCAN_CANDIDATE_COUNT;
+        }
+        return scanShards(
+                List.of(open.shard()),
+                excluding ? skippedKeys : Set.of(),
+                candidateCount,
+                deadlineMillis - getRemainingMillis() / 4);
+    }
+
+    @Override
+    public void skipDocuments(Set<ByteString> documentKeys) {
+        skippedKeys = documentKeys;
     }
 
     @Override
@@ -112,6 +137,19 @@ final class ShardRanking implements Ranking {
         return false;
     }
 
+    private CompletableFuture<?> addFirstScans(
+            List<ShardAnswer<ShardScanner.Scan>> answers, int count, int candidateCount, long scanDeadlineMillis) {
+        if (shards.size() > 1
+                && answers.stream().allMatch(ShardRanking::isSilent)
+                && getRemainingMillis() >= MIN_SCAN_MILLIS) {
+            // There is nothing to join in the time that was kept for it.
+            return start(count);
+        }
+        answers.forEach(answer -> addScan(answer, candidateCount));
+        requireAnyResponse(answers);
+        return completeShortScans(count, scanDeadlineMillis);
+    }
+
     /** Asks again, in parallel, each shard that has more of the best {@code count} than its first scan returned. */
     private CompletableFuture<?> completeShortScans(int count, long scanDeadlineMillis) {
         int fullCount = CandidateCounts.computeFullCount(count);
@@ -124,13 +162,16 @@ final class ShardRanking implements Ranking {
         }
         return shortShards.isEmpty()
                 ? CompletableFuture.completedFuture(null)
-                : scanShards(shortShards, fullCount, scanDeadlineMillis);
+                : scanShards(shortShards, Set.of(), fullCount, scanDeadlineMillis);
     }
 
     private CompletableFuture<List<ShardAnswer<ShardScanner.Scan>>> scanShards(
-            List<ShardDescriptor> scannedShards, int candidateCount, long scanDeadlineMillis) {
+            List<ShardDescriptor> scannedShards,
+            Set<ByteString> excludedKeys,
+            int candidateCount,
+            long scanDeadlineMillis) {
         query.getMemory().reserveCandidates(candidateCount * scannedShards.size(), plan.workspaceKey());
-        return scanner.scanShards(scannedShards, candidateCount, scanDeadlineMillis)
+        return scanner.scanShards(scannedShards, excludedKeys, candidateCount, scanDeadlineMillis)
                 .thenApply(answers -> {
                     answers.forEach(answer -> addScan(answer, candidateCount));
                     return answers;
@@ -146,6 +187,11 @@ final class ShardRanking implements Ranking {
         } else {
             pool.addScan(answer.shard(), candidateCount, scan);
         }
+    }
+
+    private static boolean isSilent(ShardAnswer<?> answer) {
+        RpcException failure = answer.failure();
+        return answer.response() == null && (failure == null || failure.getStatus() != RpcStatus.OVERLOADED);
     }
 
     private void requireAnyResponse(List<ShardAnswer<ShardScanner.Scan>> answers) {

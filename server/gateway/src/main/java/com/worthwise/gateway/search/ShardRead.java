@@ -306,11 +306,12 @@ final class ShardRead<Q extends MessageLite, R extends MessageLite> {
         ShardAnswer<R> answer;
         synchronized (this) {
             if (freshestResponse == null) {
-                answer = new ShardAnswer<>(shard, null, selector.getLastFreshness(shard), lastFailure);
+                answer = new ShardAnswer<>(
+                        shard, null, selector.getLastFreshness(shard, plan.workspaceKey()), lastFailure);
             } else {
                 answer = new ShardAnswer<>(
                         shard, freshestResponse, request.getFreshness().apply(freshestResponse), null);
-                selector.recordFreshness(shard, answer.freshness());
+                selector.recordFreshness(shard, plan.workspaceKey(), answer.freshness());
             }
         }
         if (result.complete(answer) && answer.response() != null && !probing && selector.hasAvoidedReplica(shard)) {

@@ -1,9 +1,11 @@
 package com.worthwise.gateway.search;
 
+import com.google.protobuf.ByteString;
 import com.worthwise.protocol.message.Candidate;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.ShardDescriptor;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Requests candidates from the shards of one store, for one execution of a search. */
@@ -18,12 +20,12 @@ interface ShardScanner {
 
     /** Returns one answer for each of {@code shards}. The first call names all shards of the workspace. */
     CompletableFuture<List<ShardAnswer<Scan>>> scanShards(
-            List<ShardDescriptor> shards, int candidateCount, long deadlineMillis);
+            List<ShardDescriptor> shards, Set<ByteString> excludedKeys, int candidateCount, long deadlineMillis);
 
     /** The first call of {@link #scanShards}, for a search that needs the best {@code resultCount} of all shards. */
     default CompletableFuture<List<ShardAnswer<Scan>>> scanWorkspace(
             List<ShardDescriptor> shards, int resultCount, int candidateCount, long deadlineMillis) {
-        return scanShards(shards, candidateCount, deadlineMillis);
+        return scanShards(shards, Set.of(), candidateCount, deadlineMillis);
     }
 
     /** Returns true if a shard has answered without searching all of its part of the workspace. */

@@ -1,5 +1,6 @@
 package com.worthwise.gateway.search;
 
+import com.google.protobuf.ByteString;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.message.Candidate;
 import com.worthwise.protocol.message.DeferredChunks;
@@ -10,6 +11,7 @@ import com.worthwise.protocol.message.ShardDescriptor;
 import com.worthwise.runtime.Futures;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -27,10 +29,10 @@ record VectorScanner(ShardPlan plan, SearchQuery query, SearchVectorsRequest tem
 
     @Override
     public CompletableFuture<List<ShardAnswer<Scan>>> scanShards(
-            List<ShardDescriptor> shards, int candidateCount, long deadlineMillis) {
+            List<ShardDescriptor> shards, Set<ByteString> excludedKeys, int candidateCount, long deadlineMillis) {
         return Futures.collectResults(shards.stream()
-                .map(shard ->
-                        searchShard(shard, candidateCount, 0, deadlineMillis).thenApply(VectorScanner::convertAnswer))
+                .map(shard -> searchShard(shard, excludedKeys, candidateCount, 0, deadlineMillis)
+                        .thenApply(VectorScanner::convertAnswer))
                 .toList());
     }
 
@@ -42,7 +44,7 @@ record VectorScanner(ShardPlan plan, SearchQuery query, SearchVectorsRequest tem
     public CompletableFuture<List<ShardAnswer<Scan>>> scanWorkspace(
             List<ShardDescriptor> shards, int resultCount, int candidateCount, long deadlineMillis) {
         if (shards.size() == 1 || template.getExact()) {
-            return scanShards(shards, candidateCount, deadlineMillis);
+            return scanShards(shards, Set.of(), candidateCount, deadlineMillis);
         }
         query.getMemory().reserveDeferredChunks(shards.size());
         // A shard that does not answer must leave time for the deferred chunks of the others.
@@ -51,6 +53,7 @@ record VectorScanner(ShardPlan plan, SearchQuery query, SearchVectorsRequest tem
         return Futures.collectResults(shards.stream()
                         .map(shard -> searchShard(
                                 shard,
+                                Set.of(),
                                 candidateCount,
                                 KeyRanges.computeShare(shard.getRange(), plan.workspaceKey()),
                                 firstDeadlineMillis))
@@ -64,11 +67,18 @@ record VectorScanner(ShardPlan plan, SearchQuery query, SearchVectorsRequest tem
     }
 
     private CompletableFuture<ShardAnswer<SearchVectorsResponse>> searchShard(
-            ShardDescriptor shard, int candidateCount, double workspaceShare, long deadlineMillis) {
+            ShardDescriptor shard,
+            Set<ByteString> excludedKeys,
+            int candidateCount,
+            double workspaceShare,
+            long deadlineMillis) {
         plan.notifyStandbys(shard);
         return readShard(
                 shard,
-                template.toBuilder().setCandidateCount(candidateCount).setWorkspaceShare((float) workspaceShare),
+                template.toBuilder()
+                        .setCandidateCount(candidateCount)
+                        .addAllExcludedDocumentKeys(excludedKeys)
+                        .setWorkspaceShare((float) workspaceShare),
                 deadlineMillis);
     }
 

@@ -18,6 +18,7 @@ import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import com.worthwise.store.AccessTerms;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -208,12 +209,14 @@ final class KeywordSearch {
         }
         KeywordStatistics statistics = request.hasStatistics() ? request.getStatistics() : response.getStatistics();
         int count = request.getCandidateCount();
-        List<Candidate> candidates = new ArrayList<>(scan.findCandidates(statistics, count));
+        Set<ByteString> excludedKeys = new HashSet<>(request.getExcludedDocumentKeysList());
+        List<Candidate> candidates = new ArrayList<>(scan.findCandidates(statistics, excludedKeys, count));
         if (postings != null) {
+            excludedKeys.addAll(queuedKeys);
             RowCheck check = new RowCheck(
                     index.replica.getDatabase(),
                     request.getFilter(),
-                    queuedKeys,
+                    excludedKeys,
                     postingsOutdated,
                     this::isNearDeadline);
             candidates.addAll(postings.findCandidates(

@@ -24,7 +24,7 @@ final class RowCheck implements DocumentCheck {
     private boolean stopped;
 
     /**
-     * @param scannedKeys the documents that the search has scored from their text
+     * @param scannedKeys the documents that the search has scored from their text, or that it excludes
      * @param checksEveryDocument true if any number of indexed documents can have been deleted or restricted since
      */
     RowCheck(

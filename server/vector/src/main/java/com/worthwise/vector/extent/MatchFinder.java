@@ -56,6 +56,9 @@ final class MatchFinder {
     }
 
     private boolean matchesFilter(EntryReference header) {
+        if (!target.getExcludedKeys().isEmpty() && target.getExcludedKeys().contains(header.getKey())) {
+            return false;
+        }
         DocumentList documents = header.source().documents;
         if (!header.source().equals(source)) {
             return target.matchesAccess(documents.getAccess(header.documentIndex()));

@@ -2,6 +2,7 @@ package com.worthwise.vector.extent;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.protocol.ChunkHash;
+import java.util.Set;
 
 /** The search that a scan of extents works for. */
 public interface ScanTarget {
@@ -11,6 +12,11 @@ public interface ScanTarget {
     float getMinScore();
 
     boolean matchesAccess(ByteString encodedAccess);
+
+    /** Returns the documents whose chunks are of no use, whatever their access. */
+    default Set<ByteString> getExcludedKeys() {
+        return Set.of();
+    }
 
     void offerCandidate(float score, ByteString documentKey, ChunkHash hash, long version);
 

@@ -45,6 +45,7 @@ public final class VectorSearch implements ScanTarget {
     private final QueryVector query;
     private final AccessFilter filter;
     private final TopCandidates candidates;
+    private final Set<ByteString> excludedKeys;
 
     /** The chunks that were offered by handle. Entries that share a handle would each offer all of its chunks. */
     private final Set<Map.Entry<ByteString, ChunkHash>> offeredChunks = new HashSet<>();
@@ -67,6 +68,7 @@ public final class VectorSearch implements ScanTarget {
         query = context.codec().prepareQuery(vector);
         filter = new AccessFilter(request.getFilter());
         candidates = new TopCandidates(request.getCandidateCount());
+        excludedKeys = Set.copyOf(request.getExcludedDocumentKeysList());
     }
 
     /** Sets the candidates of {@code response}, and whether they are all that pass the filter. It can lower its freshness. */
@@ -79,7 +81,7 @@ public final class VectorSearch implements ScanTarget {
         } else {
             CachedWorkspace cached = indexes.findLoadedWorkspace(request.getWorkspaceKey());
             response.setExhausted(
-                    cached == null
+                    (cached == null || !excludedKeys.isEmpty())
                             ? scanExtents()
                             : request.getExact() ? scoreAllMatches(cached, response) : searchIndex(cached, response));
         }
@@ -208,6 +210,11 @@ public final class VectorSearch implements ScanTarget {
     @Override
     public boolean matchesAccess(ByteString encodedAccess) {
         return filter.matchesAccess(encodedAccess);
+    }
+
+    @Override
+    public Set<ByteString> getExcludedKeys() {
+        return excludedKeys;
     }
 
     @Override
