@@ -14,9 +14,9 @@ import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.tokenattributes.BytesTermAttribute;
 import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
 import org.apache.lucene.analysis.tokenattributes.TermFrequencyAttribute;
+import org.apache.lucene.document.BinaryDocValuesField;
 import org.apache.lucene.document.Field;
 import org.apache.lucene.document.FieldType;
-import org.apache.lucene.document.NumericDocValuesField;
 import org.apache.lucene.document.StoredField;
 import org.apache.lucene.document.StringField;
 import org.apache.lucene.index.IndexOptions;
@@ -38,7 +38,7 @@ final class ChunkFields {
     static final String DOCUMENT = "document";
     /** The document's readers and attributes, or the empty term, which passes every filter. */
     static final String ACCESS = "access";
-    /** A numeric value that changes with any term of the chunk. */
+    /** A hash that changes with any term of the chunk. */
     static final String FINGERPRINT = "fingerprint";
     /** Stored: a Candidate without score, whose key lacks the workspace key. */
     static final String CANDIDATE = "candidate";
@@ -51,7 +51,7 @@ final class ChunkFields {
     private final TermStream workspace = new TermStream();
     private final TermStream access = new TermStream();
     private final Field document = new StringField(DOCUMENT, new BytesRef(), Field.Store.NO);
-    private final Field fingerprint = new NumericDocValuesField(FINGERPRINT, 0);
+    private final Field fingerprint = new BinaryDocValuesField(FINGERPRINT, new BytesRef());
     private final Field candidate = new StoredField(CANDIDATE, EMPTY_TERM);
     private final List<Field> fields = List.of(
             new Field(TEXT, text, createType(IndexOptions.DOCS_AND_FREQS, true)),
@@ -91,7 +91,7 @@ final class ChunkFields {
         workspace.frequency = textTerms.size() + 1;
         access.setTerms(workspaceNumber, source.getAccessTerms());
         document.setBytesValue(documentTerm.bytes());
-        fingerprint.setLongValue(source.computeFingerprint(chunk));
+        fingerprint.setBytesValue(source.computeFingerprint(chunk).toBytes().toByteArray());
         ByteString key = source.getDocument().key();
         candidate.setBytesValue(Candidate.newBuilder()
                 .setDocumentKey(key.substring(Keys.getWorkspaceKey(key).size()))

@@ -1,19 +1,22 @@
 package com.worthwise.keyword;
 
+import com.worthwise.protocol.ChunkHash;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.lucene.index.BinaryDocValues;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.LeafReaderContext;
-import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.Bits;
+import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IOBooleanSupplier;
 
 /** Finds the live chunks of documents in one reader. For use by one thread. */
@@ -24,7 +27,7 @@ final class ChunkFinder {
     private final DirectoryReader reader;
     private final List<TermsEnum> documentTermsByLeaf = new ArrayList<>();
 
-    record StoredChunk(int luceneId, long fingerprint) {}
+    record StoredChunk(int luceneId, ChunkHash fingerprint) {}
 
     ChunkFinder(DirectoryReader reader) throws IOException {
         this.reader = reader;
@@ -66,11 +69,14 @@ final class ChunkFinder {
                 continue;
             }
             Bits liveIds = leaf.reader().getLiveDocs();
-            NumericDocValues fingerprints = leaf.reader().getNumericDocValues(ChunkFields.FINGERPRINT);
+            BinaryDocValues fingerprints = leaf.reader().getBinaryDocValues(ChunkFields.FINGERPRINT);
             PostingsEnum postings = terms.postings(null, PostingsEnum.NONE);
             for (int id = postings.nextDoc(); id != DocIdSetIterator.NO_MORE_DOCS; id = postings.nextDoc()) {
                 if ((liveIds == null || liveIds.get(id)) && fingerprints.advanceExact(id)) {
-                    chunks.add(new StoredChunk(leaf.docBase + id, fingerprints.longValue()));
+                    BytesRef value = fingerprints.binaryValue();
+                    ByteBuffer fingerprint = ByteBuffer.wrap(value.bytes, value.offset, value.length);
+                    chunks.add(new StoredChunk(
+                            leaf.docBase + id, new ChunkHash(fingerprint.getLong(), fingerprint.getLong())));
                 }
             }
         }

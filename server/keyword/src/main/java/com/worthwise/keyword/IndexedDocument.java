@@ -1,8 +1,7 @@
 package com.worthwise.keyword;
 
-import com.dynatrace.hash4j.hashing.HashStream64;
-import com.dynatrace.hash4j.hashing.Hasher64;
-import com.dynatrace.hash4j.hashing.Hashing;
+import com.worthwise.protocol.ChunkHash;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.apache.lucene.index.IndexWriter;
 
@@ -19,7 +18,7 @@ public final class IndexedDocument {
     private final KeywordDocument document;
     private final List<byte[]> accessTerms;
     private final boolean accessIndexed;
-    private final long accessHash;
+    private final byte[] accessHash;
 
     /** {@code accessTerms} encodes the readers and attributes, for the clauses of {@link PostingsSearch#findCandidates}. */
     public IndexedDocument(int workspaceNumber, KeywordDocument document, List<byte[]> accessTerms) {
@@ -31,9 +30,7 @@ public final class IndexedDocument {
         accessIndexed = bytesPerChunk * document.text().getChunks().getChunkCount() <= MAX_ACCESS_BYTES
                 && accessTerms.stream().allMatch(term -> term.length <= MAX_TERM_BYTES);
         this.accessTerms = accessIndexed ? accessTerms : List.of(ChunkFields.EMPTY_TERM);
-        HashStream64 hash = Hashing.xxh3_64().hashStream();
-        this.accessTerms.forEach(hash::putByteArray);
-        accessHash = hash.getAsLong();
+        accessHash = hashParts(this.accessTerms).toBytes().toByteArray();
     }
 
     int getWorkspaceNumber() {
@@ -52,11 +49,16 @@ public final class IndexedDocument {
         return accessIndexed;
     }
 
-    long computeFingerprint(KeywordDocument.Chunk chunk) {
-        Hasher64 hasher = Hashing.xxh3_64();
-        return hasher.hashLongLongLongToLong(
-                accessHash,
-                hasher.hashBytesToLong(chunk.title()),
-                hasher.hashBytesToLong(chunk.hash().toByteArray()));
+    /** An indexed chunk with this fingerprint is kept, and users choose the input, so the hash is cryptographic. */
+    ChunkHash computeFingerprint(KeywordDocument.Chunk chunk) {
+        return hashParts(List.of(accessHash, chunk.title(), chunk.hash().toByteArray()));
+    }
+
+    private static ChunkHash hashParts(List<byte[]> parts) {
+        byte[] bytes = new byte
+                [parts.stream().mapToInt(part -> Integer.BYTES + part.length).sum()];
+        ByteBuffer buffer = ByteBuffer.wrap(bytes);
+        parts.forEach(part -> buffer.putInt(part.length).put(part));
+        return ChunkHash.hashText(bytes, 0, bytes.length);
     }
 }

@@ -1,6 +1,7 @@
 package com.worthwise.keyword;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.protocol.ChunkHash;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.format.StoredFormat;
 import java.io.IOException;
@@ -228,14 +229,12 @@ public final class PostingsIndex {
         try {
             Term documentTerm = ChunkFields.createDocumentTerm(
                     document.getWorkspaceNumber(), document.getDocument().key());
+            Set<ChunkHash> missingFingerprints = document.getDocument().listChunks().stream()
+                    .map(document::computeFingerprint)
+                    .collect(Collectors.toCollection(HashSet::new));
             return callLucene(() -> new ChunkFinder(reader).findChunks(documentTerm)).stream()
-                    .map(ChunkFinder.StoredChunk::fingerprint)
-                    .sorted()
-                    .toList()
-                    .equals(document.getDocument().listChunks().stream()
-                            .map(document::computeFingerprint)
-                            .sorted()
-                            .toList());
+                            .allMatch(stored -> missingFingerprints.remove(stored.fingerprint()))
+                    && missingFingerprints.isEmpty();
         } finally {
             releaseReader(reader);
         }
@@ -300,7 +299,7 @@ public final class PostingsIndex {
     private Collection<KeywordDocument.Chunk> deleteOldChunks(Term documentTerm, IndexedDocument document)
             throws IOException {
         List<KeywordDocument.Chunk> chunks = document.getDocument().listChunks();
-        Map<Long, KeywordDocument.Chunk> missingChunks = new LinkedHashMap<>();
+        Map<ChunkHash, KeywordDocument.Chunk> missingChunks = new LinkedHashMap<>();
         chunks.forEach(chunk -> missingChunks.put(document.computeFingerprint(chunk), chunk));
         for (ChunkFinder.StoredChunk stored : getFinder().findChunks(documentTerm)) {
             if (missingChunks.remove(stored.fingerprint()) == null

@@ -83,6 +83,21 @@ class PostingsIndexTest {
         assertThatThrownBy(() -> findDocuments("*", (_, _) -> true)).isInstanceOf(DiskException.class);
     }
 
+    @Test
+    void replacesATitleByOneWithTheSameXxh3Hash() {
+        for (String title : List.of("ppaoaghpefcloljc", "blcnpolnlbjooogi")) {
+            addDocument("page", "apple", "*", title);
+            postings.refreshReader();
+
+            long matchCount = postings.searchWorkspace(
+                    1,
+                    QueryTerms.analyzeQuery(ByteString.copyFromUtf8(title)),
+                    () -> false,
+                    search -> search.getStatistics().getMatchCounts(0));
+            assertThat(matchCount).as(title).isOne();
+        }
+    }
+
     private List<ByteString> addLongDocuments() {
         String text = IntStream.range(0, 50)
                 .mapToObj(index -> "apple ".repeat(120) + index)
@@ -93,14 +108,18 @@ class PostingsIndexTest {
     }
 
     private ByteString addDocument(String documentId, String text, String reader) {
+        return addDocument(documentId, text, reader, "");
+    }
+
+    private ByteString addDocument(String documentId, String text, String reader, String title) {
+        MetadataRow.Builder metadata = MetadataRow.newBuilder();
+        metadata.getHeaderBuilder().setTitle(title);
         ByteString key = Keys.createDocumentKey(WORKSPACE_KEY, documentId);
         byte[] bytes = text.getBytes(UTF_8);
         DocumentText content =
                 new DocumentText(Chunker.splitText(bytes), new PageText(PageText.compressText(bytes)), null);
         postings.updateDocument(new IndexedDocument(
-                1,
-                new KeywordDocument(key, 1, MetadataRow.getDefaultInstance(), content),
-                List.of(reader.getBytes(UTF_8))));
+                1, new KeywordDocument(key, 1, metadata.build(), content), List.of(reader.getBytes(UTF_8))));
         return key;
     }
 
