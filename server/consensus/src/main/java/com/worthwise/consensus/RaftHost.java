@@ -151,6 +151,10 @@ public final class RaftHost {
                 .eraseAppliedRecords()
                 .thenApplyAsync(
                         _ -> {
+                            List<String> firstStatePaths = files.listFirstStatePaths();
+                            if (!firstStatePaths.isEmpty()) {
+                                throw new RpcException(RpcStatus.UNAVAILABLE, "a split still needs " + firstStatePaths);
+                            }
                             List<String> retainedPaths = files.listRetainedPaths();
                             if (!retainedPaths.isEmpty()) {
                                 throw new RpcException(

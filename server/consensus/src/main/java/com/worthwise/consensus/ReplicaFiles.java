@@ -125,6 +125,12 @@ final class ReplicaFiles {
         deleteDirectory(DAMAGED_DIRECTORY, groupId);
     }
 
+    List<String> listFirstStatePaths() {
+        return listGroupIds(FIRST_STATE_DIRECTORY).stream()
+                .map(ReplicaFiles::getFirstStatePath)
+                .toList();
+    }
+
     boolean hasFirstState(long groupId) {
         return firstStateGroupIds.contains(groupId);
     }

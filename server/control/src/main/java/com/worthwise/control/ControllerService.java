@@ -16,7 +16,9 @@ import com.worthwise.protocol.message.HeartbeatResponse;
 import com.worthwise.protocol.message.LocatePartitionRequest;
 import com.worthwise.protocol.message.PartitionLocation;
 import com.worthwise.protocol.message.Replica;
+import com.worthwise.routing.ClosedReplica;
 import com.worthwise.routing.ControllerLink;
+import com.worthwise.routing.ErasureTarget;
 import com.worthwise.routing.NodeContext;
 import com.worthwise.routing.RoleService;
 import com.worthwise.runtime.EventLoop;
@@ -111,6 +113,16 @@ public final class ControllerService implements RoleService {
     @Override
     public CompletableFuture<@Nullable Void> stopGracefully() {
         return getReplicas().stopGracefully();
+    }
+
+    @Override
+    public List<ErasureTarget> listErasureTargets() {
+        if (getReplicas().listStatuses().isEmpty()) {
+            return List.of();
+        }
+        ControllerStateMachine machine = getReplicas().findStateMachine(GROUP_ID);
+        return List.of(
+                machine == null ? new ClosedReplica(ControllerEraser.NAME, KeyRanges.ALL_KEYS) : machine.getEraser());
     }
 
     private LocalReplicas<ControllerStateMachine> getReplicas() {

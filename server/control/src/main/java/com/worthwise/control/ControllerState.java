@@ -60,7 +60,9 @@ final class ControllerState {
 
     ControllerState(Database database) {
         this.database = database;
-        StateCopy rows = readRows(database);
+        StateCopy.Builder storedRows = readRows(database).toBuilder();
+        storedRows.getRowsBuilderList().forEach(ControllerState::removeDocumentIds);
+        StateCopy rows = storedRows.build();
         rows.getRowsList().forEach(this::indexRow);
         // Format version 1 has no spare rows.
         if (!rows.equals(readRows(database, SPARE_ROWS))) {
@@ -295,7 +297,15 @@ final class ControllerState {
         return operation.getStatus().getState() == OperationStatus.State.RUNNING;
     }
 
+    /** The rows and log entries of earlier releases can have document IDs. */
+    private static void removeDocumentIds(StateRow.Builder row) {
+        if (row.hasOperation()) {
+            row.setOperation(VerificationOperation.removeDocumentIds(row.getOperation()));
+        }
+    }
+
     private void putRow(WriteBatch batch, StateRow.Builder builder) {
+        removeDocumentIds(builder);
         StateRow row = builder.build();
         batch.put(ROWS, createRowKey(row), row.toByteArray());
         indexRow(row);

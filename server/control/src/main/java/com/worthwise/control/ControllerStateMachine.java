@@ -36,6 +36,10 @@ final class ControllerStateMachine implements StateMachine {
         return group;
     }
 
+    ControllerEraser getEraser() {
+        return new ControllerEraser(group, database);
+    }
+
     ControllerState getState() {
         return state;
     }

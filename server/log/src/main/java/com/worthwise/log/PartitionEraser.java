@@ -39,6 +39,7 @@ final class PartitionEraser implements ErasureTarget {
     private final Database database;
     private final PartitionState state;
     private final BooleanSupplier purging;
+    private final boolean openedIncomplete;
     private final PendingResults results = new PendingResults();
     /** After a split, the files hold the rows of the other side until the next erasure. */
     private volatile KeyRange rangeInFiles = KeyRanges.ALL_KEYS;
@@ -55,6 +56,8 @@ final class PartitionEraser implements ErasureTarget {
         this.database = database;
         this.state = state;
         this.purging = purging;
+        openedIncomplete =
+                state.getApplied().copying() || state.getApplied().partition().getEpoch() == 0;
     }
 
     @Override
@@ -65,6 +68,11 @@ final class PartitionEraser implements ErasureTarget {
     @Override
     public boolean mayHoldKeys(KeyRange range) {
         return KeyRanges.isOverlapping(rangeInFiles, range);
+    }
+
+    @Override
+    public boolean wasOpenedIncomplete() {
+        return openedIncomplete;
     }
 
     @Override

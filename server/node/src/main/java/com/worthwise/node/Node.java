@@ -82,11 +82,10 @@ public final class Node {
         if (gateway != null) {
             services.add(gateway);
         }
-        List<ErasureTarget> unusedLogFiles = roles.contains(Role.LOG)
-                ? List.of()
-                : UnusedReplicaFiles.findFiles(environment.getDisk(), "raft/state");
+        List<ErasureTarget> unusedLogFiles =
+                roles.contains(Role.LOG) ? List.of() : UnusedReplicaFiles.findLogFiles(environment.getDisk());
         List<ErasureTarget> unusedStoreFiles =
-                stores.isEmpty() ? UnusedReplicaFiles.findFiles(environment.getDisk(), "store") : List.of();
+                stores.isEmpty() ? UnusedReplicaFiles.findStoreFiles(environment.getDisk()) : List.of();
         List<ErasureTarget> copiedFiles = List.of(new TransferredFiles(context.fileTransfers()));
         eraser = new NodeEraser(
                 environment,

@@ -68,6 +68,10 @@ final class ErasurePass {
         return targetSource.get().stream().noneMatch(this::needsErasure);
     }
 
+    boolean hasErased(ErasureTarget target) {
+        return erasedTargets.contains(target);
+    }
+
     float getProgress() {
         long remainingCount =
                 targetSource.get().stream().filter(this::needsErasure).count();

@@ -17,6 +17,11 @@ public interface ErasureTarget {
      */
     CompletableFuture<?> eraseRemovedContent();
 
+    /** Returns true if the replica was empty or incomplete when it was opened, so that other nodes supply its content. */
+    default boolean wasOpenedIncomplete() {
+        return false;
+    }
+
     /** Returns true for files that the other targets write to, so that they must be erased after those. */
     default boolean isShared() {
         return false;

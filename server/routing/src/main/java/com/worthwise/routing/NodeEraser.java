@@ -32,6 +32,9 @@ public final class NodeEraser implements ControllerLink.Participant {
     private static final String RECORD_PATH = "erasure";
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
     private static final long MIN_RESERVE_MILLIS = Duration.ofHours(1).toMillis();
+    /** A received replica waits for this share of the delay, so that its rewrite avoids the load that moved it. */
+    private static final int RECEIPT_DELAY_DIVISOR = 48;
+
     private static final int PERIODIC_CONCURRENCY = 2;
     private static final int REQUESTED_CONCURRENCY = 4;
 
@@ -45,6 +48,8 @@ public final class NodeEraser implements ControllerLink.Participant {
     private volatile ErasureRecord record;
     private volatile @Nullable RequestedPass requested;
     private @Nullable ErasurePass periodicPass;
+    private @Nullable ErasurePass receiptPass;
+    private ReceivedReplicas receivedReplicas = new ReceivedReplicas(List.of(), 0, 0);
 
     private record RequestedPass(String operationId, ErasurePass pass) {}
 
@@ -64,12 +69,14 @@ public final class NodeEraser implements ControllerLink.Participant {
     /** Reads the record of the last pass, which blocks on the disk, and starts the timer. */
     public void start() {
         loadRecord();
-        Gauge.builder("worthwise.erasure.overdue.seconds", () -> Math.max(0, getAgeMillis() - maxDelayMillis) / 1000.0)
+        receivedReplicas = new ReceivedReplicas(targetSource.get(), record.getReceiptWallClockMillis(), getNowMillis());
+        Gauge.builder("worthwise.erasure.overdue.seconds", () -> getOverdueMillis() / 1000.0)
                 .description("Time by which the node's last complete erasure is older than erasure.max_delay")
                 .register(environment.getMeterRegistry());
         loop.scheduleRepeatedly(CHECK_INTERVAL, () -> {
             advanceRequestedPass();
             advancePeriodicPass();
+            advanceReceiptPass();
         });
     }
 
@@ -154,21 +161,61 @@ public final class NodeEraser implements ControllerLink.Participant {
         }
     }
 
+    private void advanceReceiptPass() {
+        receivedReplicas.updateTargets(targetSource.get(), getNowMillis());
+        long delayMillis = maxDelayMillis / RECEIPT_DELAY_DIVISOR;
+        if (receiptPass == null
+                && receivedReplicas.findOldestReceiptMillis().orElse(Long.MAX_VALUE) <= getNowMillis() - delayMillis) {
+            receiptPass = new ErasurePass(
+                    environment.getClock(),
+                    loop,
+                    () -> receivedReplicas.listTargets(getNowMillis() - delayMillis),
+                    KeyRanges.ALL_KEYS,
+                    PERIODIC_CONCURRENCY);
+        }
+        if (receiptPass != null) {
+            receiptPass.startErasures();
+            if (receiptPass.isComplete()) {
+                receivedReplicas.removeErasedTargets(receiptPass);
+                receiptPass.cancelPass();
+                receiptPass = null;
+            }
+        }
+        long receiptMillis = receivedReplicas.findOldestReceiptMillis().orElse(0);
+        if (receiptMillis != record.getReceiptWallClockMillis()) {
+            record = record.toBuilder().setReceiptWallClockMillis(receiptMillis).build();
+            saveRecord();
+        }
+    }
+
+    /** The source of a received replica can have been about to start a pass. */
+    private long getOverdueMillis() {
+        long receiptMillis = record.getReceiptWallClockMillis();
+        long receivedAgeMillis =
+                receiptMillis == 0 ? 0 : getNowMillis() - receiptMillis + computeIntervalMillis(maxDelayMillis, 0);
+        return Math.max(0, Math.max(getAgeMillis(), receivedAgeMillis) - maxDelayMillis);
+    }
+
+    private long getNowMillis() {
+        return environment.getClock().getWallClockMillis();
+    }
+
     private ErasurePass createPass(KeyRange range, int maxRunningCount) {
         return new ErasurePass(environment.getClock(), loop, targetSource, range, maxRunningCount);
     }
 
     private long getAgeMillis() {
-        return environment.getClock().getWallClockMillis() - record.getStartWallClockMillis();
+        return getNowMillis() - record.getStartWallClockMillis();
     }
 
     private long getElapsedMillis(ErasurePass pass) {
-        return Math.abs(environment.getClock().getWallClockMillis() - pass.getStartWallClockMillis());
+        return Math.abs(getNowMillis() - pass.getStartWallClockMillis());
     }
 
     private void recordCompletion(ErasurePass pass, String operationId) {
         LOGGER.info(
                 "erased removed content: allKeys={} elapsedMillis={}", pass.coversAllKeys(), getElapsedMillis(pass));
+        receivedReplicas.removeErasedTargets(pass);
         ErasureRecord.Builder next = record.toBuilder().setOperationId(operationId);
         if (pass.coversAllKeys()) {
             next.setStartWallClockMillis(pass.getStartWallClockMillis()).setDurationMillis(getElapsedMillis(pass));

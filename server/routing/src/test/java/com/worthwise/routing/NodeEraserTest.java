@@ -88,6 +88,25 @@ class NodeEraserTest {
         assertThat(getStatus().getOperationId()).isEqualTo("compaction");
     }
 
+    @ParameterizedTest
+    @CsvSource({"new replica,false", "new replica,true", "replica,false"})
+    void erasesAReceivedOrReplacedReplicaLongBeforeTheNextPass(String name, boolean restarting) {
+        Target received = new Target(name, false);
+        targets.removeIf(target -> target.getName().equals(name));
+        targets.add(received);
+        simulation.runFor(Duration.ofSeconds(1));
+        if (restarting) {
+            node.crash();
+            startNode();
+        }
+
+        simulation.runFor(MAX_DELAY.dividedBy(8));
+
+        assertThat(received.erasureCount).isOne();
+        assertThat(sharedFiles.erasedBeforeNanos).isGreaterThan(received.erasedBeforeNanos);
+        assertThat(replica.erasureCount).isEqualTo(restarting ? 1 : 0);
+    }
+
     private ErasureStatus getStatus() {
         HeartbeatRequest.Builder heartbeat = HeartbeatRequest.newBuilder();
         eraser.addToHeartbeat(heartbeat);

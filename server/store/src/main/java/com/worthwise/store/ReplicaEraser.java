@@ -44,6 +44,11 @@ final class ReplicaEraser implements ErasureTarget {
     }
 
     @Override
+    public boolean wasOpenedIncomplete() {
+        return replica.wasOpenedIncomplete();
+    }
+
+    @Override
     public CompletableFuture<?> eraseRemovedContent() {
         if (replica.getState() == State.RETIRED) {
             replica.scheduleDeletion(RETIREMENT_GRACE);

@@ -57,7 +57,7 @@ public interface ReplicaHandle {
     @Nullable
     ShardDescriptor getSourceShard();
 
-    /** Returns true if the shard table, as confirmed since the replica was opened, names it as its shard's owner, and it has applied a batch from a log replica that was current then. */
+    /** Returns true if the shard table, as confirmed since the replica was opened, names it as its shard's owner, and it has caught up, or is being rebuilt from a log replica that was current then. */
     boolean isOwner();
 
     /** Evaluates {@link ReadOperation#reflectsVersion} of the waiting reads again. Call it on the loop. */

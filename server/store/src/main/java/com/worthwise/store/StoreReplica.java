@@ -51,6 +51,7 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
     private final long replicaId;
     private final ReplicaDatabase database;
     private final Listener listener;
+    private final boolean openedIncomplete;
     private final ReplicaLoop loop;
     private final PartitionTracker tracker;
     private final WaitingReads waitingReads = new WaitingReads();
@@ -63,7 +64,7 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
 
     private volatile State state;
     private volatile boolean caughtUp;
-    /** The highest applied version of the source of any batch that the replica has applied since it was opened. */
+    /** The applied version after the last batch: the replica's own, or that of the batch's source if the replica was opened incomplete. */
     private volatile long sourceVersion = -1;
 
     private volatile @Nullable Store store;
@@ -102,7 +103,8 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
         backlogReporter = new BacklogReporter(
                 context.environment().getClock(), context.resources().reportSender(), this);
         recovery = new OutageRecovery(context, this, loop);
-        state = database.getCheckpoint().getCopyFinished() ? State.CATCHING_UP : State.COPYING;
+        openedIncomplete = !database.getCheckpoint().getCopyFinished();
+        state = openedIncomplete ? State.COPYING : State.CATCHING_UP;
         status = describeClosedReplica(manifest).toBuilder().setState(state).build();
         loadSampler = new LoadSampler(context.getNowMillis());
     }
@@ -150,6 +152,10 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
     CheckpointSource getFiles() {
         Store openStore = store;
         return openStore == null ? getDatabase() : openStore.getFiles(getDatabase());
+    }
+
+    boolean wasOpenedIncomplete() {
+        return openedIncomplete;
     }
 
     boolean isClosed() {
@@ -296,7 +302,8 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
 
     @Override
     public boolean isOwner() {
-        // Before a batch from a current source, the owner would work on pending rows that the log has since replaced.
+        // Before it has caught up, the owner would work on pending rows that the log has since replaced. A replica that
+        // is being rebuilt has no such rows, and embeds while it reads the log.
         return sourceVersion >= tracker.getStartVersion()
                 && tracker.getStartVersion() >= 0
                 && !tracker.isRetired()
@@ -334,7 +341,8 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
             scheduleTick(false);
         }
         boolean wasOwner = isOwner();
-        sourceVersion = Math.max(sourceVersion, batch.getSourceAppliedVersion());
+        sourceVersion =
+                Math.max(sourceVersion, openedIncomplete ? batch.getSourceAppliedVersion() : getAppliedVersion());
         boolean becameOwner = isOwner() != wasOwner;
         if (state != State.SERVING || becameOwner) {
             updateState(becameOwner);

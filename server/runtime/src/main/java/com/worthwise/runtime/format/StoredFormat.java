@@ -10,7 +10,7 @@ import java.util.Locale;
  */
 public enum StoredFormat {
     /** The small files that {@code Disk.writeRecord} replaces, and their contents. */
-    RECORD_FILE(1, 2),
+    RECORD_FILE(1, 3),
 
     /** The segments of the write-ahead log, and the commands in them. */
     WRITE_AHEAD_LOG(1, 3),

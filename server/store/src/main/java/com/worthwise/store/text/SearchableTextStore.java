@@ -38,6 +38,10 @@ final class SearchableTextStore implements Store {
         cutOverCondition = new CutOverCondition(context);
         backfill = new MetadataBackfill(replica);
         keywordIndex = new KeywordIndex(replica, context, backfill, this::discardPostings);
+        if (keywordIndex.table.getCommitNumber() == 0) {
+            // A crash before the first commit can leave segments of which the table, and so an erasure, knows nothing.
+            context.environment.getDisk().deletePath(KeywordIndexer.getPath(replica));
+        }
         keywordIndex.start();
     }
 

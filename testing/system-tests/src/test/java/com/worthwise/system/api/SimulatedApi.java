@@ -67,11 +67,13 @@ final class SimulatedApi {
     }
 
     void splitShard(String store) {
+        waitForOperation(
+                client.sendRequest("POST", "/v1/admin/splits", Map.of("store", store, "workspace_id", workspace.id())));
+    }
+
+    void waitForOperation(Reply started) {
         String uri = "/v1/admin/operations/"
-                + client.sendRequest("POST", "/v1/admin/splits", Map.of("store", store, "workspace_id", workspace.id()))
-                        .requireStatus(202)
-                        .path("operation_id")
-                        .asText();
+                + started.requireStatus(202).path("operation_id").asText();
         for (int second = 0; second < 60 && getState(uri).equals("running"); second++) {
             simulation.runFor(Duration.ofSeconds(1));
         }

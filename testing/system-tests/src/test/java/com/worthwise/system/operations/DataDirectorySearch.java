@@ -17,7 +17,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Searches the files of a running node, and every Zstandard frame in them, without knowing their formats. */
-final class DataDirectorySearch {
+public final class DataDirectorySearch {
     private static final String FRAME_MAGIC =
             new String(HexFormat.of().parseHex("28b52ffd"), StandardCharsets.ISO_8859_1);
     private static final int MAX_FRAME_BYTES = 128 << 10;
@@ -29,7 +29,7 @@ final class DataDirectorySearch {
         Map<String, Set<Path>> filesByMatch = new TreeMap<>();
         try (Stream<Path> paths = Files.walk(directory)) {
             for (Path file : paths.filter(Files::isRegularFile).toList()) {
-                pattern.matcher(readContent(file))
+                pattern.matcher(decodeContent(Files.readAllBytes(file)))
                         .results()
                         .forEach(match -> filesByMatch
                                 .computeIfAbsent(match.group(), _ -> new TreeSet<>())
@@ -45,8 +45,8 @@ final class DataDirectorySearch {
         }
     }
 
-    private static CharSequence readContent(Path file) throws IOException {
-        byte[] bytes = Files.readAllBytes(file);
+    /** Returns {@code bytes}, followed by the content of each Zstandard frame in them. */
+    public static String decodeContent(byte[] bytes) {
         String rawContent = new String(bytes, StandardCharsets.ISO_8859_1);
         StringBuilder content = new StringBuilder(rawContent);
         byte[] block = new byte[MAX_FRAME_BYTES];
@@ -61,6 +61,6 @@ final class DataDirectorySearch {
                 // The magic number occurred by chance, or the frame is incomplete.
             }
         }
-        return content;
+        return content.toString();
     }
 }

@@ -1,0 +1,62 @@
+package com.worthwise.system.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.worthwise.simulator.SimulatedDisk;
+import com.worthwise.system.operations.DataDirectorySearch;
+import com.worthwise.system.simulation.SimulatedCluster;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** All times are virtual. */
+class ErasureSimulationTest {
+    private static final String SECRET = "Q7xK2pLm9VtZ4hR8";
+    private static final long MAX_DELAY_SECONDS = 120;
+
+    private SimulatedApi api;
+
+    @ParameterizedTest
+    @ValueSource(strings = {"0", "1TiB"})
+    void movesToNewNodesDoNotExtendTheDeadline(String minFileCopySize) {
+        api = new SimulatedApi(
+                1, Map.of("erasure.max_delay", MAX_DELAY_SECONDS + "s", "copy.min_file_copy_size", minFileCopySize));
+        String text = TestWorkspace.createPage("a", 12);
+        api.workspace.putText("page", SECRET + " " + text);
+        api.waitUntilSettled();
+        runOperation("compactions", Map.of());
+        // The edit is a delta, so the secret stays in the base text, which a row copy transfers too.
+        api.workspace.putText("page", "harmless " + text);
+        long editMillis = api.getNowMillis();
+
+        List<String> nodeNames = api.cluster.listNodes("text");
+        assertThat(nodeNames).allMatch(this::holdsSecret);
+        for (long moveSeconds : List.of(36L, 75L)) {
+            runUntilMillis(editMillis + 1000 * moveSeconds);
+            List<String> oldNames = nodeNames;
+            nodeNames = oldNames.stream().map(_ -> api.cluster.addNode("text")).toList();
+            api.simulation.runFor(Duration.ofSeconds(2));
+            oldNames.forEach(name -> runOperation("drains", Map.of("node", name)));
+        }
+        runUntilMillis(editMillis + 1000 * MAX_DELAY_SECONDS);
+
+        assertThat(nodeNames).noneMatch(this::holdsSecret);
+    }
+
+    private boolean holdsSecret(String nodeName) {
+        SimulatedDisk disk = api.simulation.getDisk(SimulatedCluster.getAddress(nodeName));
+        return disk.listPaths().stream()
+                .anyMatch(path ->
+                        DataDirectorySearch.decodeContent(disk.readPath(path)).contains(SECRET));
+    }
+
+    private void runUntilMillis(long timeMillis) {
+        api.simulation.runFor(Duration.ofMillis(timeMillis - api.getNowMillis()));
+    }
+
+    private void runOperation(String resource, Map<String, String> body) {
+        api.waitForOperation(api.client.sendRequest("POST", "/v1/admin/" + resource, body));
+    }
+}
