@@ -23,6 +23,7 @@ import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -45,6 +47,10 @@ import org.slf4j.LoggerFactory;
 final class ReplicaRegistry implements StoreReplica.Listener {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaRegistry.class);
     private static final Duration REOPEN_DELAY = Duration.ofSeconds(2);
+    private static final int MAX_FILE_ERROR_COUNT = 3;
+    /** The messages of EIO, EUCLEAN and EBADMSG. A rebuild would not cure a lack of space or of file descriptors. */
+    private static final Pattern FILE_ERROR =
+            Pattern.compile("Input/output error|Structure needs cleaning|Bad message");
 
     private final NodeContext node;
     private final Map<Role, StoreContext> stores;
@@ -53,6 +59,7 @@ final class ReplicaRegistry implements StoreReplica.Listener {
     private final Map<Long, Entry> entries = new ConcurrentSkipListMap<>();
     private final List<Entry> entriesWithoutRole = new CopyOnWriteArrayList<>();
     private final Set<Long> confirmingPartitionIds = new HashSet<>();
+    private final Map<Long, Integer> fileErrorCountsByReplicaId = new HashMap<>();
     private volatile boolean assignmentsKnown;
     private volatile boolean confirming;
     private volatile boolean stopping;
@@ -184,6 +191,7 @@ final class ReplicaRegistry implements StoreReplica.Listener {
             try {
                 files.deleteReplica(replicaId);
                 entries.remove(replicaId);
+                fileErrorCountsByReplicaId.remove(replicaId);
                 entriesWithoutRole.removeIf(entry -> entry.manifest().getReplicaId() == replicaId);
                 LOGGER.info("deleted a retired replica: replicaId={}", replicaId);
             } catch (DiskException e) {
@@ -284,7 +292,7 @@ final class ReplicaRegistry implements StoreReplica.Listener {
         }
     }
 
-    /** Reopens a closed replica later: empty if it is corrupt, and otherwise at its last flush. */
+    /** Reopens a closed replica later: empty if it is corrupt or its files keep failing, and otherwise at its last flush. */
     private void recoverReplica(ReplicaManifest manifest, DiskException failure) {
         long replicaId = manifest.getReplicaId();
         if (failure.getKind() == DiskException.Kind.UNSUPPORTED_FORMAT) {
@@ -298,9 +306,12 @@ final class ReplicaRegistry implements StoreReplica.Listener {
                 replicaId,
                 failure.getKind(),
                 failure.getMessage());
-        if (failure.getKind() == DiskException.Kind.CORRUPT) {
+        if (failure.getKind() == DiskException.Kind.CORRUPT
+                || (FILE_ERROR.matcher(String.valueOf(failure.getMessage())).find()
+                        && fileErrorCountsByReplicaId.merge(replicaId, 1, Integer::sum) >= MAX_FILE_ERROR_COUNT)) {
             try {
                 files.discardDatabase(replicaId);
+                fileErrorCountsByReplicaId.remove(replicaId);
                 metrics.rebuilds.increment();
             } catch (DiskException e) {
                 LOGGER.error("cannot delete a corrupt replica: replicaId={} {}", replicaId, e.getMessage());
