@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import com.worthwise.client.WorthwiseClient;
+import com.worthwise.client.model.Operation;
+import com.worthwise.launcher.ClusterSpec;
 import com.worthwise.launcher.FakeEmbedderControl;
 import com.worthwise.launcher.LocalCluster;
 import com.worthwise.launcher.TemporaryCluster;
@@ -15,10 +19,12 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -58,19 +64,15 @@ class UpgradeTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.1.0-stopped", "0.1.0-killed"})
+    @ValueSource(strings = {"0.1.0-stopped", "0.1.0-killed", "0.1.0-splitting", "e4d6857-stopped", "e4d6857-splitting"})
     void losesNothingAndEmbedsNothingAgain(String fixtureName, @TempDir Path directory) throws Exception {
-        String archive = FIXTURE_DIRECTORY.resolve(fixtureName + ".tar.xz").toString();
-        assertThat(CommandResult.runProcess(directory, Map.of(), "tar", "-xJf", archive)
-                        .exitCode())
-                .isZero();
-        JsonNode expected = ApiClient.parseJson(Files.readAllBytes(directory.resolve("expected.json")));
+        JsonNode expected = extractFixture(fixtureName, directory);
         try (TemporaryCluster temporary = TemporaryCluster.openCluster(directory, Duration.ofMinutes(10))) {
             LocalCluster cluster = temporary.getCluster();
             // On a slow machine, a replica would otherwise embed the backlog too while its owner starts.
             cluster.updateSettings(Map.of("vector.owner_timeout", "60s", "cluster.failure_timeout", "20s"));
             if (fixtureName.endsWith("killed")) {
-                // Keyword searches use postings with this fixture, and scans with the other.
+                // Keyword searches use postings with this fixture and those of e4d6857, and scans with the others.
                 cluster.updateSettings(Map.of("keyword.index_threshold_chunks", "1"));
             }
             cluster.startNode(LocalCluster.EMBEDDER_NAME);
@@ -84,6 +86,10 @@ class UpgradeTest {
                 documents.forEach(document -> checkChunksAreHits(api, document, true));
                 documents.forEach(document -> checkChunksAreKeywordHits(api, document));
                 checkClusterState(api, expected);
+                if (fixtureName.endsWith("splitting")) {
+                    checkSplitFinishes(
+                            cluster, expected.required("split_operation_id").asText());
+                }
 
                 embedder.setDocumentRate(null);
                 documents.forEach(document -> checkChunksAreHits(api, document, false));
@@ -94,9 +100,7 @@ class UpgradeTest {
                 assertThat(sumCounter(cluster, "worthwise_vector_chunks_embedded_total"))
                         .isPositive()
                         .isEqualTo(backlogCount);
-                // A replica that replays the writes before the kill can submit a new chunk that a later write replaces.
-                long replacedCount = embedder.getDocumentInputCount() - backlogCount;
-                assertThat(replacedCount).isEqualTo(sumCounter(cluster, "worthwise_vector_results_discarded_total"));
+                assertThat(embedder.getDocumentInputCount()).isEqualTo(backlogCount);
                 checkNoReplicaWasRebuilt(cluster);
 
                 documents.forEach(document -> editDocument(api, document));
@@ -119,6 +123,54 @@ class UpgradeTest {
                     }
                 }
             }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"0.1.0-splitting", "e4d6857-stopped"})
+    void importsTheExportsOfARelease(String fixtureName, @TempDir Path directory) throws Exception {
+        JsonNode expected = extractFixture(fixtureName, directory);
+        // Release 0.1.0 exports one workspace at a time, and only its live documents.
+        boolean hasDeletions = Files.exists(directory.resolve("exports/all-workspaces.jsonl"));
+        try (TemporaryCluster temporary = TemporaryCluster.startCluster(ClusterSpec.parseNodes("all=1"));
+                Stream<Path> exports = Files.list(directory.resolve("exports"))) {
+            LocalCluster cluster = temporary.getCluster();
+            for (Path file : exports.toList()) {
+                List<String> arguments = new ArrayList<>(List.of("import", file.toString()));
+                if (!hasDeletions) {
+                    arguments.add("--workspace=" + file.getFileName().toString().replace(".jsonl", ""));
+                }
+                CommandResult.runOnCluster(cluster, arguments.toArray(String[]::new))
+                        .requireOutput();
+            }
+
+            ApiClient api = ApiClient.connectToGateway(cluster.readClusterFile(), 0);
+            assertThat(expected.required("exported_documents")).isNotEmpty().allSatisfy(exported -> {
+                Document document = Document.readDocument(api, exported);
+                assertThat(exported.required("states")).containsExactly(document.getState());
+                if (hasDeletions || !document.getState().isNull()) {
+                    checkStaleWriteIsRefused(api, document);
+                }
+            });
+            if (hasDeletions) {
+                expected.required("deleted_versions")
+                        .forEachEntry((workspaceId, _) -> api.sendRequest("GET", "/v1/workspaces/" + workspaceId)
+                                .requireProblem(410, "workspace_deleted"));
+            }
+        }
+    }
+
+    /** Returns the expected content. */
+    private static JsonNode extractFixture(String fixtureName, Path directory) throws Exception {
+        String archive = FIXTURE_DIRECTORY.resolve(fixtureName + ".tar.xz").toString();
+        CommandResult.runProcess(directory, Map.of(), "tar", "-xJf", archive).requireOutput();
+        return ApiClient.parseJson(Files.readAllBytes(directory.resolve("expected.json")));
+    }
+
+    private static void checkSplitFinishes(LocalCluster cluster, String operationId) throws InterruptedException {
+        try (WorthwiseClient client = cluster.createClient()) {
+            Operation split = client.getAdmin().waitForOperation(operationId, Duration.ofMinutes(3));
+            assertThat(split.state()).as(split.detail()).isEqualTo("succeeded");
         }
     }
 
@@ -149,6 +201,11 @@ class UpgradeTest {
                     .as(uri)
                     .isEqualTo(document.expected.required("version").asLong());
         }
+        checkStaleWriteIsRefused(api, document);
+    }
+
+    private static void checkStaleWriteIsRefused(ApiClient api, Document document) {
+        String uri = Document.formatUri(document.expected);
         long sourceVersion = document.expected.required("source_version").asLong();
         if (sourceVersion > 0) {
             api.sendRequest("PUT", uri, Map.of("text", "stale", "source_version", sourceVersion - 1))
@@ -207,6 +264,11 @@ class UpgradeTest {
             assertThat(search.apply(chunk.required("text")).listHitValues("text"))
                     .contains(chunk.required("text").asText());
         }
+        // The postings of e4d6857 lack this part of the identifier.
+        if (fields.path("title").asText().contains("IOException")) {
+            assertThat(search.apply(TextNode.valueOf("exception")).listHitValues("document_id"))
+                    .isNotEmpty();
+        }
         if (!document.getState().isNull()) {
             assertThat(search.apply(fields.required("title")).listHitValues("document_id"))
                     .containsOnly(document.expected.required("document_id").asText());
@@ -260,6 +322,8 @@ class UpgradeTest {
     private static void checkNoReplicaWasRebuilt(LocalCluster cluster) throws Exception {
         for (var node : cluster.readClusterFile().nodes()) {
             assertThat(Files.readAllLines(cluster.getLogFile(node.name())))
+                    // Postings have no migration: a new analysis of terms builds them from the rows.
+                    .filteredOn(line -> !line.contains("rebuilding a keyword index of an earlier release"))
                     .noneMatch(line -> line.matches("(?i).*(rebuild|corrupt|damaged).*"));
         }
     }
