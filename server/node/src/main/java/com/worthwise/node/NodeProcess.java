@@ -88,7 +88,8 @@ public final class NodeProcess {
         Node node = new Node(
                 environment, descriptor, options.seedAddresses(), seedHistory, secret.deriveAdministratorKey(settings));
         ProcessMetrics.registerMeters(environment, disk, node);
-        node.addHeartbeatParticipant(new TrafficReporter(environment.getMeterRegistry(), environment.getClock()));
+        node.addHeartbeatParticipant(
+                new TrafficReporter(environment.getMeterRegistry(), environment.getClock(), environment.getSettings()));
         disk.registerMeters(environment.getMeterRegistry());
         DiskIoMetrics.registerMeters(environment.getMeterRegistry(), options.dataDirectory());
         StartSaturation saturation =

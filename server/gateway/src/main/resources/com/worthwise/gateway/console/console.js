@@ -11,14 +11,14 @@ const REQUEST_TIMEOUT_MILLIS = 15_000;
 
 let apiKey = "";
 let pollTimer;
-let gatewayNodes = [];
+let knownNodes = [];
 
-/** Sends a GET, or a POST of `body`. The error of a refused request has its HTTP `status`. */
+/** Sends a GET, or a POST of the JSON text `body`. The error of a refused request has its HTTP `status`. */
 async function sendRequest(path, body) {
   const response = await fetch(path, {
     method: body ? "POST" : "GET",
     headers: { authorization: `Bearer ${apiKey}`, "content-type": "application/json" },
-    body: JSON.stringify(body),
+    body,
     cache: "no-store",
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS),
   });
@@ -29,9 +29,9 @@ async function sendRequest(path, body) {
   return response.json();
 }
 
-function showError(message) {
-  getElement("error").textContent = message;
-  getElement("error").hidden = message === "";
+function showError(message, elementId = "error") {
+  getElement(elementId).textContent = message;
+  getElement(elementId).hidden = message === "";
 }
 
 function setSignedIn(signedIn) {
@@ -41,7 +41,7 @@ function setSignedIn(signedIn) {
 }
 
 function renderCluster(status, visibleShards) {
-  gatewayNodes = status.nodes.filter((node) => node.state === "up" && node.roles.includes("gateway"));
+  knownNodes = status.nodes;
   trackNewPartitions(status);
   showError("");
   setSignedIn(true);
@@ -63,14 +63,16 @@ function renderFailure(error) {
     showError(`The cluster's status is unavailable. ${error.message}`);
   } else {
     showError(`The gateway at ${location.host} does not answer.`);
-    const links = gatewayNodes
-      .filter((node) => node.address !== location.host)
+    const links = knownNodes
+      .filter((node) => node.state === "up" && node.roles.includes("gateway") && node.address !== location.host)
       .flatMap((node) => [" ", createConsoleLink(node)]);
     getElement("error").append(links.length > 0 ? " Other gateways:" : "", ...links);
   }
   for (const total of document.querySelectorAll("#totals dd")) {
     total.textContent = "unknown";
   }
+  const getState = (node) => (!error.status && node.address === location.host ? "unreachable" : "unknown");
+  renderNodes({ nodes: knownNodes.map((node) => ({ ...node, state: getState(node) })) });
   getElement("health").replaceChildren(createBadge("bad", "No status"));
   if (!getElement("cluster").hidden) {
     getElement("cluster").classList.add("outdated");
@@ -78,14 +80,23 @@ function renderFailure(error) {
   }
 }
 
+/** Returns the `shards` of the selected workspace, if there is one, and the `failure` of a request that got none. */
+async function fetchVisibleShards() {
+  const workspaceId = getElement("range-workspace").value;
+  try {
+    return workspaceId === ""
+      ? {}
+      : await sendRequest(`/v1/admin/cluster?workspace_id=${encodeURIComponent(workspaceId)}`);
+  } catch (error) {
+    return { shards: [], failure: error.message };
+  }
+}
+
 async function pollStatus() {
   try {
-    const workspaceId = encodeURIComponent(getElement("range-workspace").value);
-    const [status, workspaceStatus] = await Promise.all([
-      sendRequest("/v1/admin/cluster"),
-      workspaceId === "" ? null : sendRequest(`/v1/admin/cluster?workspace_id=${workspaceId}`),
-    ]);
-    renderCluster(status, workspaceStatus?.shards);
+    const [status, { shards, failure }] = await Promise.all([sendRequest("/v1/admin/cluster"), fetchVisibleShards()]);
+    renderCluster(status, shards);
+    showError(failure ?? "", "range-error");
   } catch (error) {
     if (error.status === 401 || error.status === 403) {
       showError(error.status === 401 ? error.message : "");
@@ -110,6 +121,13 @@ getElement("sign-in").addEventListener("submit", (event) => {
   apiKey = getElement("api-key").value.trim();
   event.target.reset();
   clearTimeout(pollTimer);
+  // fetch refuses such a header with the same error as that of a failed connection.
+  const invalidCharacter = apiKey.match(/[^ -~]/u)?.[0];
+  if (invalidCharacter) {
+    const codePoint = invalidCharacter.codePointAt(0).toString(16).toUpperCase().padStart(4, "0");
+    showError(`An API key has only ASCII characters, but this one has ${invalidCharacter} (U+${codePoint}).`);
+    return;
+  }
   pollStatus();
 });
 getElement("sign-out").addEventListener("click", () => location.reload());

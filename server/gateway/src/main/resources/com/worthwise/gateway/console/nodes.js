@@ -34,9 +34,10 @@ export function renderTotals(status) {
   );
 }
 
+/** `status` has only `nodes` while the status of the cluster is unavailable. */
 export function renderNodes(status) {
   const replicasByNode = Map.groupBy(
-    status.shards.flatMap((shard) => shard.replicas),
+    status.shards?.flatMap((shard) => shard.replicas) ?? [],
     (replica) => replica.node,
   );
   const rows = status.nodes.map((node) => {
@@ -46,7 +47,7 @@ export function renderNodes(status) {
       createStateBadge(node.state),
       createElement("span", "", ...node.roles.map((role) => createElement("span", `role ${role}`, role))),
       node.address,
-      replicas.length,
+      status.shards ? replicas.length : "unknown",
       hasReport(node) ? formatBytes(sumField(replicas, "size_bytes")) : "unknown",
       hasReport(node) ? formatBytes(node.free_disk_bytes) : "unknown",
     ];

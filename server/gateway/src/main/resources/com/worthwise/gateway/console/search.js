@@ -11,15 +11,18 @@ export async function runSearch(sendRequest) {
   const startMillis = performance.now();
   let elements;
   try {
-    const workspacePath = `/v1/workspaces/${encodeURIComponent(getElement("workspace").value)}`;
-    const response = await sendRequest(`${workspacePath}/search`, {
+    const workspacePath = formatWorkspacePath(getElement("workspace").value);
+    const body = JSON.stringify({
       query: getElement("query").value,
       mode: getElement("mode").value,
       principals: getElement("principals")
         .value.split(",")
         .map((principal) => principal.trim()),
-      filter: parseFilter(getElement("filter").value.trim()),
     });
+    const response = await sendRequest(
+      `${workspacePath}/search`,
+      appendFilter(body, getElement("filter").value.trim()),
+    );
     elements = [createSummary(response, performance.now() - startMillis), ...response.hits.map(createHit)];
     if (response.hits.length === 0) {
       // A search treats a workspace that was never written as empty, and this request fails for it.
@@ -33,9 +36,22 @@ export async function runSearch(sendRequest) {
   }
 }
 
-function parseFilter(text) {
+function formatWorkspacePath(workspaceId) {
+  // The browser would resolve such a path segment, even if it is percent-encoded.
+  if (workspaceId === "." || workspaceId === "..") {
+    throw new Error(`A workspace ID cannot be "${workspaceId}".`);
+  }
+  return `/v1/workspaces/${encodeURIComponent(workspaceId)}`;
+}
+
+/** Adds `filter` to the JSON object `body` as text: a parsed value would have rounded numbers and no repeated key. */
+function appendFilter(body, filter) {
+  if (filter === "") {
+    return body;
+  }
   try {
-    return text === "" ? undefined : JSON.parse(text);
+    JSON.parse(filter);
+    return `${body.slice(0, -1)},"filter":${filter}}`;
   } catch (error) {
     throw new Error(`The filter is not JSON: ${error.message}`);
   }

@@ -228,6 +228,73 @@ final class ConsoleTest {
     }
 
     @Test
+    void reportsAnEmbedderThatHangsWithOneChunkWaiting() {
+        signInAsAdministrator();
+
+        cluster.pauseNode(LocalCluster.EMBEDDER_NAME);
+        try {
+            client.putDocument("hanging", "page", DocumentWrite.ofText("waits for the embedder"));
+            waitForText("#health", text -> text.equals("Embedder failing"));
+        } finally {
+            cluster.resumeNode(LocalCluster.EMBEDDER_NAME);
+        }
+        waitForText("#health", text -> text.equals("Healthy"));
+    }
+
+    @Test
+    void sendsTheFilterAsTyped() {
+        putSearchable("numbers", "a", DocumentWrite.ofText("exact").withAttributes(Map.of("id", 1234567890123456789L)));
+        putSearchable(
+                "numbers", "b", DocumentWrite.ofText("rounded").withAttributes(Map.of("id", 1234567890123456800L)));
+        signInAsAdministrator();
+
+        findElement("#filter").sendKeys("{\"id\":1234567890123456789}");
+        submitSearch("numbers", "any");
+        waitForText("#results", text -> text.contains("1 hit"));
+        assertThat(readText(".chunk")).isEqualTo("exact");
+
+        findElement("#filter").sendKeys(Keys.BACK_SPACE, ",\"id\":1}", Keys.ENTER);
+        waitForText("#results", text -> text.startsWith("400") && text.contains("id"));
+    }
+
+    @Test
+    void namesACharacterThatNoKeyHas() {
+        signIn("\u201C" + cluster.readClusterFile().readApiKey());
+
+        waitForText("#error", text -> !text.isEmpty());
+        assertThat(readText("#error")).contains("API key", "U+201C");
+    }
+
+    @Test
+    void namesAnInvalidWorkspaceIdAndKeepsTheStatus() {
+        signInAsAdministrator();
+
+        findElement("#range-workspace").sendKeys(".");
+        waitForText("body", text -> text.contains("400: "));
+        assertThat(readText("#range-error")).contains("workspace_id");
+        assertThat(readText("#error")).isEmpty();
+        waitForText("#health", text -> text.equals("Healthy"));
+
+        submitSearch("..", "any");
+        waitForText("#results", text -> text.startsWith("A workspace ID cannot be"));
+    }
+
+    @Test
+    void clipsNoLabelOfManyRanges() {
+        signInAsAdministrator();
+
+        Object clippedCount = browser.executeAsyncScript("""
+                const done = arguments[0];
+                const shards = Array.from({ length: 20 }, (_, index) => (
+                  { store: "text", shard_id: 1000 + index, epoch: 1234, start_key: `${10 + index}`, end_key: `${11 + index}`, replicas: [] }));
+                (await import("/console/ranges.js")).renderRanges({ shards, operations: [], finished_operations: [] });
+                done([...document.querySelectorAll(".range")].filter((range) => range.scrollWidth > range.clientWidth).length);
+                """);
+
+        assertThat(clippedCount).isEqualTo(0L);
+    }
+
+    @Test
     void staysHealthyWhileTheReplicasOfASplitHaveNotReported() {
         signInAsAdministrator();
         Object texts = browser.executeAsyncScript("""
@@ -322,6 +389,9 @@ final class ConsoleTest {
         try {
             waitForText("#error", text -> text.endsWith("does not answer. Other gateways: node-2 node-3"));
             assertThat(readText("#totals")).startsWith("Nodes upunknown");
+            assertThat(browser.executeScript(
+                            "return [...document.querySelectorAll('#nodes .badge')].map((badge) => badge.textContent)"))
+                    .isEqualTo(List.of("unreachable", "unknown", "unknown"));
             browser.executeScript("document.querySelector('#error a').click()");
             assertThat(Polling.waitUntil(
                             TIMEOUT,

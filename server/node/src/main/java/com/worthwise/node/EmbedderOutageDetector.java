@@ -1,0 +1,57 @@
+package com.worthwise.node;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
+import java.util.Collection;
+
+/** Detects that the calls for documents keep failing, even if timeouts or backoffs keep the failures far apart. */
+final class EmbedderOutageDetector {
+    /** One failed call can be a connection that the embedder closed while it was idle. */
+    static final int MIN_FAILURE_COUNT = 2;
+
+    private static final long MIN_OUTAGE_MILLIS = 10_000;
+    private static final Duration EXPECTED_BACKOFF = Duration.ofMinutes(1);
+
+    private final Collection<Counter> inputs;
+    private final Collection<Counter> failures;
+    /** Without a further failure in this time, the node is taken to have no chunk left to embed. */
+    private final long maxFailureIntervalMillis;
+
+    private double inputCount;
+    private double failureCount;
+    private double failureCountAtSuccess;
+    private long healthyMillis;
+    private long failureMillis;
+
+    EmbedderOutageDetector(MeterRegistry registry, Duration callTimeout) {
+        inputs = registry.find("worthwise.embedder.inputs")
+                .tag("pool", "documents")
+                .counters();
+        failures = registry.find("worthwise.embedder.failures")
+                .tags("pool", "documents", "kind", "retryable")
+                .counters();
+        maxFailureIntervalMillis = callTimeout.plus(EXPECTED_BACKOFF).toMillis();
+    }
+
+    static double sumCounters(Collection<Counter> counters) {
+        return counters.stream().mapToDouble(Counter::count).sum();
+    }
+
+    /** Call it periodically. */
+    boolean detectOutage(long nowMillis) {
+        double previousInputCount = inputCount;
+        double previousFailureCount = failureCount;
+        failureCount = sumCounters(failures);
+        inputCount = sumCounters(inputs);
+        if (inputCount > previousInputCount || failureCount == failureCountAtSuccess) {
+            failureCountAtSuccess = failureCount;
+            healthyMillis = nowMillis;
+        } else if (failureCount > previousFailureCount) {
+            failureMillis = nowMillis;
+        }
+        return failureCount - failureCountAtSuccess >= MIN_FAILURE_COUNT
+                && nowMillis - healthyMillis >= MIN_OUTAGE_MILLIS
+                && nowMillis - failureMillis <= maxFailureIntervalMillis;
+    }
+}
