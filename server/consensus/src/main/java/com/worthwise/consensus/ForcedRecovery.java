@@ -21,14 +21,15 @@ final class ForcedRecovery {
      * Durably commits the whole log, followed by the recovery command, the intact commands after a gap in a damaged WAL, and a
      * membership of this replica alone.
      */
-    static void makeSoleVoter(ReplicaContext context, ReplicaState state, int highestKnownTerm) {
+    static void makeSoleVoter(
+            ReplicaContext context, ReplicaState state, int highestKnownTerm, List<ByteString> stateDescriptions) {
         ReplicaLog log = context.log();
         List<Entry> salvagedEntries = log.listSalvagedEntries();
         int term = highestKnownTerm + TERM_INCREMENT;
         log.storeTerm(term, context.self().getReplicaId());
         extendLogOverState(context, state);
         long coveredIndex = context.getContent().getLastIndex();
-        appendCommand(context, term, state.machine.createRecoveryCommand());
+        appendCommand(context, term, state.machine.createForcedRecoveryCommand(stateDescriptions));
         for (Entry entry : salvagedEntries) {
             if (entry.getIndex() > coveredIndex) {
                 appendCommand(context, term, entry.getCommand());

@@ -250,6 +250,15 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
                 .exceptionallyCompose(_ -> closeFuture.thenApply(_ -> false));
     }
 
+    /** Deletes the replica without asking its group. With {@code onlyIfEmpty}, it keeps one that may hold any data. */
+    void abandonReplica(boolean onlyIfEmpty) {
+        context.loop().execute(() -> {
+            if (!onlyIfEmpty || (getLifecycle().isWaitingEmpty() && damagedState == null)) {
+                closeReplica("its group is gone", () -> owner.deleteAbandonedReplica(this));
+            }
+        });
+    }
+
     void addMemberHints(List<String> addresses) {
         context.loop().execute(() -> getLifecycle().addMemberHints(addresses));
     }
@@ -276,7 +285,7 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
         return this.<Boolean>callOnLoop(done -> {
             try {
                 if (step.hasForceAfterTerm()) {
-                    getLifecycle().forceRecovery(step.getForceAfterTerm());
+                    getLifecycle().forceRecovery(step.getForceAfterTerm(), step.getStateDescriptionsList());
                 } else {
                     getLifecycle().skipMembers(step.getSkip());
                 }

@@ -52,6 +52,15 @@ public interface LocalReplicas<S extends StateMachine> {
     CompletableFuture<Boolean> deleteReplicaIfRemoved(long groupId, List<String> memberAddresses);
 
     /**
+     * Starts to delete a replica that has neither log nor state, and that no member has supplied with either. It is safe to call
+     * on any hint: {@link #recoverReplica} creates the replica again, as after a lost disk.
+     */
+    void deleteReplicaIfEmpty(long groupId);
+
+    /** Starts to delete a replica of a child whose split, with everything after it, a forced recovery has discarded. */
+    void deleteSupersededReplica(long groupId);
+
+    /**
      * Makes the reachable replica with the best log the only voter of the group, with all of its entries committed. This
      * loses the acknowledged writes that it lacks. Fails with REJECTED if no replica is complete or the group has a leader.
      */

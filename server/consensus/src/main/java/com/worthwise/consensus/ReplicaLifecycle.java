@@ -1,5 +1,6 @@
 package com.worthwise.consensus;
 
+import com.google.protobuf.ByteString;
 import com.worthwise.consensus.message.Entry;
 import com.worthwise.consensus.message.LogPosition;
 import com.worthwise.consensus.message.Member;
@@ -241,6 +242,15 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
         new StandingCheck(extraAddresses, ifKept).start();
     }
 
+    /** Returns true if the replica waits under the restart rule with no log and no usable state, and can found no group. */
+    boolean isWaitingEmpty() {
+        return restartRule != null
+                && content.isEmpty()
+                && context.log().getLostPosition().getIndex() == 0
+                && !state.hasApplied(1)
+                && record.getInitialMembersCount() == 0;
+    }
+
     /** Adds nodes to ask. All the members that an old disk knows can have left the cluster. */
     void addMemberHints(List<String> addresses) {
         hintedAddresses = addresses;
@@ -288,6 +298,7 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
                 .setReport(createReport())
                 .setWaiting(restartRule != null)
                 .setComplete(hasCompleteState())
+                .setStateDescription(hasCompleteState() ? state.machine.describeState() : ByteString.EMPTY)
                 .setLogLost((startedWithLostLog && !trusted)
                         || context.log().getLostPosition().getIndex() > 0)
                 .setSalvagedEntryCount(context.log().listSalvagedEntries().size())
@@ -304,7 +315,7 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
     }
 
     /** Throws REJECTED, or makes this replica the only voter, in a term after {@code reportedTerm}. */
-    void forceRecovery(int reportedTerm) {
+    void forceRecovery(int reportedTerm, List<ByteString> stateDescriptions) {
         if (!hasCompleteState()) {
             throw rejectRecovery("the replica has no complete state");
         }
@@ -313,7 +324,7 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
         }
         LOGGER.warn("forcing recovery: {} lastIndex={}", context.describeReplica(), content.getLastIndex());
         stopAllPhases("recovery was forced");
-        ForcedRecovery.makeSoleVoter(context, state, Math.max(content.getTerm(), reportedTerm));
+        ForcedRecovery.makeSoleVoter(context, state, Math.max(content.getTerm(), reportedTerm), stateDescriptions);
         markTrusted();
         resumeRaft();
     }

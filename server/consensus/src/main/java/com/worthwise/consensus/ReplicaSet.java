@@ -159,6 +159,16 @@ final class ReplicaSet<S extends StateMachine> implements LocalReplicas<S> {
     }
 
     @Override
+    public void deleteReplicaIfEmpty(long groupId) {
+        Optional.ofNullable(replicasByGroupId.get(groupId)).ifPresent(replica -> replica.abandonReplica(true));
+    }
+
+    @Override
+    public void deleteSupersededReplica(long groupId) {
+        Optional.ofNullable(replicasByGroupId.get(groupId)).ifPresent(replica -> replica.abandonReplica(false));
+    }
+
+    @Override
     public CompletableFuture<@Nullable Void> forceRecovery(long groupId) {
         return GroupRecovery.forceGroup(host, groupId).<@Nullable Void>thenApply(_ -> null);
     }
@@ -260,7 +270,8 @@ final class ReplicaSet<S extends StateMachine> implements LocalReplicas<S> {
             }
             locallySplitGroupIds.add(groupId);
             LocalReplica<S> existing = replicasByGroupId.get(groupId);
-            if (files.findRecord(groupId) != null) {
+            ReplicaRecord previous = files.findRecord(groupId);
+            if (previous != null && previous.getState() == ReplicaRecord.State.LIVE) {
                 files.keepStagedFirstState(groupId);
                 if (existing != null && !stopped) {
                     existing.checkFirstState();
@@ -269,7 +280,7 @@ final class ReplicaSet<S extends StateMachine> implements LocalReplicas<S> {
             }
             // A database is here if its record was corrupt, and can have later writes.
             files.quarantineDatabase(groupId);
-            boolean trustedStart = trusted && !files.hasDamagedDatabase(groupId);
+            boolean trustedStart = trusted && previous == null && !files.hasDamagedDatabase(groupId);
             ReplicaRecord record = createRecord(groupId, self.getReplicaId(), Memberships.listAddresses(members))
                     .build();
             // The record comes first, because nothing would ever delete a database without one.
@@ -363,6 +374,17 @@ final class ReplicaSet<S extends StateMachine> implements LocalReplicas<S> {
         }
     }
 
+    /** Deletes a closed replica that no membership has removed, unless its parent has just supplied its first state. */
+    void deleteAbandonedReplica(LocalReplica<S> closed) {
+        synchronized (files) {
+            if (hasFirstState(closed.getGroupId())) {
+                installFirstState(closed);
+            } else {
+                deleteReplica(closed, false, closed.record.getMembershipAtDeletion());
+            }
+        }
+    }
+
     private void createEmptyReplica(long groupId, ReplicaRecord.Builder builder, boolean trusted) {
         ReplicaRecord record = builder.build();
         // A database is here if its record was corrupt.
@@ -393,7 +415,8 @@ final class ReplicaSet<S extends StateMachine> implements LocalReplicas<S> {
         ReplicaRecord record = files.findRecord(groupId);
         LocalReplica<S> replica = replicasByGroupId.get(groupId);
         return record != null
-                && (record.getState() != ReplicaRecord.State.LIVE
+                && record.getState() != ReplicaRecord.State.ABANDONED
+                && (record.getState() == ReplicaRecord.State.REMOVED
                         || record.getReplicaId() != self.getReplicaId()
                         || (replica != null && SplitHandover.isReplicated(replica.getStatus())));
     }

@@ -94,6 +94,16 @@ public interface StateMachine {
         return ByteString.EMPTY;
     }
 
+    /** Like {@link #createRecoveryCommand}, for a replica that continues alone, given each surviving group's {@link #describeState}. */
+    default ByteString createForcedRecoveryCommand(List<ByteString> stateDescriptions) {
+        return createRecoveryCommand();
+    }
+
+    /** Returns what a forced recovery of another group must know about this consistent state, or an empty string. */
+    default ByteString describeState() {
+        return ByteString.EMPTY;
+    }
+
     /** Returns the splits whose rows the database may already lack. Runs on any thread. */
     default List<Split> listSplits() {
         return List.of();

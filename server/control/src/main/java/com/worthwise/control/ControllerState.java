@@ -9,11 +9,10 @@ import com.worthwise.control.message.PartitionRecord;
 import com.worthwise.control.message.PlannedPartition;
 import com.worthwise.control.message.StateCopy;
 import com.worthwise.control.message.StateRow;
-import com.worthwise.protocol.KeyRanges;
-import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.ApiKey;
 import com.worthwise.protocol.message.GroupMembership;
 import com.worthwise.protocol.message.OperationStatus;
+import com.worthwise.routing.PartitionIndex;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.runtime.disk.DiskException;
@@ -50,8 +49,9 @@ final class ControllerState {
     private final Map<String, NodeRecord> nodes = new ConcurrentSkipListMap<>();
     private final Map<Long, PartitionRecord> partitionsById = new ConcurrentSkipListMap<>();
     private final NavigableMap<Long, PartitionRecord> partitionsByVersion = new ConcurrentSkipListMap<>();
-    private final NavigableMap<ByteString, PartitionRecord> partitionsByStartKey =
-            new ConcurrentSkipListMap<>(Keys::compareKeys);
+    private final PartitionIndex<PartitionRecord> partitionIndex = new PartitionIndex<>(
+            record -> record.getLocation().getRange(),
+            record -> record.getLocation().getEpoch());
     private final Map<Long, PlannedPartition> plannedPartitions = new ConcurrentSkipListMap<>();
     private final Map<String, OperationRecord> operations = new ConcurrentSkipListMap<>();
     private final Map<String, ApiKey> apiKeys = new ConcurrentSkipListMap<>();
@@ -146,7 +146,10 @@ final class ControllerState {
     }
 
     List<GroupMembership> listPartitionMemberships() {
-        return getPartitions().stream().map(ControllerState::toMembership).toList();
+        return getPartitions().stream()
+                .filter(record -> !partitionIndex.isSuperseded(record))
+                .map(ControllerState::toMembership)
+                .toList();
     }
 
     static GroupMembership toMembership(PartitionRecord partition) {
@@ -169,11 +172,7 @@ final class ControllerState {
 
     @Nullable
     PartitionRecord findPartition(ByteString key) {
-        Map.Entry<ByteString, PartitionRecord> entry = partitionsByStartKey.floorEntry(key);
-        return entry != null
-                        && KeyRanges.containsKey(entry.getValue().getLocation().getRange(), key)
-                ? entry.getValue()
-                : null;
+        return partitionIndex.findPartition(key);
     }
 
     /** Returns the partitions of the initial placement that are not in the directory, abandoned ones included. */
@@ -323,7 +322,7 @@ final class ControllerState {
                 PartitionRecord partition = row.getPartition();
                 PartitionRecord previous =
                         partitionsById.put(partition.getLocation().getPartitionId(), partition);
-                partitionsByStartKey.put(partition.getLocation().getRange().getStartKey(), partition);
+                partitionIndex.putPartition(partition);
                 partitionsByVersion.put(partition.getVersion(), partition);
                 if (previous != null) {
                     partitionsByVersion.remove(previous.getVersion());

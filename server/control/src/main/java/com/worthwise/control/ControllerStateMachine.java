@@ -13,6 +13,9 @@ import java.nio.ByteBuffer;
 
 /** Connects {@link ControllerState} to its Raft replica. The state is small, so a state copy is a single batch. */
 final class ControllerStateMachine implements StateMachine {
+    /** More partition and shard IDs than a recovery can lose. Nodes may still have records under the lost ones. */
+    private static final int SKIPPED_ID_COUNT = 1_000_000;
+
     private final RaftGroup group;
     private final Database database;
     private final LeadershipListener listener;
@@ -100,7 +103,11 @@ final class ControllerStateMachine implements StateMachine {
 
     @Override
     public ByteString createRecoveryCommand() {
-        return ControllerCommand.newBuilder().setRaiseEpochs(true).build().toByteString();
+        return ControllerCommand.newBuilder()
+                .setRaiseEpochs(true)
+                .setAllocatedIdCount(SKIPPED_ID_COUNT)
+                .build()
+                .toByteString();
     }
 
     @Override

@@ -15,6 +15,7 @@ import com.worthwise.protocol.message.PartitionDescriptor;
 import com.worthwise.protocol.message.PartitionLocation;
 import com.worthwise.protocol.message.PartitionReplicaStatus;
 import com.worthwise.protocol.message.Replica;
+import com.worthwise.routing.PartitionIndex;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import java.util.Collection;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -37,10 +39,15 @@ import org.jspecify.annotations.Nullable;
  * sender's own replicas.
  */
 final class PartitionTracker {
+    /** A recovery raises the epoch by more than this, and routers need that epoch to drop a superseded child. */
+    private static final long MAX_UNPUBLISHED_EPOCH_COUNT = 1 << 20;
+
     private final LeaderContext context;
     private final long loadWindowMillis;
     private final Map<Long, TrackedPartition> partitionsById = new HashMap<>();
-    private final NavigableMap<ByteString, TrackedPartition> partitionsByStartKey = new TreeMap<>(Keys::compareKeys);
+    private final PartitionIndex<TrackedPartition> index = new PartitionIndex<>(
+            partition -> partition.location.getRange(), partition -> partition.location.getEpoch());
+    private final NavigableMap<ByteString, TrackedPartition> partitionsByStartKey = index.getPartitionsByStartKey();
     private final Map<String, NavigableMap<Long, Assignment>> assignmentsByAddress = new HashMap<>();
     private long highestKnownId;
 
@@ -76,11 +83,11 @@ final class PartitionTracker {
 
     /** Returns the partition that holds {@code key}, or throws UNAVAILABLE. */
     TrackedPartition getPartition(ByteString key) {
-        Map.Entry<ByteString, TrackedPartition> entry = partitionsByStartKey.floorEntry(key);
-        if (entry == null || !KeyRanges.containsKey(entry.getValue().location.getRange(), key)) {
+        TrackedPartition partition = index.findPartition(key);
+        if (partition == null) {
             throw new RpcException(RpcStatus.UNAVAILABLE, "no partition is known for key " + KeyRanges.formatKey(key));
         }
-        return entry.getValue();
+        return partition;
     }
 
     /** Returns the highest partition or shard ID that this leader has seen. */
@@ -101,7 +108,7 @@ final class PartitionTracker {
         if (partition == null) {
             partition = new TrackedPartition(record, context, loadWindowMillis);
             partitionsById.put(partition.partitionId, partition);
-            partitionsByStartKey.put(location.getRange().getStartKey(), partition);
+            indexPartition(partition);
             highestKnownId = Math.max(highestKnownId, partition.partitionId);
             updateAssignments(partition);
         }
@@ -120,6 +127,7 @@ final class PartitionTracker {
             partition = trackPartition(PartitionRecord.newBuilder()
                     .setLocation(PartitionLocation.newBuilder()
                             .setPartitionId(status.getPartitionId())
+                            .setEpoch(status.getPartition().getEpoch())
                             .setRange(status.getPartition().getRange()))
                     .build());
         }
@@ -200,6 +208,7 @@ final class PartitionTracker {
         PartitionRecord record = context.state.findPartition(partition.partitionId);
         return record != null
                 && record.getLocation().getRange().equals(partition.location.getRange())
+                && partition.location.getEpoch() - record.getLocation().getEpoch() < MAX_UNPUBLISHED_EPOCH_COUNT
                 && record.getMembersList().equals(partition.members)
                 && record.getMembershipIndex() == partition.group.getMembershipIndex();
     }
@@ -242,6 +251,7 @@ final class PartitionTracker {
                 .setEpoch(descriptor.getEpoch())
                 .setRange(descriptor.getRange())
                 .build();
+        indexPartition(partition);
         descriptor
                 .getChildrenList()
                 .forEach(child -> trackPartition(
@@ -254,12 +264,22 @@ final class PartitionTracker {
         updateAssignments(partition);
     }
 
+    private void indexPartition(TrackedPartition partition) {
+        List<TrackedPartition> overlapping = listPartitions(partition.location.getRange());
+        index.putPartition(partition);
+        overlapping.stream().filter(index::isSuperseded).forEach(this::updateAssignments);
+    }
+
     private void updateAssignments(TrackedPartition partition) {
         for (String address : partition.assignedAddresses) {
             assignmentsByAddress.computeIfPresent(address, (_, assignments) -> {
                 assignments.remove(partition.partitionId);
                 return assignments.isEmpty() ? null : assignments;
             });
+        }
+        if (index.isSuperseded(partition)) {
+            partition.assignedAddresses = Set.of();
+            return;
         }
         Map<String, Assignment.Builder> builders = new TreeMap<>();
         Function<String, Assignment.Builder> createBuilder =

@@ -244,6 +244,18 @@ final class PartitionReplica implements StateMachine {
     }
 
     @Override
+    public ByteString createForcedRecoveryCommand(List<ByteString> stateDescriptions) {
+        return RecoveryCommands.createCommand(
+                context.getEnvironment(), getPartition().getRange(), stateDescriptions);
+    }
+
+    @Override
+    public ByteString describeState() {
+        return RecoveryCommands.describePartition(
+                getPartition(), group.getMembership().listMembers());
+    }
+
+    @Override
     public void onLeadershipAcquired(long term) {
         logClock.startLeading(state.getApplied().position());
         writer = new LeaderWriter(context.getWriteContext(), group, state, logClock);

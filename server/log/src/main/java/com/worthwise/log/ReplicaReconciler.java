@@ -1,16 +1,21 @@
 package com.worthwise.log;
 
+import com.google.protobuf.ByteString;
 import com.worthwise.consensus.LocalReplicas;
 import com.worthwise.consensus.ReplicaStatus;
 import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.LogMethods;
 import com.worthwise.protocol.message.Assignment;
+import com.worthwise.protocol.message.GetPartitionRequest;
 import com.worthwise.protocol.message.HeartbeatRequest;
 import com.worthwise.protocol.message.HeartbeatResponse;
 import com.worthwise.protocol.message.LocatePartitionRequest;
+import com.worthwise.protocol.message.PartitionDescriptor;
 import com.worthwise.protocol.message.PartitionLocation;
 import com.worthwise.routing.ControllerLink;
 import com.worthwise.routing.NodeContext;
+import com.worthwise.routing.PartitionRoute;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -126,11 +131,41 @@ final class ReplicaReconciler implements ControllerLink.Participant {
                     status.replicaId(), nowMillis + (member ? REMOVAL_CHECK_INTERVAL_MILLIS : NEW_LEARNER_WAIT_MILLIS));
             if (nowMillis >= dueMillis) {
                 deleteIfRemoved(status.groupId());
+                replicas.deleteReplicaIfEmpty(status.groupId());
+                deleteIfSuperseded(status.groupId());
                 dueMillis = nowMillis + REMOVAL_CHECK_INTERVAL_MILLIS;
             }
             nextMillis.put(status.replicaId(), dueMillis);
         }
         removalCheckMillisByReplica = nextMillis;
+    }
+
+    /** The directory is only a hint. The proof is a linearizable read of the partition that has taken the keys back. */
+    private void deleteIfSuperseded(long partitionId) {
+        PartitionReplica replica = replicas.findStateMachine(partitionId);
+        if (replica == null) {
+            return;
+        }
+        PartitionDescriptor local = replica.getPartition();
+        ByteString startKey = local.getRange().getStartKey();
+        PartitionRoute route = context.router().findRoute(startKey);
+        if (local.getEpoch() == 0 || route == null || route.getPartitionId() == partitionId) {
+            return;
+        }
+        GetPartitionRequest request = GetPartitionRequest.newBuilder()
+                .setPartitionId(route.getPartitionId())
+                .setLinearizable(true)
+                .build();
+        route.getClient()
+                .callLeader(LogMethods.GET_PARTITION, request, LOOKUP_TIMEOUT, LOOKUP_TIMEOUT)
+                .thenAccept(response -> {
+                    PartitionDescriptor owner = response.getPartition();
+                    if (KeyRanges.containsKey(owner.getRange(), startKey)
+                            && owner.getEpoch() > local.getEpoch()
+                            && !local.getLostVersionsList().containsAll(owner.getLostVersionsList())) {
+                        replicas.deleteSupersededReplica(partitionId);
+                    }
+                });
     }
 
     /** Looks up the current members first, because all those that the replica knows can have left. */

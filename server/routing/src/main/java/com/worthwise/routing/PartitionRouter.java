@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.KeyRanges;
-import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.LogMethods;
 import com.worthwise.protocol.message.Assignment;
 import com.worthwise.protocol.message.GetPartitionRequest;
@@ -22,8 +21,6 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentNavigableMap;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -45,8 +42,8 @@ public final class PartitionRouter implements ControllerLink.Participant {
     private final ReplicaGroupClient controller;
     private volatile LongFunction<ReadConfirmation> confirmationSource = _ -> ReadConfirmation.getDefaultInstance();
     private final Map<Long, PartitionRoute> routesById = new ConcurrentHashMap<>();
-    private final ConcurrentNavigableMap<ByteString, PartitionRoute> routesByStartKey =
-            new ConcurrentSkipListMap<>(Keys::compareKeys);
+    private final PartitionIndex<PartitionRoute> routeIndex =
+            new PartitionIndex<>(route -> route.range, route -> route.rangeEpoch);
 
     public PartitionRouter(NodeEnvironment environment, ReplicaGroupClient controller) {
         this.environment = environment;
@@ -66,8 +63,12 @@ public final class PartitionRouter implements ControllerLink.Participant {
 
     /** Returns the cached route of {@code key}, or null. */
     public @Nullable PartitionRoute findRoute(ByteString key) {
-        Map.Entry<ByteString, PartitionRoute> entry = routesByStartKey.floorEntry(key);
-        return entry != null && KeyRanges.containsKey(entry.getValue().range, key) ? entry.getValue() : null;
+        return routeIndex.findPartition(key);
+    }
+
+    /** Returns true if a forced recovery has returned the keys of {@code route} to an ancestor. */
+    public synchronized boolean isSuperseded(PartitionRoute route) {
+        return routeIndex.isSuperseded(route);
     }
 
     /** Returns the route of {@code key}, or fails with UNAVAILABLE if neither the cache nor the controller has one. */
@@ -202,7 +203,7 @@ public final class PartitionRouter implements ControllerLink.Participant {
         if (epoch > route.rangeEpoch) {
             route.rangeEpoch = epoch;
             route.range = range;
-            routesByStartKey.put(range.getStartKey(), route);
+            routeIndex.putPartition(route);
         }
     }
 

@@ -155,6 +155,11 @@ final class PartitionTracker {
         if (cached != null) {
             learnDescriptor(cached);
         }
+        if (!retired && context.router().isSuperseded(route)) {
+            // If the ancestor lists this replica ID, the controller assigns it again once it is deleted.
+            retired = true;
+            onChange.run();
+        }
         List<String> members = route.getClient().getMemberAddresses();
         if (!retired && !manifest.getLocation().getMemberAddressesList().containsAll(members)) {
             saveManifest(manifest.toBuilder()

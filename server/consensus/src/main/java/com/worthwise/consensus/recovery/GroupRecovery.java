@@ -1,5 +1,6 @@
 package com.worthwise.consensus.recovery;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import com.worthwise.consensus.message.Member;
 import com.worthwise.consensus.message.RecoveryStep;
@@ -36,12 +37,12 @@ public final class GroupRecovery {
                 .thenCompose(groups -> groups.stream()
                         .filter(group -> group.groupId() == groupId)
                         .findFirst()
-                        .map(group -> new GroupRecovery(host, group).forceBestReplica())
+                        .map(group -> new GroupRecovery(host, group).forceBestReplica(groups))
                         .orElseGet(() -> rejectRecovery(groupId, "no reachable node has a replica")));
     }
 
-    /** Makes the reachable replica with the best log the only voter. */
-    CompletableFuture<Empty> forceBestReplica() {
+    /** Makes the reachable replica with the best log the only voter, and tells it which of {@code allGroups} survive. */
+    CompletableFuture<Empty> forceBestReplica(List<GroupSummary> allGroups) {
         ReplicaSummary leader = group.findLeader().orElse(null);
         if (leader != null) {
             return rejectRecovery(
@@ -52,7 +53,16 @@ public final class GroupRecovery {
         if (best == null) {
             return rejectRecovery(group.groupId(), "no reachable replica has a complete state");
         }
-        return sendStep(best, RecoveryStep.newBuilder().setForceAfterTerm(group.getHighestTerm()));
+        List<ByteString> descriptions = allGroups.stream()
+                .flatMap(other -> other.findBestReplica().stream())
+                .map(ReplicaSummary::getStateDescription)
+                .filter(description -> !description.isEmpty())
+                .toList();
+        return sendStep(
+                best,
+                RecoveryStep.newBuilder()
+                        .setForceAfterTerm(group.getHighestTerm())
+                        .addAllStateDescriptions(descriptions));
     }
 
     /** Lets the replicas that wait under the restart rule skip the unreachable members, if a majority is intact. */

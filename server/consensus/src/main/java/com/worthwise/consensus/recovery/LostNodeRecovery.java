@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,7 +44,7 @@ public final class LostNodeRecovery {
     private final long deadlineMillis;
     private final Set<Long> affectedGroupIds = new TreeSet<>();
     private final Set<Long> lossyGroupIds = new TreeSet<>();
-    private Map<Long, MembershipRecord> recordedMemberships = Map.of();
+    private final Map<Long, MembershipRecord> recordedMemberships = new ConcurrentSkipListMap<>();
     private int settledRoundCount;
 
     public LostNodeRecovery(
@@ -71,7 +72,7 @@ public final class LostNodeRecovery {
                     return host.epochs.recordedMemberships.fetchPartitionMemberships();
                 })
                 .thenCompose(memberships -> {
-                    recordedMemberships = memberships;
+                    recordedMemberships.putAll(memberships);
                     return runRound();
                 });
     }
@@ -81,9 +82,7 @@ public final class LostNodeRecovery {
                         host.environment.getTransport(), logAddresses, Set.of(lostAddress), recordedMemberships)
                 .handle((groups, failure) -> {
                     if (failure == null) {
-                        return advanceGroups(groups.stream()
-                                .filter(group -> group.findMember(lostAddress).isPresent())
-                                .toList());
+                        return advanceGroups(groups);
                     }
                     return host.getNowMillis() < deadlineMillis
                             ? scheduleRound()
@@ -92,7 +91,10 @@ public final class LostNodeRecovery {
                 .thenCompose(response -> response);
     }
 
-    private CompletableFuture<RecoverLostNodeResponse> advanceGroups(List<GroupSummary> groups) {
+    private CompletableFuture<RecoverLostNodeResponse> advanceGroups(List<GroupSummary> allGroups) {
+        List<GroupSummary> groups = allGroups.stream()
+                .filter(group -> group.findMember(lostAddress).isPresent())
+                .toList();
         groups.forEach(group -> affectedGroupIds.add(group.groupId()));
         // No partition can finish the restart rule before the controller registers its nodes.
         List<GroupSummary> nextGroups = groups.stream()
@@ -117,7 +119,7 @@ public final class LostNodeRecovery {
                 if (!group.hasAllCommittedEntries()) {
                     lossyGroupIds.add(group.groupId());
                 }
-                steps.add(recovery.forceBestReplica());
+                steps.add(recovery.forceBestReplica(allGroups));
             }
         }
         if (settled) {
@@ -134,6 +136,11 @@ public final class LostNodeRecovery {
     }
 
     private CompletableFuture<RecoverLostNodeResponse> scheduleRound() {
+        // A recovered controller learns of a child that has moved to nodes which it had not registered.
+        host.epochs
+                .recordedMemberships
+                .fetchPartitionMemberships()
+                .thenAccept(memberships -> memberships.forEach(recordedMemberships::putIfAbsent));
         return Futures.createDelay(host.environment.getTimer(), ROUND_INTERVAL).thenCompose(_ -> runRound());
     }
 

@@ -90,7 +90,7 @@ public final class PartitionState {
                 doneCount = applyOperations(command, doneCount, position, response);
             }
         } else if (command.getSkipVersions()) {
-            skipVersions(position);
+            skipVersions(position, command);
         } else {
             writeBatch(database, new WriteBatch(), position);
             publishState(position, applied.partition());
@@ -132,32 +132,51 @@ public final class PartitionState {
         return endIndex;
     }
 
-    private void skipVersions(PositionRow position) {
+    private void skipVersions(PositionRow position, LogCommand command) {
         long afterVersion = position.getAppliedVersion();
         PositionRow skipped = position.toBuilder()
                 .setAppliedVersion(afterVersion + SKIPPED_VERSION_COUNT)
                 .build();
-        PartitionDescriptor partition =
-                new ShardTableEditor(applied.partition()).recordLostVersions(afterVersion, skipped.getAppliedVersion());
-        WriteBatch batch = new WriteBatch();
-        batch.put(LogTables.CONTROL, LogTables.PARTITION_KEY, partition.toByteArray());
-        writeBatch(database, batch, skipped);
-        // The hints of a command that was salvaged from a damaged WAL can show rows that a lost entry wrote.
-        versionMap.invalidateEarlierReads(skipped.getAppliedVersion());
+        PartitionDescriptor recovered = new ShardTableEditor(applied.partition())
+                .recordLostVersions(afterVersion, skipped.getAppliedVersion(), command.hasSurvivors());
+        MissedSplits.Result result = new MissedSplits(recovered, command.getSurvivors())
+                .divideRange(applied.partition().getEpoch(), position.getAppliedIndex());
+        for (MissedSplits.Child child : result.newChildren()) {
+            listener.createChild(
+                    child.partition().getPartitionId(),
+                    child.members(),
+                    childDatabase -> initializeChild(childDatabase, child.partition(), skipped));
+        }
         listener.onVersionsAssigned(afterVersion, skipped, List.of());
-        publishState(skipped, partition);
+        storePartition(
+                result.partition(), skipped, !result.partition().getRange().equals(recovered.getRange()));
+    }
+
+    private void storePartition(PartitionDescriptor partition, PositionRow position, boolean rangeReduced) {
+        WriteBatch batch = new WriteBatch();
+        if (rangeReduced) {
+            LogTables.deleteForeignRows(batch, partition.getRange());
+        }
+        batch.put(LogTables.CONTROL, LogTables.PARTITION_KEY, partition.toByteArray());
+        // Published first: a reader whose snapshot lacks the child's rows must fail its range check.
+        publishState(position, partition);
+        writeBatch(database, batch, position);
+        if (rangeReduced) {
+            listener.onPurgeQueued();
+            versionMap.resetState(position.getAppliedVersion());
+            listener.onVersionMapReset();
+        }
     }
 
     /** Applies a partition change and returns the new descriptor. It throws REJECTED after applying a refused one. */
     public PartitionDescriptor applyChange(long index, LogCommand command, Membership membership) {
         PositionRow position = advancePosition(index, command).build();
         ChangePartitionRequest request = command.getChange();
-        WriteBatch batch = new WriteBatch();
         ShardTableEditor.Result result;
         try {
             result = new ShardTableEditor(applied.partition()).applyChange(index, request, membership);
         } catch (RpcException rejection) {
-            writeBatch(database, batch, position);
+            writeBatch(database, new WriteBatch(), position);
             publishState(position, applied.partition());
             throw rejection;
         }
@@ -167,17 +186,8 @@ public final class PartitionState {
                     child.getPartitionId(),
                     request.getSplitPartition().getChildMembersList(),
                     childDatabase -> initializeChild(childDatabase, child, position));
-            LogTables.deleteForeignRows(batch, result.partition().getRange());
         }
-        batch.put(LogTables.CONTROL, LogTables.PARTITION_KEY, result.partition().toByteArray());
-        // Published first: a reader whose snapshot lacks the child's rows must fail its range check.
-        publishState(position, result.partition());
-        writeBatch(database, batch, position);
-        if (child != null) {
-            listener.onPurgeQueued();
-            versionMap.resetState(position.getAppliedVersion());
-            listener.onVersionMapReset();
-        }
+        storePartition(result.partition(), position, child != null);
         return result.partition();
     }
 

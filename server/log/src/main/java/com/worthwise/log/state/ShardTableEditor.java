@@ -35,6 +35,9 @@ final class ShardTableEditor {
     /** More changes of the descriptor than a forced recovery can lose. */
     private static final long SKIPPED_EPOCH_COUNT = 1L << 24;
 
+    /** Also exceeds the epochs of a lost child, which can have had recoveries of its own that lost nothing. */
+    private static final long SKIPPED_EPOCH_COUNT_IF_ALONE = 1L << 32;
+
     private final PartitionDescriptor current;
     private final long newEpoch;
 
@@ -72,12 +75,12 @@ final class ShardTableEditor {
     }
 
     /** Returns the descriptor after a forced recovery. Its epochs are above those that the lost entries assigned. */
-    PartitionDescriptor recordLostVersions(long afterVersion, long beforeVersion) {
+    PartitionDescriptor recordLostVersions(long afterVersion, long beforeVersion, boolean continuesAlone) {
         PartitionDescriptor.Builder next = current.toBuilder()
                 .addLostVersions(
                         LostVersions.newBuilder().setAfterVersion(afterVersion).setBeforeVersion(beforeVersion));
         if (current.getEpoch() != 0) {
-            next.setEpoch(current.getEpoch() + SKIPPED_EPOCH_COUNT);
+            next.setEpoch(current.getEpoch() + (continuesAlone ? SKIPPED_EPOCH_COUNT_IF_ALONE : SKIPPED_EPOCH_COUNT));
             next.getShardsBuilderList().forEach(shard -> shard.setEpoch(next.getEpoch()));
         }
         return next.build();
@@ -169,13 +172,18 @@ final class ShardTableEditor {
                 next.addShards(shard);
             }
         }
-        next.addChildren(PartitionLocation.newBuilder()
+        next.addChildren(createChildLocation(child.build(), split.getChildMembersList(), logIndex));
+        return child.build();
+    }
+
+    static PartitionLocation createChildLocation(PartitionDescriptor child, List<Replica> members, long logIndex) {
+        return PartitionLocation.newBuilder()
                 .setPartitionId(child.getPartitionId())
                 .setEpoch(child.getEpoch())
                 .setRange(child.getRange())
                 .setSplitIndex(logIndex)
-                .addAllMemberAddresses(listSortedAddresses(split.getChildMembersList())));
-        return child.build();
+                .addAllMemberAddresses(listSortedAddresses(members))
+                .build();
     }
 
     private void requireNewChild(ChangePartitionRequest.SplitPartition split, Membership membership) {

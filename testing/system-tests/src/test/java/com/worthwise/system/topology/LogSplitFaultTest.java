@@ -2,7 +2,6 @@ package com.worthwise.system.topology;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.worthwise.consensus.message.FetchLogRequest;
 import com.worthwise.consensus.message.Keepalive;
 import com.worthwise.consensus.message.RaftBatch;
 import com.worthwise.consensus.message.RaftEnvelope;
@@ -158,11 +157,7 @@ class LogSplitFaultTest {
         cluster.pauseNode(laggingName);
         split.writePages(4);
         split.killFollowerInSplit(SPLIT_WORKSPACE_ID, followerName);
-        cluster.getSimulation().getNetwork().setInterceptor((message, deliver) -> {
-            if (!(message.payload() instanceof FetchLogRequest request && request.getGroupId() > 1)) {
-                deliver.accept(message.payload());
-            }
-        });
+        split.blockCopiesOfChildren();
         cluster.resumeNode(laggingName);
         cluster.waitFor(Duration.ofSeconds(8));
         String workspaceId = SplitCluster.listWorkspacesInKeyOrder().getFirst();

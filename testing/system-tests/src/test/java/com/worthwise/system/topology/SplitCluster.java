@@ -3,6 +3,7 @@ package com.worthwise.system.topology;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.worthwise.client.model.ClusterStatus;
+import com.worthwise.consensus.message.FetchLogRequest;
 import com.worthwise.protocol.Keys;
 import com.worthwise.system.simulation.SimulatedCluster;
 import com.worthwise.testkit.fault.ClusterOperator;
@@ -107,6 +108,21 @@ final class SplitCluster {
         cluster.getSimulation().runUntil("the leader has the child", TIMEOUT, () -> hasChild(leaderName));
         cluster.killNode(followerName);
         assertThat(hasChild(followerName)).isFalse();
+    }
+
+    /** Returns the log nodes outside the first partition. */
+    List<String> listSpareNames() {
+        return cluster.listNodes("log").stream()
+                .filter(name -> !name.equals(leaderName) && !followerNames.contains(name))
+                .toList();
+    }
+
+    void blockCopiesOfChildren() {
+        cluster.getSimulation().getNetwork().setInterceptor((message, deliver) -> {
+            if (!(message.payload() instanceof FetchLogRequest request && request.getGroupId() > 1)) {
+                deliver.accept(message.payload());
+            }
+        });
     }
 
     boolean hasChild(String name) {

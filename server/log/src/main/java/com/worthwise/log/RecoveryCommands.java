@@ -1,0 +1,62 @@
+package com.worthwise.log;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.log.message.LogCommand;
+import com.worthwise.log.message.SurvivingPartitions;
+import com.worthwise.log.state.LogTables;
+import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.message.KeyRange;
+import com.worthwise.protocol.message.PartitionDescriptor;
+import com.worthwise.protocol.message.PartitionLocation;
+import com.worthwise.protocol.message.Replica;
+import com.worthwise.runtime.NodeEnvironment;
+import java.util.List;
+
+/** Builds the command of a forced recovery, from what the surviving partitions report about themselves. */
+final class RecoveryCommands {
+    /** The controller allocates IDs from 1 upward. A recovery runs without it, so it draws from far above those. */
+    private static final long MIN_RANDOM_ID = 1L << 40;
+
+    private static final long MAX_RANDOM_ID = 1L << 52;
+
+    private RecoveryCommands() {}
+
+    /** Returns the location of {@code partition} before its own splits, with an epoch that supersedes none of its children. */
+    static ByteString describePartition(PartitionDescriptor partition, List<Replica> members) {
+        ByteString endKey = partition.getRange().getEndKey();
+        long epoch = partition.getEpoch();
+        for (PartitionLocation child : partition.getChildrenList()) {
+            // A split raises the parent's epoch by 1, and the child starts 1 above that.
+            epoch = Math.min(epoch, child.getEpoch() - 2);
+            ByteString childEndKey = child.getRange().getEndKey();
+            if (childEndKey.isEmpty() || (!endKey.isEmpty() && Keys.compareKeys(childEndKey, endKey) > 0)) {
+                endKey = childEndKey;
+            }
+        }
+        return PartitionLocation.newBuilder()
+                .setPartitionId(partition.getPartitionId())
+                .setEpoch(epoch)
+                .setRange(partition.getRange().toBuilder().setEndKey(endKey))
+                .addAllMemberAddresses(members.stream().map(Replica::getAddress).toList())
+                .build()
+                .toByteString();
+    }
+
+    /** {@code descriptions} are results of {@link #describePartition}, and {@code range} is that of the recovering replica. */
+    static ByteString createCommand(NodeEnvironment environment, KeyRange range, List<ByteString> descriptions) {
+        SurvivingPartitions.Builder survivors = SurvivingPartitions.newBuilder()
+                .setFirstUnusedId(environment.createRandom().nextLong(MIN_RANDOM_ID, MAX_RANDOM_ID))
+                .setOwnAddress(environment.getAddress());
+        descriptions.stream()
+                .map(description -> LogTables.parseMessage(PartitionLocation.parser(), description))
+                .filter(location ->
+                        KeyRanges.containsKey(range, location.getRange().getStartKey()))
+                .forEach(survivors::addLocations);
+        return LogCommand.newBuilder()
+                .setSkipVersions(true)
+                .setSurvivors(survivors)
+                .build()
+                .toByteString();
+    }
+}

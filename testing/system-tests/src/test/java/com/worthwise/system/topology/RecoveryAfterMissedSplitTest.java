@@ -1,0 +1,199 @@
+package com.worthwise.system.topology;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.worthwise.client.model.ClusterStatus;
+import com.worthwise.client.model.Operation;
+import com.worthwise.protocol.ControlMethods;
+import com.worthwise.protocol.LogMethods;
+import com.worthwise.protocol.message.ChangeMembershipRequest;
+import com.worthwise.protocol.message.CreatePartitionReplicaRequest;
+import com.worthwise.protocol.message.RecoverLostNodeRequest;
+import com.worthwise.protocol.message.RecoverLostNodeResponse;
+import com.worthwise.protocol.message.Replica;
+import com.worthwise.system.simulation.SimulatedCluster;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A partition loses two members, and a forced recovery continues from the third, which has missed splits. */
+@Execution(ExecutionMode.CONCURRENT)
+class RecoveryAfterMissedSplitTest {
+    private static final List<String> WORKSPACE_IDS = SplitCluster.listWorkspacesInKeyOrder();
+
+    private SplitCluster split;
+    private SimulatedCluster cluster;
+    private String survivorName;
+    private List<String> lostNames;
+    private Map<String, String> oldTextsByWorkspace;
+
+    /** With three log nodes the controller forgets the split too. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void parentServesTheRangeOfALostChild(int logNodeCount) {
+        startCluster(logNodeCount);
+        cluster.killNode(survivorName);
+        split.splitPartition(WORKSPACE_IDS.get(6));
+        split.writePages(1);
+
+        recoverFromSurvivor();
+
+        split.textsByWorkspace.putAll(oldTextsByWorkspace);
+        assertServes(1);
+        cluster.listNodes("gateway").forEach(cluster::killNode);
+        cluster.listNodes("gateway").forEach(cluster::startNode);
+        split.assertPagesReadable();
+        split.splitPartition(WORKSPACE_IDS.get(6));
+        split.assertPagesReadable();
+    }
+
+    /** Isolating a workspace makes two children. If only the first survives, the parent is left with two separate ranges. */
+    @ParameterizedTest
+    @ValueSource(ints = {6, 11})
+    void survivingChildKeepsItsRange(int workspaceIndex) {
+        startCluster(5);
+        cluster.killNode(survivorName);
+        split.splitPartition(WORKSPACE_IDS.get(9));
+        split.splitPartition(WORKSPACE_IDS.get(6));
+        ClusterStatus.Shard child = addSpareMember(WORKSPACE_IDS.get(workspaceIndex));
+        split.writePages(1);
+        for (String workspaceId : WORKSPACE_IDS) {
+            if (!split.getPartition(workspaceId).shardId().equals(child.shardId())) {
+                split.textsByWorkspace.put(workspaceId, oldTextsByWorkspace.get(workspaceId));
+            }
+        }
+
+        recoverFromSurvivor();
+
+        assertServes(workspaceIndex == 6 ? 3 : 2);
+    }
+
+    @Test
+    void childThatReturnsAfterTheRecoveryIsDeleted() {
+        startCluster(5);
+        cluster.killNode(survivorName);
+        split.splitPartition(WORKSPACE_IDS.get(6));
+        ClusterStatus.Shard child = addSpareMember(WORKSPACE_IDS.get(6));
+        String spareName = split.listSpareNames().getFirst();
+        split.writePages(1);
+        cluster.killNode(spareName);
+        recoverFromSurvivor();
+
+        cluster.startNode(spareName);
+
+        split.textsByWorkspace.putAll(oldTextsByWorkspace);
+        assertServes(1);
+        assertThat(split.listPaths(spareName)).noneMatch(path -> path.startsWith("raft/state/" + child.shardId()));
+    }
+
+    @Test
+    void emptyReplicaOfALostChildIsDeleted() {
+        startCluster(3);
+        cluster.pauseNode(survivorName);
+        split.writePages(4);
+        split.killFollowerInSplit(WORKSPACE_IDS.get(6), lostNames.getLast());
+        split.blockCopiesOfChildren();
+        cluster.resumeNode(survivorName);
+        cluster.waitFor(Duration.ofSeconds(5));
+        assertThat(split.hasChild(survivorName)).isTrue();
+
+        recoverFromSurvivor();
+
+        cluster.waitFor(Duration.ofSeconds(35));
+        split.writePages(1);
+        // The unfinished operation has split the partition again.
+        assertServes(2);
+    }
+
+    private void startCluster(int logNodeCount) {
+        split = new SplitCluster(logNodeCount, Map.of("store.retirement_grace", "2s"));
+        cluster = split.cluster;
+        survivorName = split.followerNames.get(0);
+        lostNames = List.of(split.leaderName, split.followerNames.get(1));
+        oldTextsByWorkspace = Map.copyOf(split.textsByWorkspace);
+    }
+
+    /** Adds a learner to the partition of {@code workspaceId}. The controller then exchanges the stopped member for it. */
+    private ClusterStatus.Shard addSpareMember(String workspaceId) {
+        cluster.waitFor(Duration.ofSeconds(2));
+        ClusterStatus.Shard partition = split.getPartition(workspaceId);
+        long partitionId = Long.parseLong(partition.shardId());
+        Replica learner = cluster.callNode(
+                        split.listSpareNames().getFirst(),
+                        LogMethods.CREATE_PARTITION_REPLICA,
+                        CreatePartitionReplicaRequest.newBuilder()
+                                .setPartitionId(partitionId)
+                                .addMemberAddresses(SimulatedCluster.getAddress(partition.leader()))
+                                .build())
+                .getReplica();
+        cluster.callNode(
+                partition.leader(),
+                LogMethods.CHANGE_MEMBERSHIP,
+                ChangeMembershipRequest.newBuilder()
+                        .setPartitionId(partitionId)
+                        .setAction(ChangeMembershipRequest.Action.ADD_LEARNER)
+                        .setReplica(learner)
+                        .setExpectedMembershipIndex(1)
+                        .build());
+        split.operator.waitForValue(
+                "the move",
+                SplitCluster.TIMEOUT,
+                () -> Optional.of(split.getPartition(workspaceId))
+                        .filter(moved -> moved.replicas().stream()
+                                .noneMatch(replica -> replica.node().equals(survivorName))));
+        return partition;
+    }
+
+    private void recoverFromSurvivor() {
+        lostNames.forEach(cluster::destroyNode);
+        cluster.startNode(survivorName);
+        cluster.waitFor(Duration.ofSeconds(3));
+        for (String name : lostNames) {
+            RecoverLostNodeResponse response = cluster.callNode(
+                    survivorName,
+                    ControlMethods.RECOVER_LOST_NODE,
+                    RecoverLostNodeRequest.newBuilder()
+                            .setNode(name)
+                            .setAcceptDataLoss(true)
+                            .build());
+            assertThat(response.getPendingGroupIdsList()).isEmpty();
+        }
+    }
+
+    private void assertServes(int partitionCount) {
+        split.assertPagesReadable();
+        split.operator.waitUntilHealthy();
+        assertThat(split.listPartitions("")).hasSize(partitionCount);
+        assertSearchable();
+        split.writePages(1);
+        assertSearchable();
+        Operation.Verification verification = split.operator
+                .waitForOperation(split.operator.startOperation("verifications", Map.of()), SplitCluster.TIMEOUT)
+                .result();
+        assertThat(verification.checkedDocumentCount()).isEqualTo(WORKSPACE_IDS.size());
+        assertThat(verification.countDifferences()).isZero();
+        split.waitForSuccess(split.operator.startOperation("compactions", Map.of()));
+    }
+
+    private void assertSearchable() {
+        split.textsByWorkspace.forEach((workspaceId, text) -> {
+            String hitText = split.operator.waitForValue(
+                    "a hit in " + workspaceId,
+                    SplitCluster.TIMEOUT,
+                    () -> Optional.ofNullable(split.operator
+                            .sendRequest("POST", "/v1/workspaces/" + workspaceId + "/search", Map.of("query", text))
+                            .parseTree()
+                            .path("hits")
+                            .path(0)
+                            .path("text")
+                            .textValue()));
+            assertThat(text).as(workspaceId).contains(hitText);
+        });
+    }
+}
