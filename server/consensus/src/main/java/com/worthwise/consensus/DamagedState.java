@@ -25,10 +25,13 @@ final class DamagedState {
     /** Null if not even a part of it can be opened. */
     private final @Nullable Database database;
 
+    final List<StateMachine.Split> splits;
+
     DamagedState(Disk disk, long groupId, StateMachineFactory<?> factory) {
         this.factory = factory;
         path = ReplicaFiles.getDamagedPath(groupId);
         database = openDatabase(disk, path, ReplicaState.listTables(factory));
+        splits = readSplits(factory, database);
     }
 
     /** Answers a request of a state copy, or throws UNAVAILABLE. */
@@ -61,6 +64,15 @@ final class DamagedState {
     private RpcException createUnavailableException(DiskException cause) {
         return new RpcException(
                 RpcStatus.UNAVAILABLE, "cannot read the damaged database " + path + ": " + cause.getMessage());
+    }
+
+    /** A database whose splits are unreadable cannot answer a request of a state copy either. */
+    private static List<StateMachine.Split> readSplits(StateMachineFactory<?> factory, @Nullable Database database) {
+        try {
+            return database == null ? List.of() : factory.readDamagedSplits(database);
+        } catch (DiskException _) {
+            return List.of();
+        }
     }
 
     private static @Nullable Database openDatabase(Disk disk, String path, List<Table> tables) {

@@ -22,6 +22,7 @@ import com.worthwise.consensus.replica.LogContent;
 import com.worthwise.consensus.replica.Memberships;
 import com.worthwise.consensus.replica.PeerContacts;
 import com.worthwise.consensus.replica.PeerLinks;
+import com.worthwise.consensus.replica.Positions;
 import com.worthwise.consensus.replica.ReplicaContext;
 import com.worthwise.consensus.replica.ReplicaLog;
 import com.worthwise.protocol.message.ChangeMembershipRequest;
@@ -79,6 +80,7 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
     private boolean flushingReplacement;
     private volatile @Nullable S stateMachine;
     private volatile ReplicaStatus status;
+    private volatile List<StateMachine.Split> damagedSplits = List.of();
     private volatile boolean trusted;
     private volatile boolean closed;
     private volatile long sizeBytes;
@@ -124,6 +126,7 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
         trusted = trustedStart;
         context.loop().execute(() -> {
             damagedState = owner.openDamagedState(context.groupId());
+            damagedSplits = damagedState == null ? List.of() : damagedState.splits;
             Database opened = owner.openDatabase(ReplicaFiles.getDatabasePath(context.groupId()));
             database = opened;
             S machine = owner.factory.createStateMachine(this, opened);
@@ -149,7 +152,9 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
             if (!owner.hasFirstState(context.groupId())) {
                 return;
             }
-            if (SplitHandover.isReplicated(status) || getLifecycle().hasCompleteState()) {
+            if (SplitHandover.isReplicated(status)
+                    || getLifecycle().hasCompleteState()
+                    || Objects.requireNonNull(state).hasApplied(Positions.FIRST.getIndex() + 1)) {
                 Executor background = context.host().environment.getBackgroundExecutor();
                 context.log().runWhenDurable(() -> background.execute(() -> owner.deleteFirstState(context.groupId())));
             } else {
@@ -213,7 +218,9 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
             CopySource.readState(context, Objects.requireNonNull(state), damagedState, request, response);
         });
         return batch.thenApply(response -> {
-            splitHandover.requireReplicatedChildren(Objects.requireNonNull(stateMachine));
+            splitHandover.requireReplicatedChildren(
+                    Objects.requireNonNull(stateMachine).listSplits());
+            splitHandover.requireReplicatedChildren(damagedSplits);
             return response;
         });
     }
@@ -231,7 +238,8 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
             }
         });
         return serving.thenApply(source -> {
-            splitHandover.requireReplicatedChildren(Objects.requireNonNull(stateMachine));
+            splitHandover.requireReplicatedChildren(
+                    Objects.requireNonNull(stateMachine).listSplits());
             return source;
         });
     }

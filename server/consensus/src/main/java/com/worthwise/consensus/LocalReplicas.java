@@ -51,6 +51,12 @@ public interface LocalReplicas<S extends StateMachine> {
      */
     CompletableFuture<Boolean> deleteReplicaIfRemoved(long groupId, List<String> memberAddresses);
 
+    /** Returns the groups, of any kind, of which the node has a database and no record. */
+    List<Long> listUnrecordedGroupIds();
+
+    /** Starts to delete a database without a record. A majority must have confirmed a membership without this node. */
+    void deleteUnrecordedDatabase(long groupId);
+
     /**
      * Starts to delete a replica that has neither log nor state, and that no member has supplied with either. It is safe to call
      * on any hint: {@link #recoverReplica} creates the replica again, as after a lost disk.

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,6 +36,7 @@ final class ReplicaFiles {
 
     private final Disk disk;
     private final NavigableMap<Long, ReplicaRecord> recordsByGroupId = new ConcurrentSkipListMap<>();
+    private final Set<Long> unrecordedGroupIds = new ConcurrentSkipListSet<>();
     private final Set<Long> firstStateGroupIds = ConcurrentHashMap.newKeySet();
 
     /** Reads the intact records, and deletes the databases that a crash left of deleted replicas. */
@@ -56,7 +58,9 @@ final class ReplicaFiles {
             disk.deletePath(parent + "/" + TRASH_NAME);
             for (long groupId : listGroupIds(parent)) {
                 ReplicaRecord record = findRecord(groupId);
-                if (record != null && record.getState() != ReplicaRecord.State.LIVE) {
+                if (record == null) {
+                    unrecordedGroupIds.add(groupId);
+                } else if (record.getState() != ReplicaRecord.State.LIVE) {
                     deleteDirectory(parent, groupId);
                 }
             }
@@ -89,6 +93,18 @@ final class ReplicaFiles {
         disk.writeRecord(getSparePath(groupId), record.toByteArray());
         disk.writeRecord(getRecordPath(groupId), record.toByteArray());
         recordsByGroupId.put(groupId, record);
+        unrecordedGroupIds.remove(groupId);
+    }
+
+    List<Long> listUnrecordedGroupIds() {
+        return List.copyOf(unrecordedGroupIds);
+    }
+
+    /** Deletes every database of the group. None may be open. */
+    void deleteAllDatabases(long groupId) {
+        deleteDatabase(groupId);
+        deleteDamagedDatabase(groupId);
+        deleteFirstState(groupId);
     }
 
     void deleteDatabase(long groupId) {

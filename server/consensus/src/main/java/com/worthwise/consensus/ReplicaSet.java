@@ -159,6 +159,28 @@ final class ReplicaSet<S extends StateMachine> implements LocalReplicas<S> {
     }
 
     @Override
+    public List<Long> listUnrecordedGroupIds() {
+        return files.listUnrecordedGroupIds();
+    }
+
+    @Override
+    public void deleteUnrecordedDatabase(long groupId) {
+        changeInBackground(() -> {
+            if (files.findRecord(groupId) == null) {
+                // The record keeps a later replica from counting as the node's first one.
+                files.writeRecord(
+                        groupId,
+                        ReplicaRecord.newBuilder()
+                                .setState(ReplicaRecord.State.ABANDONED)
+                                .build());
+                files.deleteAllDatabases(groupId);
+                LOGGER.info("deleted a database without a record, whose group has other members: group={}", groupId);
+            }
+            return true;
+        });
+    }
+
+    @Override
     public void deleteReplicaIfEmpty(long groupId) {
         Optional.ofNullable(replicasByGroupId.get(groupId)).ifPresent(replica -> replica.abandonReplica(true));
     }
@@ -366,9 +388,7 @@ final class ReplicaSet<S extends StateMachine> implements LocalReplicas<S> {
                             .setMembershipAtDeletion(membership)
                             .build());
             closed.context.log().releaseResources();
-            files.deleteDatabase(groupId);
-            files.deleteDamagedDatabase(groupId);
-            files.deleteFirstState(groupId);
+            files.deleteAllDatabases(groupId);
             nodeReplicasByGroupId.remove(groupId);
             replicasByGroupId.remove(groupId);
         }

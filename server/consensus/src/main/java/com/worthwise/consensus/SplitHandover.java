@@ -8,6 +8,7 @@ import com.worthwise.consensus.replica.Positions;
 import com.worthwise.consensus.replica.ReplicaContext;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
+import java.util.List;
 
 /**
  * Connects a replica to the local replicas of its children. Confined to the replica's event loop, except where stated.
@@ -54,9 +55,9 @@ final class SplitHandover {
         machine.listSplits().forEach(this::reportIfNew);
     }
 
-    /** Throws UNAVAILABLE if the state of {@code machine} must not be copied yet. Call it after reading. Thread-safe. */
-    void requireReplicatedChildren(StateMachine machine) {
-        for (StateMachine.Split split : machine.listSplits()) {
+    /** Throws UNAVAILABLE if a state after {@code splits} must not be copied yet. Call it after reading. Thread-safe. */
+    void requireReplicatedChildren(List<StateMachine.Split> splits) {
+        for (StateMachine.Split split : splits) {
             ReplicaStatus child = owner.findStatus(split.childGroupId());
             if (child != null && !isReplicated(child) && !wasPassedByCheckedCopy(split, child)) {
                 throw new RpcException(

@@ -28,6 +28,11 @@ public interface StateMachineFactory<S extends StateMachine> {
      */
     ByteString readDamagedCopyBatch(Database database, ByteString request);
 
+    /** Like {@link StateMachine#listSplits}, for a database as in {@link #readDamagedCopyBatch}. */
+    default List<StateMachine.Split> readDamagedSplits(Database database) {
+        return List.of();
+    }
+
     /**
      * Answers a query of a {@link RepairSource} with the readable rows of a database in any state. Runs on a background
      * thread. Only a state machine that sends such queries needs it.

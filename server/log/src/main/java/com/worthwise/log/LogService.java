@@ -7,6 +7,7 @@ import com.worthwise.consensus.LocalReplicas;
 import com.worthwise.consensus.RaftGroup;
 import com.worthwise.consensus.RaftHost;
 import com.worthwise.consensus.ReplicaStatus;
+import com.worthwise.consensus.StateMachine;
 import com.worthwise.consensus.StateMachineFactory;
 import com.worthwise.log.state.CopyReader;
 import com.worthwise.log.state.LogTables;
@@ -92,6 +93,11 @@ public final class LogService implements RoleService {
             @Override
             public ByteString readDamagedCopyBatch(Database database, ByteString request) {
                 return CopyReader.readBatch(database, request, true);
+            }
+
+            @Override
+            public List<StateMachine.Split> readDamagedSplits(Database database) {
+                return PartitionReplica.listSplits(CopyReader.readPartition(database));
             }
 
             @Override

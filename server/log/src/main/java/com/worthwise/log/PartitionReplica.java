@@ -232,7 +232,11 @@ final class PartitionReplica implements StateMachine {
 
     @Override
     public List<Split> listSplits() {
-        return getPartition().getChildrenList().stream()
+        return listSplits(getPartition());
+    }
+
+    static List<Split> listSplits(PartitionDescriptor partition) {
+        return partition.getChildrenList().stream()
                 .map(child -> new Split(child.getPartitionId(), child.getSplitIndex()))
                 .toList();
     }

@@ -5,9 +5,8 @@ import com.worthwise.consensus.LocalReplicas;
 import com.worthwise.consensus.ReplicaStatus;
 import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.KeyRanges;
-import com.worthwise.protocol.LogMethods;
 import com.worthwise.protocol.message.Assignment;
-import com.worthwise.protocol.message.GetPartitionRequest;
+import com.worthwise.protocol.message.GetPartitionResponse;
 import com.worthwise.protocol.message.HeartbeatRequest;
 import com.worthwise.protocol.message.HeartbeatResponse;
 import com.worthwise.protocol.message.LocatePartitionRequest;
@@ -20,6 +19,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Reports this node's partition replicas in heartbeats, and acts on differences from the controller's assignments: it
@@ -43,6 +43,7 @@ final class ReplicaReconciler implements ControllerLink.Participant {
 
     private Map<Long, Long> removalCheckMillisByReplica = new HashMap<>();
 
+    private long nextDatabaseCheckMillis = Long.MIN_VALUE;
     private volatile boolean assignedReplicasPresent;
 
     ReplicaReconciler(NodeContext context, LocalReplicas<PartitionReplica> replicas) {
@@ -73,6 +74,7 @@ final class ReplicaReconciler implements ControllerLink.Participant {
         long nowMillis = context.environment().getClock().getMonotonicMillis();
         recoverMissingReplicas(response.getAssignmentsList(), statuses, nowMillis);
         checkUnassignedReplicas(assignments, statuses, nowMillis);
+        checkUnrecordedDatabases(nowMillis);
     }
 
     private void recoverMissingReplicas(List<Assignment> assignments, List<ReplicaStatus> statuses, long nowMillis) {
@@ -152,29 +154,50 @@ final class ReplicaReconciler implements ControllerLink.Participant {
         if (local.getEpoch() == 0 || route == null || route.getPartitionId() == partitionId) {
             return;
         }
-        GetPartitionRequest request = GetPartitionRequest.newBuilder()
-                .setPartitionId(route.getPartitionId())
-                .setLinearizable(true)
-                .build();
-        route.getClient()
-                .callLeader(LogMethods.GET_PARTITION, request, LOOKUP_TIMEOUT, LOOKUP_TIMEOUT)
-                .thenAccept(response -> {
-                    PartitionDescriptor owner = response.getPartition();
-                    if (KeyRanges.containsKey(owner.getRange(), startKey)
-                            && owner.getEpoch() > local.getEpoch()
-                            && !local.getLostVersionsList().containsAll(owner.getLostVersionsList())) {
-                        replicas.deleteSupersededReplica(partitionId);
-                    }
-                });
+        readPartition(route).thenAccept(response -> {
+            PartitionDescriptor owner = response.getPartition();
+            if (KeyRanges.containsKey(owner.getRange(), startKey)
+                    && owner.getEpoch() > local.getEpoch()
+                    && !local.getLostVersionsList().containsAll(owner.getLostVersionsList())) {
+                replicas.deleteSupersededReplica(partitionId);
+            }
+        });
+    }
+
+    /** Such a database is left by corrupt records, or by a crash of an earlier release in a split. */
+    private void checkUnrecordedDatabases(long nowMillis) {
+        if (nowMillis < nextDatabaseCheckMillis) {
+            return;
+        }
+        nextDatabaseCheckMillis = nowMillis + REMOVAL_CHECK_INTERVAL_MILLIS;
+        for (long partitionId : replicas.listUnrecordedGroupIds()) {
+            locatePartition(partitionId)
+                    .thenCompose(location -> readPartition(context.router().learnLocation(location)))
+                    .thenAccept(response -> {
+                        if (response.getPartition().getPartitionId() == partitionId
+                                && !response.getMemberAddressesList()
+                                        .contains(context.environment().getAddress())) {
+                            replicas.deleteUnrecordedDatabase(partitionId);
+                        }
+                    });
+        }
+    }
+
+    private static CompletableFuture<GetPartitionResponse> readPartition(PartitionRoute route) {
+        return route.readPartition(LOOKUP_TIMEOUT, LOOKUP_TIMEOUT);
+    }
+
+    private CompletableFuture<PartitionLocation> locatePartition(long partitionId) {
+        LocatePartitionRequest request =
+                LocatePartitionRequest.newBuilder().setPartitionId(partitionId).build();
+        return context.controllerLink()
+                .getController()
+                .callAnyReplica(ControlMethods.LOCATE_PARTITION, request, LOOKUP_TIMEOUT, LOOKUP_TIMEOUT);
     }
 
     /** Looks up the current members first, because all those that the replica knows can have left. */
     private void deleteIfRemoved(long partitionId) {
-        LocatePartitionRequest request =
-                LocatePartitionRequest.newBuilder().setPartitionId(partitionId).build();
-        context.controllerLink()
-                .getController()
-                .callAnyReplica(ControlMethods.LOCATE_PARTITION, request, LOOKUP_TIMEOUT, LOOKUP_TIMEOUT)
+        locatePartition(partitionId)
                 .exceptionally(_ -> PartitionLocation.getDefaultInstance())
                 .thenCompose(location -> replicas.deleteReplicaIfRemoved(
                         partitionId,

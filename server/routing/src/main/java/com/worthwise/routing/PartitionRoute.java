@@ -1,7 +1,11 @@
 package com.worthwise.routing;
 
+import com.worthwise.protocol.LogMethods;
+import com.worthwise.protocol.message.GetPartitionRequest;
+import com.worthwise.protocol.message.GetPartitionResponse;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.PartitionDescriptor;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +35,15 @@ public final class PartitionRoute {
 
     public ReplicaGroupClient getClient() {
         return client;
+    }
+
+    /** Reads the descriptor, members and applied version at the leader, linearizably. */
+    public CompletableFuture<GetPartitionResponse> readPartition(Duration attemptTimeout, Duration timeout) {
+        GetPartitionRequest request = GetPartitionRequest.newBuilder()
+                .setPartitionId(partitionId)
+                .setLinearizable(true)
+                .build();
+        return client.callLeader(LogMethods.GET_PARTITION, request, attemptTimeout, timeout);
     }
 
     public KeyRange getRange() {

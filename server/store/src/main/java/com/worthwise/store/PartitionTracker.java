@@ -1,8 +1,6 @@
 package com.worthwise.store;
 
 import com.worthwise.protocol.KeyRanges;
-import com.worthwise.protocol.LogMethods;
-import com.worthwise.protocol.message.GetPartitionRequest;
 import com.worthwise.protocol.message.GetPartitionResponse;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.LostVersions;
@@ -68,11 +66,7 @@ final class PartitionTracker {
 
     /** Reads the partition's descriptor and applied version at its leader, linearizably. */
     static CompletableFuture<GetPartitionResponse> readPartition(PartitionRoute route) {
-        GetPartitionRequest request = GetPartitionRequest.newBuilder()
-                .setPartitionId(route.getPartitionId())
-                .setLinearizable(true)
-                .build();
-        return route.getClient().callLeader(LogMethods.GET_PARTITION, request, ATTEMPT_TIMEOUT, TIMEOUT);
+        return route.readPartition(ATTEMPT_TIMEOUT, TIMEOUT);
     }
 
     /** Returns the manifest of {@code replicaId} according to {@code partition}, or null if that does not list it. */

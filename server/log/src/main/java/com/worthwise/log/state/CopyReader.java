@@ -66,6 +66,11 @@ public final class CopyReader {
         }
     }
 
+    /** Returns the descriptor with which a copy of {@code database} would end. */
+    public static PartitionDescriptor readPartition(Database database) {
+        return new PartitionReader(database).readPartition();
+    }
+
     private CopyBatch createBatch() {
         PositionRow position = reader.readPosition();
         boolean hasChanges = position.getAppliedVersion() > cursor.getAfterVersion();

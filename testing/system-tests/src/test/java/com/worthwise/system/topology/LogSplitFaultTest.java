@@ -1,11 +1,16 @@
 package com.worthwise.system.topology;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.worthwise.consensus.message.FetchStateRequest;
 import com.worthwise.consensus.message.Keepalive;
 import com.worthwise.consensus.message.RaftBatch;
 import com.worthwise.consensus.message.RaftEnvelope;
 import com.worthwise.consensus.message.ReportRequest;
+import com.worthwise.consensus.replica.ConsensusMethods;
+import com.worthwise.simulator.SimulatedDisk;
+import com.worthwise.simulator.Simulation;
 import com.worthwise.system.simulation.SimulatedCluster;
 import java.time.Duration;
 import java.util.List;
@@ -142,6 +147,57 @@ class LogSplitFaultTest {
         cluster.getSimulation().getNetwork().removeInterceptor();
 
         split.assertPagesReadable();
+    }
+
+    @Test
+    void damagedParentIsNotCopiedWhileItsChildIsOnOneDisk() {
+        startCluster(3, Map.of());
+        cluster.pauseNode(laggingName);
+        split.killFollowerInSplit(SPLIT_WORKSPACE_ID, followerName);
+        Simulation simulation = cluster.getSimulation();
+        String leaderAddress = SimulatedCluster.getAddress(leaderName);
+        simulation.getNetwork().setInterceptor((message, deliver) -> {
+            if (!(message.payload() instanceof FetchStateRequest
+                    && message.sender().equals(leaderAddress))) {
+                deliver.accept(message.payload());
+            }
+        });
+        cluster.waitFor(Duration.ofSeconds(1));
+        simulation.getDisk(leaderAddress).corruptRow("raft/state/1", simulation.getRandom());
+        split.operator.waitForValue(
+                "the damage",
+                SplitCluster.TIMEOUT,
+                () -> split.listPaths(leaderName).stream()
+                        .filter("raft/damaged/1"::equals)
+                        .findAny());
+        cluster.waitFor(Duration.ofSeconds(1));
+        FetchStateRequest request =
+                FetchStateRequest.newBuilder().setGroupId(1).setMinStateIndex(1).build();
+
+        assertThatThrownBy(() -> cluster.callNode(leaderName, ConsensusMethods.FETCH_STATE, request))
+                .hasMessageContaining("not known to be on a majority");
+    }
+
+    /** A crash in a split left such a database in earlier releases. */
+    @Test
+    void databaseWithoutARecordIsDeletedOnceItsGroupHasReplacedIt() {
+        startCluster(5, Map.of("repair.delay", "5s"));
+        split.splitPartition(SPLIT_WORKSPACE_ID);
+        String childId = split.getPartition(SPLIT_WORKSPACE_ID).shardId();
+        cluster.killNode(followerName);
+        SimulatedDisk disk = cluster.getSimulation().getDisk(SimulatedCluster.getAddress(followerName));
+        for (String suffix : List.of("", ".spare")) {
+            disk.corruptPath(
+                    "raft/replicas/" + childId + suffix, cluster.getSimulation().getRandom());
+        }
+        cluster.waitFor(Duration.ofSeconds(10));
+        split.operator.waitUntilStable();
+
+        cluster.startNode(followerName);
+
+        split.operator.waitUntilHealthy();
+        split.waitForSuccess(split.operator.startOperation("compactions", Map.of()));
+        assertThat(disk.listPaths()).noneMatch(path -> path.startsWith("raft/state/" + childId));
     }
 
     private void startCluster(int logNodeCount, Map<String, String> settings) {
