@@ -397,6 +397,11 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
         if (reports.getReport(context.self().getAddress()).getLast().getIndex() == 0) {
             // With the copied log, this replica would otherwise count as one that never had those entries.
             context.log().storeLostPosition(lostEntries.getLostPosition());
+            // After a restart during the copy, a prefix of the log would count as intact.
+            LogPosition bestLast = reports.getReport(bestAddress).getLast();
+            if (Positions.isAfter(bestLast, Positions.FIRST)) {
+                context.log().storeLostPosition(bestLast);
+            }
         }
         if (lostEntries.getLostPosition().getIndex() == 0) {
             splitHandover.limitRecoveredIndex(
