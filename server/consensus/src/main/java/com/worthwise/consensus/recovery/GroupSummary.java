@@ -67,7 +67,18 @@ record GroupSummary(
     boolean hasAllCommittedEntries() {
         return isMembershipKnown()
                 && listCurrentMemberships().stream()
-                        .allMatch(membership -> 2 * countIntactVoters(membership) >= membership.getVotersCount());
+                        .allMatch(membership -> 2 * countIntactVoters(membership) > membership.getVotersCount()
+                                || isIntactHalfOfTwo(membership));
+    }
+
+    /**
+     * Half of the voters can commit a change without the other half: the promotion of a learner, or the removal of a voter.
+     * The controller never removes one of two.
+     */
+    private boolean isIntactHalfOfTwo(MembershipRecord membership) {
+        return membership.getVotersCount() == 2
+                && countIntactVoters(membership) == 1
+                && countIntactReplicas(membership.getLearnersList()) == membership.getLearnersCount();
     }
 
     /**
@@ -95,10 +106,13 @@ record GroupSummary(
     }
 
     private long countIntactVoters(MembershipRecord membership) {
+        return countIntactReplicas(membership.getVotersList());
+    }
+
+    private long countIntactReplicas(List<Member> members) {
         return replicas.stream()
-                .filter(replica -> replica.getComplete()
-                        && !replica.getLogLost()
-                        && membership.getVotersList().contains(replica.getReplica()))
+                .filter(replica ->
+                        replica.getComplete() && !replica.getLogLost() && members.contains(replica.getReplica()))
                 .count();
     }
 
