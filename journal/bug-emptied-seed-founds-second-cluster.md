@@ -21,10 +21,16 @@ cluster, answered 404 for every document and acknowledged writes. The intact nod
 secret was created here and has never served a second log node. The last is a file that names the secret's inode, so a copy does not count. A
 caller with a cluster's data forbids founding. So does the growth file, which also stops a sole voter on a disk from before the growth.
 
+The first version also stopped a seed that restarted with its current disk while the second node was still a learner, since it was the sole
+voter and had the growth file. The file now counts only if the log knows no other member.
+
+Three seeds had the same flaw without any fault: drained, emptied and started together, they founded a second cluster beside the running one, which
+no longer called them. The controller's leader now announces itself to unregistered seeds four times a second. That depends on a message within their first second.
+
 **What remains.** If the growth file is missing too, because the machine is new or the directory is read-only, and no other node runs, two
 starts still equal legitimate ones in every input: an empty disk with `cluster.expected_node_count=1`, and a disk from the time with one log node.
 
-**Tests.** `SeedReplacementTest.onlySeedWithAnEmptyDiskWaitsForTheOtherLogNodes` and `SoleSeedGuardTest`.
+**Tests.** `SeedReplacementTest.onlySeedWithAnEmptyDiskWaitsForTheOtherLogNodes`, `SeedRestartTest` and `SoleSeedGuardTest`.
 
 **Cost.** A new cluster of one node with a copied or older secret needs `cluster.expected_node_count=1` at its first start. `cluster start` sets that.
 After emptying every disk of a cluster that had grown from one seed, the operator must delete the growth file. The log names both remedies.

@@ -46,6 +46,7 @@ final class ControllerLeader {
     private static final long FIRST_REPORT_TIMEOUT_MILLIS = 2000;
 
     private final LeaderContext context;
+    private final List<String> seedAddresses;
     private final ClusterObserver cluster;
     private final NodeRegistry registry;
     private final PartitionTracker partitions;
@@ -58,7 +59,8 @@ final class ControllerLeader {
     private long overloadEndMillis;
     private Map<String, Long> silentNodeEpochs = Map.of();
 
-    ControllerLeader(LeaderContext context) {
+    ControllerLeader(LeaderContext context, List<String> seedAddresses) {
+        this.seedAddresses = seedAddresses;
         this.context = context;
         cluster = ClusterObserver.createObserver(context);
         registry = cluster.registry();
@@ -208,11 +210,14 @@ final class ControllerLeader {
 
     private void announceToDownNodes() {
         context.schedule(ANNOUNCEMENT_INTERVAL, this::announceToDownNodes);
+        registry.listDownAddresses().forEach(this::announceController);
+    }
+
+    private void announceController(String address) {
         StringList addresses = StringList.newBuilder()
                 .addAllValues(context.group.getMembership().listAddresses())
                 .build();
-        registry.listDownAddresses()
-                .forEach(address -> context.sendToNode(address, ControlMethods.ANNOUNCE_CONTROLLER, addresses));
+        context.sendToNode(address, ControlMethods.ANNOUNCE_CONTROLLER, addresses);
     }
 
     private void runRound() {
@@ -221,6 +226,10 @@ final class ControllerLeader {
                 .recordStatus(
                         context.getAddress(),
                         context.group.getStatus().toHeartbeatStatus().build());
+        // Drained seeds that start with empty disks would otherwise found a second cluster after a second.
+        seedAddresses.stream()
+                .filter(address -> registry.findNode(address) == null)
+                .forEach(this::announceController);
         partitions.synchronizePartitions();
         bootstrap.advancePlacement();
         silentNodeEpochs = registry.getSilentNodeEpochs();

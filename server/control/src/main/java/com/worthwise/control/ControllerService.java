@@ -225,7 +225,9 @@ public final class ControllerService implements RoleService {
         public void onLeadershipAcquired(RaftGroup group, ControllerState state) {
             loop.execute(() -> {
                 LOGGER.info("node {} leads the controller group", environment.getAddress());
-                leader = new ControllerLeader(new LeaderContext(environment, loop, group, state, metrics));
+                leader = new ControllerLeader(
+                        new LeaderContext(environment, loop, group, state, metrics),
+                        context.controllerLink().getSeedAddresses());
                 leader.start();
             });
         }

@@ -63,6 +63,9 @@ final class FakeCluster {
     BiFunction<String, VerifyReplicaRequest, VerifyReplicaResponse> verifier =
             (_, _) -> VerifyReplicaResponse.getDefaultInstance();
 
+    List<String> seedAddresses = SEEDS;
+    SeedHistory seedHistory = SeedHistory.NONE;
+
     private final Settings settings;
     private final Map<String, NodeContext> contexts = new HashMap<>();
     private Map<String, HeartbeatRequest.Builder> reports = Map.of();
@@ -103,14 +106,14 @@ final class FakeCluster {
                 .addAllRoles(roles)
                 .setIncarnation(simulation.getRandom().nextLong())
                 .build();
-        NodeContext context = NodeContext.createContext(node, descriptor, SEEDS);
+        NodeContext context = NodeContext.createContext(node, descriptor, seedAddresses);
         nodes.put(address, node);
         contexts.put(address, context);
         if (roles.contains(Role.LOG)) {
             new ControllerService(
                             context,
                             new RaftHost(node, context.fileTransfers(), context.controllerLink()::registerNode),
-                            SeedHistory.NONE)
+                            address.equals(seedAddresses.getFirst()) ? seedHistory : SeedHistory.NONE)
                     .start();
         }
         registerHandlers(node);

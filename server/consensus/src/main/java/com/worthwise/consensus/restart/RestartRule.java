@@ -123,7 +123,9 @@ public final class RestartRule {
         if (needsNoExistingMember && context.getNowMillis() - startMillis < DISCOVERY_DELAY_MILLIS) {
             return;
         }
-        if (needsNoExistingMember && !context.usesNodeEpochs() && (!founding || initialMembers.size() == 1)) {
+        if (needsNoExistingMember
+                && !context.usesNodeEpochs()
+                && (founding ? initialMembers.size() == 1 : !reports.hasOtherMembers())) {
             soleVoterWaitReason = context.host().soleVoterGuard.findWaitReason(founding);
             if (!soleVoterWaitReason.isEmpty()) {
                 return;

@@ -1,0 +1,164 @@
+package com.worthwise.control;
+
+import static com.worthwise.control.FakeCluster.getAddress;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.worthwise.consensus.message.FetchLogRequest;
+import com.worthwise.protocol.message.StartOperationRequest;
+import com.worthwise.runtime.settings.Settings;
+import com.worthwise.simulator.SimulatedDisk;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Seeds that start with old and empty disks. No second controller may answer their heartbeats. */
+class SeedRestartTest {
+    private static final Duration SETTLING_TIME = Duration.ofSeconds(15);
+
+    private final FakeCluster cluster =
+            new FakeCluster(1, Settings.DEFAULTS.with(ControlSettings.EXPECTED_NODE_COUNT, "1"));
+
+    @Test
+    void drainedSeedsThatReturnEmptyJoinTheExistingCluster() {
+        drainAndEmptySeeds();
+
+        startNodes(0, 1, 2);
+
+        assertThat(cluster.getStatus().getNodesCount()).isEqualTo(6);
+    }
+
+    @Test
+    void onlySeedRestartsWhileTheSecondNodeIsALearner() {
+        startOnlySeed(new MemoryHistory());
+        cluster.simulation.getNetwork().setInterceptor((message, deliver) -> {
+            if (!(message.payload() instanceof FetchLogRequest)) {
+                deliver.accept(message.payload());
+            }
+        });
+        startNodes(1);
+        assertThat(cluster.seedHistory.findGrowthRecord()).isNotEmpty();
+        killNodes(0);
+        cluster.simulation.getNetwork().removeInterceptor();
+
+        startNodes(0);
+
+        assertThat(cluster.getStatus().getControllerVoterNamesList()).hasSize(2);
+    }
+
+    @Test
+    void onlySeedWaitsWithADiskFromBeforeTheGrowth() {
+        checkOnlySeedWaits(startOnlySeed(new MemoryHistory()));
+    }
+
+    @Test
+    @ExpectedToFail("Every input equals that of a restart of a cluster of one node")
+    void onlySeedWithoutAHistoryWaitsWithADiskFromBeforeTheGrowth() {
+        checkOnlySeedWaits(startOnlySeed(SeedHistory.NONE));
+    }
+
+    @Test
+    @ExpectedToFail("Every input equals that of the first start of a cluster of one node")
+    void onlySeedWithoutAHistoryWaitsWithAnEmptyDiskAlthoughItExpectsOneNode() {
+        startOnlySeed(SeedHistory.NONE);
+        checkOnlySeedWaits(new SimulatedDisk());
+    }
+
+    @Test
+    @ExpectedToFail("Every input equals that of a restart of three voters with one replaced disk")
+    void formerVotersWaitWhileEveryCurrentOneButAnOldDiskIsDown() {
+        startNodes(0, 1, 2, 3);
+        SimulatedDisk oldDisk = cluster.simulation.getDisk(getAddress(2)).createCopy();
+        killNodes(0);
+        drainNode(0);
+        startNodes(4);
+        drainNode(1);
+        killNodes(3, 4);
+        replaceDisk(1, new SimulatedDisk());
+        replaceDisk(2, oldDisk);
+
+        startNodes(0, 1, 2);
+
+        assertThat(cluster.lastResponses.keySet()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail("Every input equals that of the first start of three seeds")
+    void drainedSeedsThatReturnEmptyWaitWhileTheControllerIsDown() {
+        drainAndEmptySeeds();
+        killNodes(3, 4, 5);
+
+        startNodes(0, 1, 2);
+
+        assertThat(cluster.lastResponses.keySet()).isEmpty();
+    }
+
+    private void drainAndEmptySeeds() {
+        startNodes(0, 1, 2, 3, 4, 5);
+        for (int index = 0; index < 3; index++) {
+            drainNode(index);
+            replaceDisk(index, new SimulatedDisk());
+        }
+    }
+
+    /** Returns a copy of the seed's disk. */
+    private SimulatedDisk startOnlySeed(SeedHistory history) {
+        cluster.seedAddresses = List.of(getAddress(0));
+        cluster.seedHistory = history;
+        startNodes(0);
+        return cluster.simulation.getDisk(getAddress(0)).createCopy();
+    }
+
+    private void checkOnlySeedWaits(SimulatedDisk disk) {
+        startNodes(1, 2);
+        killNodes(1, 2);
+        replaceDisk(0, disk);
+
+        startNodes(0);
+
+        assertThat(cluster.lastResponses.keySet()).isEmpty();
+        startNodes(1, 2);
+        assertThat(cluster.lastResponses).hasSize(3);
+    }
+
+    private void startNodes(int... indexes) {
+        cluster.lastResponses.clear();
+        IntStream.of(indexes).forEach(cluster::startNode);
+        cluster.simulation.runFor(SETTLING_TIME);
+    }
+
+    private void killNodes(int... indexes) {
+        IntStream.of(indexes)
+                .forEach(index -> cluster.nodes.get(getAddress(index)).kill());
+    }
+
+    private void replaceDisk(int index, SimulatedDisk disk) {
+        killNodes(index);
+        cluster.simulation.replaceDisk(getAddress(index), disk);
+    }
+
+    private void drainNode(int index) {
+        cluster.waitForOperation(cluster.startOperation(StartOperationRequest.newBuilder()
+                .setDrain(StartOperationRequest.Drain.newBuilder().setNodeName("node" + index))));
+    }
+
+    private static final class MemoryHistory implements SeedHistory {
+        private boolean grown;
+
+        @Override
+        public boolean isSecretUnshared() {
+            return false;
+        }
+
+        @Override
+        public String findGrowthRecord() {
+            return grown ? "grown" : "";
+        }
+
+        @Override
+        public void recordGrowth(boolean newGrown) {
+            grown = newGrown;
+        }
+    }
+}
