@@ -28,19 +28,17 @@ final class LoadedCluster {
     private final Violations violations = new Violations();
 
     LoadedCluster(long seed, String topology, Map<String, String> settings) {
+        this(seed, topology, settings, new CheckedTraffic.Shape(15, 5, 3, 0));
+    }
+
+    LoadedCluster(long seed, String topology, Map<String, String> settings, CheckedTraffic.Shape shape) {
         Map<String, String> allSettings = new TreeMap<>(Map.of("repair.delay", "4s"));
         allSettings.putAll(settings);
         cluster = new SimulatedCluster(seed, topology, allSettings);
         operator = cluster.getOperator();
         List<String> workspaceIds =
                 IntStream.range(0, 8).mapToObj(index -> "workspace-" + index).toList();
-        load = new CheckedLoad(
-                cluster,
-                violations,
-                new SplittableRandom(seed),
-                workspaceIds,
-                new CheckedTraffic.Shape(15, 5, 3, 0),
-                600);
+        load = new CheckedLoad(cluster, violations, new SplittableRandom(seed), workspaceIds, shape, 600);
         load.getWorkspaces().forEach(workspace -> load.addPages(workspace, 5));
         load.addPages(load.getWorkspaces().getFirst(), 50);
     }
