@@ -27,10 +27,13 @@ voter and had the growth file. The file now counts only if the log knows no othe
 Three seeds had the same flaw without any fault: drained, emptied and started together, they founded a second cluster beside the running one, which
 no longer called them. The controller's leader now announces itself to unregistered seeds four times a second. That depends on a message within their first second.
 
-**What remains.** If the growth file is missing too, because the machine is new or the directory is read-only, and no other node runs, two
-starts still equal legitimate ones in every input: an empty disk with `cluster.expected_node_count=1`, and a disk from the time with one log node.
+It also took `cluster.expected_node_count=1` as evidence. A second independent tester (a model) grew such a cluster, replaced the seed's machine and
+lost a write, because that setting outlives the first start. The operator's word is now a file in the data directory, which is lost with the disk.
 
-**Tests.** `SeedReplacementTest.onlySeedWithAnEmptyDiskWaitsForTheOtherLogNodes`, `SeedRestartTest` and `SoleSeedGuardTest`.
+**What remains.** Without the growth file, because the machine is new or the directory is read-only, a disk from the time with one log node equals
+that of a cluster of one node. It starts if no other node runs.
 
-**Cost.** A new cluster of one node with a copied or older secret needs `cluster.expected_node_count=1` at its first start. `cluster start` sets that.
-After emptying every disk of a cluster that had grown from one seed, the operator must delete the growth file. The log names both remedies.
+**Tests.** `SeedReplacementTest`, `SeedRestartTest` and `SoleSeedGuardTest`.
+
+**Cost.** A new cluster of one node with a copied or older secret needs the file `new-cluster` in its data directory. `cluster start` creates it, and the
+node's log names it. The same holds after emptying every disk of a cluster that had grown from one seed, unless the growth file is deleted.

@@ -28,7 +28,7 @@ In each case, every disk and message equals those of a start that has to succeed
 
 | Case | It equals | Test that is expected to fail |
 |---|---|---|
-| The only seed has lost its growth file too, starts alone, and has either an empty disk with `cluster.expected_node_count=1` or a disk from before the growth | A cluster of one node | `SeedRestartTest.onlySeedWithoutAHistory*` |
+| The only seed has lost its growth file too, and starts alone with a disk from before the growth | A cluster of one node | `SeedRestartTest.onlySeedWithoutAHistoryWaitsWithADiskFromBeforeTheGrowth` |
 | Of three former controller voters, one has an old disk, one missed its removal and one is empty, and no other current voter is reachable | Three voters with one replaced disk | `SeedRestartTest.formerVotersWait*` |
 | All of several seeds start empty, and no controller reaches them for 1 s | A first start | `SeedRestartTest.drainedSeedsThatReturnEmptyWait*` |
 
@@ -64,3 +64,5 @@ Its first version found nothing in 24 seeds, although the split's bugs were stil
   registration hid the restart rule's bug. The simulation now also cuts only the links between the members.
 - A drained node that returned at once replaced the next drained one, and so knew the group again.
 - The restart rule's fix hides the controller's bug from clients. The simulation also reads the directory, and fails if a membership goes back.
+
+With the fixes, seeds 1001 to 2000 passed. None of them had been used to tune the workload.

@@ -3,6 +3,7 @@ package com.worthwise.control;
 import com.worthwise.consensus.replica.SoleVoterGuard;
 import com.worthwise.protocol.message.HeartbeatRequest;
 import com.worthwise.protocol.message.Role;
+import com.worthwise.runtime.SecretOrigin;
 import java.util.EnumSet;
 import java.util.Set;
 import java.util.TreeSet;
@@ -70,13 +71,13 @@ final class SoleSeedGuard implements SoleVoterGuard {
             return growthReason;
         }
         // A gateway may run without a persistent disk, and then always looks new.
-        return expectedNodeCount > 0
-                        || history.isSecretUnshared()
+        return expectedNodeCount > 1
+                        || history.isClusterNew()
                         || newRoles.stream().anyMatch(role -> role != Role.GATEWAY)
                 ? ""
                 : "the only seed has an empty data directory, and its secret may belong to an existing cluster: start the"
-                        + " other nodes, or for a new cluster of one node, start once with --set "
-                        + ControlSettings.EXPECTED_NODE_COUNT.key() + "=1";
+                        + " other nodes, or for a new cluster of one node, create the file "
+                        + SecretOrigin.NEW_CLUSTER_FILE_NAME + " in the data directory";
     }
 
     private String describeGrowthRecord() {

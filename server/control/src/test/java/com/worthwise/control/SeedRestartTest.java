@@ -59,7 +59,6 @@ class SeedRestartTest {
     }
 
     @Test
-    @ExpectedToFail("Every input equals that of the first start of a cluster of one node")
     void onlySeedWithoutAHistoryWaitsWithAnEmptyDiskAlthoughItExpectsOneNode() {
         startOnlySeed(SeedHistory.NONE);
         checkOnlySeedWaits(new SimulatedDisk());
@@ -105,6 +104,9 @@ class SeedRestartTest {
     /** Returns a copy of the seed's disk. */
     private SimulatedDisk startOnlySeed(SeedHistory history) {
         cluster.seedAddresses = List.of(getAddress(0));
+        cluster.seedHistory = () -> true;
+        startNodes(0);
+        killNodes(0);
         cluster.seedHistory = history;
         startNodes(0);
         return cluster.simulation.getDisk(getAddress(0)).createCopy();
@@ -147,7 +149,7 @@ class SeedRestartTest {
         private boolean grown;
 
         @Override
-        public boolean isSecretUnshared() {
+        public boolean isClusterNew() {
             return false;
         }
 

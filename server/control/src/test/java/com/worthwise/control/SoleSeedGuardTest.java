@@ -14,7 +14,7 @@ class SoleSeedGuardTest {
         SoleSeedGuard guard = new SoleSeedGuard("seed:1", 0, SeedHistory.NONE);
         guard.recordHeartbeat(createHeartbeat("seed:1", Role.LOG, true));
         guard.recordHeartbeat(createHeartbeat("gateway:1", Role.GATEWAY, true));
-        assertThat(guard.findWaitReason(true)).contains("cluster.expected_node_count=1");
+        assertThat(guard.findWaitReason(true)).contains("new-cluster");
 
         guard.recordHeartbeat(createHeartbeat("new:1", Role.LOG, true));
         assertThat(guard.findWaitReason(true)).isEmpty();

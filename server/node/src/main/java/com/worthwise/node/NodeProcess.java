@@ -83,7 +83,10 @@ public final class NodeProcess {
         }
         SeedHistory seedHistory = options.seedAddresses().equals(List.of(options.advertiseAddress()))
                 ? new SeedHistoryFiles(
-                        resolveSecretFile(settings), nodeSecret.deriveClusterId(), options.advertiseAddress())
+                        resolveSecretFile(settings),
+                        options.dataDirectory(),
+                        nodeSecret.deriveClusterId(),
+                        options.advertiseAddress())
                 : SeedHistory.NONE;
         Node node = new Node(
                 environment, descriptor, options.seedAddresses(), seedHistory, secret.deriveAdministratorKey(settings));

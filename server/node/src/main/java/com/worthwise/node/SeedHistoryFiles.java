@@ -18,10 +18,12 @@ final class SeedHistoryFiles implements SeedHistory {
 
     private final Path secretFile;
     private final Path growthFile;
+    private final Path newClusterFile;
     private final String address;
     private @Nullable Boolean recordedGrowth;
 
-    SeedHistoryFiles(Path secretFile, String clusterId, String address) {
+    SeedHistoryFiles(Path secretFile, Path dataDirectory, String clusterId, String address) {
+        newClusterFile = dataDirectory.resolve(SecretOrigin.NEW_CLUSTER_FILE_NAME);
         this.secretFile = secretFile.toAbsolutePath();
         this.address = address;
         growthFile = Path.of(this.secretFile + ".grown-"
@@ -29,13 +31,13 @@ final class SeedHistoryFiles implements SeedHistory {
     }
 
     @Override
-    public boolean isSecretUnshared() {
-        return SecretOrigin.isUnshared(secretFile);
+    public boolean isClusterNew() {
+        return Files.exists(newClusterFile) || SecretOrigin.isUnshared(secretFile);
     }
 
     @Override
     public String findGrowthRecord() {
-        return Files.exists(growthFile) ? growthFile.toString() : "";
+        return Files.exists(growthFile) && !Files.exists(newClusterFile) ? growthFile.toString() : "";
     }
 
     @Override
@@ -45,6 +47,7 @@ final class SeedHistoryFiles implements SeedHistory {
         }
         recordedGrowth = grown;
         try {
+            Files.deleteIfExists(newClusterFile);
             if (grown) {
                 SecretOrigin.recordSharing(secretFile);
                 DurableFiles.replaceFile(

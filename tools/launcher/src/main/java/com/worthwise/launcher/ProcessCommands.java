@@ -1,6 +1,7 @@
 package com.worthwise.launcher;
 
 import com.worthwise.runtime.RuntimeSettings;
+import com.worthwise.runtime.SecretOrigin;
 import com.worthwise.runtime.memory.MemoryPlan;
 import com.worthwise.runtime.settings.Settings;
 import java.io.File;
@@ -82,6 +83,9 @@ final class ProcessCommands {
                                     .strip()));
         }
         ClusterLayout.Node node = layout.findNode(name);
+        if (node.pid() == 0 && layout.listSeedAddresses().equals(List.of(node.resolveAdvertisedAddress()))) {
+            StateFiles.writeText(resolveDataDirectory(directory, name).resolve(SecretOrigin.NEW_CLUSTER_FILE_NAME), "");
+        }
         Settings settings = new Settings(computeSettings());
         if (settings.get(RuntimeSettings.NODE_MEMORY) == 0) {
             settings = settings.with(

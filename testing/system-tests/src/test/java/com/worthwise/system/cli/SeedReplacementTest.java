@@ -10,12 +10,17 @@ import com.worthwise.launcher.ClusterSpec;
 import com.worthwise.launcher.LocalCluster;
 import com.worthwise.launcher.Polling;
 import com.worthwise.launcher.TemporaryCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Real processes of a cluster that has grown from one node. */
 @Timeout(900)
@@ -24,9 +29,11 @@ final class SeedReplacementTest {
     private static final String SEED_NAME = "node-1";
 
     @Test
-    void onlySeedWithAnEmptyDiskWaitsForTheOtherLogNodes() {
+    void onlySeedOnAReplacedMachineWaitsForTheOtherLogNodes(@TempDir Path directory) throws IOException {
+        Path secretFile = Files.writeString(directory.resolve("secret"), "a secret that the operator has written");
         ClusterSpec spec = ClusterSpec.parseNodes("all=1")
                 .withSetting("log.initial_partition_count", "1")
+                .withSetting("security.secret_file", secretFile.toString())
                 .withSetting("node.memory", "1GiB");
         try (TemporaryCluster temporary = TemporaryCluster.startCluster(spec);
                 WorthwiseClient client = temporary.getCluster().createClient()) {
@@ -42,10 +49,13 @@ final class SeedReplacementTest {
             cluster.killNode(SEED_NAME);
             int logOffset = contentOf(cluster.getLogFile(SEED_NAME).toFile()).length();
 
+            assertThat(directory).isDirectoryContaining("glob:**/secret.grown-*");
             cluster.deleteNodeData(SEED_NAME);
+            Path restoredFile = Files.copy(secretFile, directory.resolve("restored"));
+            cluster.updateSettings(Map.of("security.secret_file", restoredFile.toString()));
             cluster.startNode(SEED_NAME);
 
-            assertThat(waitForLog(cluster, SEED_NAME, logOffset, "the cluster has other log nodes|became leader"))
+            assertThat(waitForLog(cluster, SEED_NAME, logOffset, "not starting the controller|became leader"))
                     .doesNotContain("became leader");
             addedNames.forEach(cluster::startNode);
             assertThat(cluster.waitUntilHealthy(TIMEOUT)).isTrue();

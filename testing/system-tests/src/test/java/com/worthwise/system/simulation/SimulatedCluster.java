@@ -1,7 +1,6 @@
 package com.worthwise.system.simulation;
 
 import com.google.protobuf.MessageLite;
-import com.worthwise.control.SeedHistory;
 import com.worthwise.embedder.fake.FakeEmbedderHandler;
 import com.worthwise.node.Node;
 import com.worthwise.node.NodeSettings;
@@ -209,7 +208,8 @@ public final class SimulatedCluster implements TestCluster {
                 .setFailureDomain(name)
                 .setCoreCount(8)
                 .build();
-        Node node = new Node(process, descriptor, seedAddresses, SeedHistory.NONE, API_KEY);
+        boolean firstStart = !nodesByName.containsKey(name);
+        Node node = new Node(process, descriptor, seedAddresses, () -> firstStart, API_KEY);
         nodesByName.put(name, node);
         try {
             node.start();
