@@ -33,6 +33,7 @@ final class ApplyCostTest {
     private final TestReplica follower = new TestReplica(
             disk, observeDatabase(disk.openDatabase("follower", LogTables.ALL)), Operations.PARTITION_ID);
     private int readCount;
+    private long maxReadBytes;
     private int allowedBatchCount = Integer.MAX_VALUE;
 
     ApplyCostTest() {
@@ -118,20 +119,11 @@ final class ApplyCostTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void smallPatchesOfLargeRowsApplyInBoundedBatchesAndResumeAfterACrash(boolean hinted) {
-        StringList readers = StringList.newBuilder()
-                .addAllValues(IntStream.range(0, 1000)
-                        .mapToObj(index -> "r".repeat(250) + index)
-                        .toList())
-                .build();
-        List<ByteString> keys = createKeys(LARGE_DOCUMENT_COUNT);
-        for (ByteString key : keys) {
-            WriteOperation.Builder put = Operations.createPut(key, "a").toBuilder();
-            put.getPutBuilder().setReaders(readers);
-            replicateWrite(List.of(put.build()));
-        }
+        List<ByteString> keys = putLargeDocuments();
         List<WriteOperation> patches =
                 keys.stream().map(key -> Operations.createPatch(key, "title")).toList();
-        PreparedWrite write = hinted ? leader.prepareWrite(patches) : new PreparedWrite(patches, List.of(), 0);
+        PreparedWrite write =
+                hinted ? leader.prepareWrite(patches) : new PreparedWrite(patches, List.of(), 0, List.of());
         assertThat(write.hints().stream().mapToLong(RowHint::getSerializedSize).sum())
                 .isLessThan(64 << 10);
         assertThat(leader.applyWrite(write)).hasSize(LARGE_DOCUMENT_COUNT);
@@ -146,6 +138,39 @@ final class ApplyCostTest {
 
         assertThat(follower.dumpRows()).isEqualTo(leader.dumpRows());
         assertThat(batchSizes).allMatch(batchBytes -> batchBytes < 1 << 20);
+    }
+
+    @Test
+    void stateCopyAndPurgeHandleFewLargeRowsAtATime() {
+        List<ByteString> keys = putLargeDocuments();
+        for (ByteString key : keys.subList(0, LARGE_DOCUMENT_COUNT / 4)) {
+            WriteOperation.Builder patch = Operations.createPatch(key, "title").toBuilder();
+            patch.getPatchBuilder().setReaders(StringList.getDefaultInstance());
+            leader.write(patch.build());
+        }
+        assertThat(follower.copyBatch(leader)).isTrue();
+        assertThat(maxReadBytes).isLessThan(1 << 20);
+
+        leader.write(Operations.createWorkspaceDeletion(0));
+        leader.runPurgeStep();
+        assertThat(leader.countRows("texts")).isPositive();
+        leader.finishPurging();
+        assertThat(leader.countRows("texts")).isZero();
+    }
+
+    private List<ByteString> putLargeDocuments() {
+        StringList readers = StringList.newBuilder()
+                .addAllValues(IntStream.range(0, 1000)
+                        .mapToObj(index -> "r".repeat(250) + index)
+                        .toList())
+                .build();
+        List<ByteString> keys = createKeys(LARGE_DOCUMENT_COUNT);
+        for (ByteString key : keys) {
+            WriteOperation.Builder put = Operations.createPut(key, "a").toBuilder();
+            put.getPutBuilder().setReaders(readers);
+            replicateWrite(List.of(put.build()));
+        }
+        return keys;
     }
 
     private void replicateWrite(List<WriteOperation> operations) {
@@ -172,7 +197,16 @@ final class ApplyCostTest {
                                 .mapToLong(mutation -> mutation instanceof WriteBatch.Put put ? put.value().length : 0)
                                 .sum());
                     }
-                    return method.invoke(database, arguments);
+                    Object result = method.invoke(database, arguments);
+                    if (method.getName().equals("getValues")) {
+                        maxReadBytes = Math.max(
+                                maxReadBytes,
+                                ((List<?>) result)
+                                        .stream()
+                                                .mapToLong(value -> value instanceof byte[] row ? row.length : 0)
+                                                .sum());
+                    }
+                    return result;
                 });
     }
 }

@@ -74,7 +74,7 @@ final class SourceOrderTest {
         List<WriteOperation> operations =
                 List.of(addSourceVersion(Operations.createPut(key, "new"), 3), createPublicPut(key, 2));
 
-        assertThat(replica.applyWrite(new PreparedWrite(operations, List.of(), 0))
+        assertThat(replica.applyWrite(new PreparedWrite(operations, List.of(), 0, List.of()))
                         .getLast()
                         .getOutcome())
                 .isEqualTo(Outcome.STALE_SOURCE_VERSION);

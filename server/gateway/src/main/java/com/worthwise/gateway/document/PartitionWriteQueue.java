@@ -287,6 +287,18 @@ final class PartitionWriteQueue {
                     && !write.isExpired(getNowMillis() + MIN_DEFERRED_REMAINING_MILLIS)
                     && (write.isBulk() || throttle.tryDeferPut(response.getLaggingRangesList()))) {
                 deferred.add(write);
+            } else if (results.getLast().getOutcome() == WriteResult.Outcome.DEFERRED
+                    && !write.isExpired(getNowMillis() + MIN_DEFERRED_REMAINING_MILLIS)) {
+                write.settleOperations(
+                        results.subList(0, results.size() - countResults(results, WriteResult.Outcome.DEFERRED)));
+                if (write.isBulk()) {
+                    deferred.add(write);
+                } else {
+                    onFailure.accept(
+                            write,
+                            new RpcException(
+                                    RpcStatus.UNAVAILABLE, "the log partition is applying changes of large rows"));
+                }
             } else {
                 write.completeWithResults(results);
             }

@@ -14,7 +14,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The operations of one request on one key, which travel in one log entry. One thread at a time owns an instance: it
+ * The operations of one request on one key, which travel in one log entry unless the leader defers some.
+ * One thread at a time owns an instance: it
  * passes from the request to a queue, to a call, and possibly back to a queue.
  */
 final class PendingWrite {
@@ -22,6 +23,7 @@ final class PendingWrite {
     private final int sizeBytes;
     private long deadlineMillis;
     private final CompletableFuture<List<WriteOutcome>> outcomes = new CompletableFuture<>();
+    private final List<WriteOutcome> settledOutcomes = new ArrayList<>();
     private int retryCount;
     private long enqueuedMillis;
     private long maxDeletedVersion;
@@ -120,21 +122,28 @@ final class PendingWrite {
         return operations.size() == 1 && operations.getFirst().hasSourceVersion();
     }
 
-    void completeWithResults(List<WriteResult> results) {
-        List<WriteOutcome> converted = new ArrayList<>(operations.size());
-        for (int index = 0; index < operations.size(); index++) {
+    /** Records the outcomes of as many operations as there are {@code results}. Later attempts send only the others. */
+    void settleOperations(List<WriteResult> results) {
+        for (int index = 0; index < results.size(); index++) {
             WriteOperation operation = operations.get(index);
             WriteOutcome outcome = WriteOutcome.fromResult(operation, results.get(index));
-            converted.add(outcome instanceof WriteOutcome.Failed failed ? qualifyRefusal(operation, failed) : outcome);
+            settledOutcomes.add(
+                    outcome instanceof WriteOutcome.Failed failed ? qualifyRefusal(operation, failed) : outcome);
         }
-        outcomes.complete(converted);
+        if (results.size() < operations.size()) {
+            operations = List.copyOf(operations.subList(results.size(), operations.size()));
+        }
+    }
+
+    void completeWithResults(List<WriteResult> results) {
+        settleOperations(results);
+        outcomes.complete(settledOutcomes);
     }
 
     void completeWithFailure(RpcException failure) {
         WriteOutcome.Failed refusal = new WriteOutcome.Failed(ApiException.fromFailure(failure));
-        outcomes.complete(operations.stream()
-                .map(operation -> qualifyRefusal(operation, refusal))
-                .toList());
+        operations.forEach(operation -> settledOutcomes.add(qualifyRefusal(operation, refusal)));
+        outcomes.complete(settledOutcomes);
     }
 
     /** A refusal describes the latest attempt only, so it cannot be reported after an unknown outcome. */

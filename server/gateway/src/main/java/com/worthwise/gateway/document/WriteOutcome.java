@@ -37,6 +37,10 @@ sealed interface WriteOutcome {
             case DISK_FULL ->
                 createFailure(ErrorCode.OVERLOADED, "the disk of the workspace's log partition is nearly full");
             case STORE_LAGGING -> new Failed(createStoreLagError());
+            case DEFERRED ->
+                createFailure(
+                        ErrorCode.OVERLOADED,
+                        "the writes change more documents with large readers or attributes than the log partition can apply in time");
             case MOVED, BASE_REPLACED, UNRECOGNIZED ->
                 new Failed(ApiException.ofUnknownOutcome("unexpected outcome " + result.getOutcomeValue(), false));
         };

@@ -13,6 +13,7 @@ import com.worthwise.protocol.message.PutDocument;
 import com.worthwise.protocol.message.StringList;
 import com.worthwise.protocol.message.TextDelta;
 import com.worthwise.protocol.message.WorkspaceState;
+import com.worthwise.protocol.message.WriteOperation;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +59,14 @@ public final class Changes {
                         new PageText(put.getPageText()).readText(),
                         DocumentText.fromChange(createDocumentChange(ByteString.EMPTY, row, text))
                                 .readText());
+    }
+
+    /** Returns about what {@code operation}, which has no plain text, can add to a document's row. */
+    public static int countBytesWithoutText(WriteOperation operation) {
+        PutDocument put = operation.getPut();
+        return operation.getSerializedSize()
+                - put.getPageText().size()
+                - put.getDelta().getLiterals().size();
     }
 
     static boolean hasPageAfter(DocumentRow row, long version) {

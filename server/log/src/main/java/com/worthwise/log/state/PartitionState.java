@@ -26,7 +26,6 @@ import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.runtime.disk.WriteBatch;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -275,22 +274,15 @@ public final class PartitionState {
         database.write(batch);
     }
 
-    /** Returns the stored values of document or workspace rows, empty for an absent one. They can be of different states. */
-    public List<ByteString> readStoredRows(List<ByteString> keys) {
-        List<ByteString> values = new ArrayList<>(keys.size());
-        for (byte[] value : database.getValues(
-                LogTables.ROWS, keys.stream().map(ByteString::toByteArray).toList())) {
-            values.add(LogTables.wrapValue(value));
-        }
-        return values;
+    /** Returns the stored value of a document or workspace row, empty for an absent one. */
+    public ByteString readStoredRow(ByteString key) {
+        return LogTables.wrapValue(database.getValue(LogTables.ROWS, key.toByteArray()));
     }
 
-    /** Like {@link #readStoredRows}, for one workspace, and from memory if possible. */
+    /** Like {@link #readStoredRow}, for one workspace, and from memory if possible. */
     public ByteString readStoredWorkspace(ByteString workspaceKey) {
         WorkspaceRow row = versionMap.findWorkspace(workspaceKey);
-        return row != null
-                ? row.toByteString()
-                : readStoredRows(List.of(workspaceKey)).getFirst();
+        return row != null ? row.toByteString() : readStoredRow(workspaceKey);
     }
 
     /** Returns true if {@code row} is still stored at {@code key} and has the text of {@code put}, a put of a page. */
@@ -313,7 +305,7 @@ public final class PartitionState {
     public ByteString resolveHint(ByteString key, RowHint hint, long hintVersion) {
         return hint.hasDocument() && versionMap.isUnchangedSince(key, hintVersion)
                 ? hint.getDocument()
-                : readStoredRows(List.of(key)).getFirst();
+                : readStoredRow(key);
     }
 
     public ByteString createCopyRequest() {

@@ -85,10 +85,7 @@ final class WriteTransaction {
         if (!KeyRanges.containsKey(range, key)) {
             return createResult(Outcome.MOVED, 0);
         }
-        PutDocument put = operation.getPut();
-        rowBytes += operation.getSerializedSize()
-                - put.getPageText().size()
-                - put.getDelta().getLiterals().size();
+        rowBytes += Changes.countBytesWithoutText(operation);
         Workspace workspace = workspaces.computeIfAbsent(
                 Keys.getWorkspaceKey(key), workspaceKey -> loadWorkspace(workspaceKey, hint));
         if (workspace.key.size() == key.size()) {

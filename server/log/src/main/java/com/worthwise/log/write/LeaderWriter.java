@@ -55,6 +55,7 @@ public final class LeaderWriter {
     private final WriteStatistics statistics;
     private final BacklogTracker tracker;
     private final BacklogAdmission admission;
+    private final GrownRows grownRows = new GrownRows();
     private volatile long backlogChunkCount;
     private boolean collectingReports;
     /** True if the queue's requests wait for reports or for an entry to apply, rather than for a timer. */
@@ -219,12 +220,19 @@ public final class LeaderWriter {
         try {
             for (QueuedWrite write : writes) {
                 PreparedWrite prepared = write.prepared();
+                RowBudget budget = new RowBudget();
                 for (int index = 0; index < prepared.operations().size(); index++) {
                     WriteOperation operation = prepared.operations().get(index);
                     RowHint hint = prepared.hints().get(index);
-                    Outcome refusal = findRefusal(operation, hint, !prepared.sharesKeyWithNeighbor(index), reservation);
+                    ByteString key = operation.getKey();
+                    int storedBytes = prepared.rowSizes().get(index);
+                    Outcome refusal = storedBytes == PreparedWrite.DEFERRED || !budget.hasCapacity(key)
+                            ? Outcome.DEFERRED
+                            : findRefusal(operation, hint, !prepared.sharesKeyWithNeighbor(index), reservation);
                     refusals.add(refusal);
                     if (refusal == null) {
+                        budget.chargeRow(key, grownRows.estimateRowBytes(key, storedBytes));
+                        grownRows.recordOperation(operation);
                         command.addOperations(operation.toByteString()).addHints(hint);
                         deltaCount += operation.getPut().hasDelta() ? 1 : 0;
                     }

@@ -10,8 +10,17 @@ import java.util.List;
  *
  * @param hints one for each operation
  * @param hintVersion the version that was applied before the rows were read
+ * @param rowSizes for each operation, the bytes of its stored row, or {@link #DEFERRED}
  */
-public record PreparedWrite(List<WriteOperation> operations, List<RowHint> hints, long hintVersion) {
+public record PreparedWrite(
+        List<WriteOperation> operations, List<RowHint> hints, long hintVersion, List<Integer> rowSizes) {
+    /** The operation exceeded the {@link RowBudget}, was not prepared, and must not be proposed. */
+    static final int DEFERRED = -1;
+
+    long sumRowBytes() {
+        return rowSizes.stream().mapToLong(rowBytes -> Math.max(0, rowBytes)).sum();
+    }
+
     long getHintBytes() {
         long hintBytes = 0;
         for (RowHint hint : hints) {

@@ -10,7 +10,6 @@ import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.PutDocument;
 import com.worthwise.protocol.message.WriteOperation;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -19,9 +18,6 @@ import java.util.concurrent.CompletableFuture;
  * entry as hints, so no replica reads them on its event loop. Thread-safe.
  */
 public final class WritePreparer {
-    /** The rows that are read in one call. It bounds the memory, because a row can have hundreds of KiB. */
-    private static final int READ_ROW_COUNT = 16;
-
     private static final int HINT_BYTES_PER_REQUEST = 16 << 10;
     private static final int HINT_BYTES_PER_OPERATION = 1 << 10;
 
@@ -36,39 +32,40 @@ public final class WritePreparer {
     /** Blocks on the disk. {@code response} must complete when the outcome of the operations is decided. */
     public PreparedWrite prepareWrite(List<WriteOperation> operations, CompletableFuture<?> response) {
         PreparedWrite prepared = new PreparedWrite(
-                new ArrayList<>(), new ArrayList<>(), state.getApplied().getAppliedVersion());
+                new ArrayList<>(), new ArrayList<>(), state.getApplied().getAppliedVersion(), new ArrayList<>());
         // Beyond this allowance, the replicas read a row themselves, or small patches would make huge entries.
         long allowedBytes = HINT_BYTES_PER_REQUEST;
         ByteString previousWorkspaceKey = ByteString.EMPTY;
-        for (int startIndex = 0; startIndex < operations.size(); startIndex += READ_ROW_COUNT) {
-            List<WriteOperation> group =
-                    operations.subList(startIndex, Math.min(operations.size(), startIndex + READ_ROW_COUNT));
-            Iterator<ByteString> rows = state.readStoredRows(
-                            group.stream().map(WriteOperation::getKey).toList())
-                    .iterator();
-            for (WriteOperation operation : group) {
-                ByteString row = rows.next();
-                ByteString workspaceKey = Keys.getWorkspaceKey(operation.getKey());
-                RowHint.Builder hint = RowHint.newBuilder();
-                if (!workspaceKey.equals(previousWorkspaceKey)) {
-                    hint.setWorkspace(state.readStoredWorkspace(workspaceKey));
-                    previousWorkspaceKey = workspaceKey;
-                }
-                allowedBytes += HINT_BYTES_PER_OPERATION
-                        + operation.getPut().getHeader().getChunkList().size();
-                if (workspaceKey.size() < operation.getKey().size() && row.size() <= allowedBytes) {
-                    hint.setDocument(row);
-                    allowedBytes -= row.size();
-                }
-                DocumentRow document = LogTables.decodeDocument(
-                        operation.hasPut() || (state.hasLostTexts() && (operation.hasPatch() || operation.hasDelete()))
-                                ? row
-                                : ByteString.EMPTY);
-                hint.setTextLost(state.isTextLost(document));
-                prepared.operations()
-                        .add(operation.hasPut() ? preparePut(operation, document, hint, response) : operation);
-                prepared.hints().add(hint.build());
+        RowBudget budget = new RowBudget();
+        for (WriteOperation operation : operations) {
+            if (!budget.hasCapacity(operation.getKey())) {
+                prepared.operations().add(operation);
+                prepared.hints().add(RowHint.getDefaultInstance());
+                prepared.rowSizes().add(PreparedWrite.DEFERRED);
+                continue;
             }
+            ByteString row = state.readStoredRow(operation.getKey());
+            budget.chargeRow(operation.getKey(), row.size());
+            prepared.rowSizes().add(row.size());
+            ByteString workspaceKey = Keys.getWorkspaceKey(operation.getKey());
+            RowHint.Builder hint = RowHint.newBuilder();
+            if (!workspaceKey.equals(previousWorkspaceKey)) {
+                hint.setWorkspace(state.readStoredWorkspace(workspaceKey));
+                previousWorkspaceKey = workspaceKey;
+            }
+            allowedBytes += HINT_BYTES_PER_OPERATION
+                    + operation.getPut().getHeader().getChunkList().size();
+            if (workspaceKey.size() < operation.getKey().size() && row.size() <= allowedBytes) {
+                hint.setDocument(row);
+                allowedBytes -= row.size();
+            }
+            DocumentRow document = LogTables.decodeDocument(
+                    operation.hasPut() || (state.hasLostTexts() && (operation.hasPatch() || operation.hasDelete()))
+                            ? row
+                            : ByteString.EMPTY);
+            hint.setTextLost(state.isTextLost(document));
+            prepared.operations().add(operation.hasPut() ? preparePut(operation, document, hint, response) : operation);
+            prepared.hints().add(hint.build());
         }
         return prepared;
     }

@@ -22,7 +22,7 @@ final class WriteQueue {
     private static final long MAX_AGE_MILLIS = 2000;
     private static final int MAX_ENTRY_BYTES = 1 << 20;
 
-    private static final PreparedWrite UNPREPARED = new PreparedWrite(List.of(), List.of(), 0);
+    private static final PreparedWrite UNPREPARED = new PreparedWrite(List.of(), List.of(), 0, List.of());
 
     private final long maxBytes;
     private final Deque<QueuedWrite> writes = new ArrayDeque<>();
@@ -59,7 +59,10 @@ final class WriteQueue {
 
     /** Replaces the reservation of {@code response} by {@code prepared}. It throws a definite refusal after {@link #close}. */
     void addWrite(PreparedWrite prepared, CompletableFuture<WriteResponse> response, long nowMillis) {
-        long requestBytes = estimateHeapBytes(prepared.operations()) + prepared.getHintBytes();
+        // A request that exhausts its row budget fills an entry.
+        long requestBytes = Math.max(
+                estimateHeapBytes(prepared.operations()) + prepared.getHintBytes(),
+                prepared.sumRowBytes() * MAX_ENTRY_BYTES / RowBudget.MAX_REQUEST_BYTES);
         synchronized (this) {
             if (closeReason != null) {
                 throw closeReason;

@@ -19,7 +19,8 @@ final class WriteQueueTest {
             .addOperations(WriteOperation.getDefaultInstance())
             .build();
 
-    private static final PreparedWrite PREPARED = new PreparedWrite(REQUEST.getOperationsList(), List.of(), 0);
+    private static final PreparedWrite PREPARED =
+            new PreparedWrite(REQUEST.getOperationsList(), List.of(), 0, List.of());
 
     private final WriteQueue queue = new WriteQueue(800);
     private final CompletableFuture<WriteResponse> response = new CompletableFuture<>();
