@@ -14,10 +14,10 @@ import com.worthwise.log.state.AppliedState;
 import com.worthwise.log.state.CopyPlan;
 import com.worthwise.log.state.CopyRepair;
 import com.worthwise.log.state.LogTables;
-import com.worthwise.log.state.LossPolicy;
 import com.worthwise.log.state.PartitionState;
 import com.worthwise.log.state.RowPurger;
 import com.worthwise.log.state.TextRepair;
+import com.worthwise.log.state.TextStoreCopies;
 import com.worthwise.log.state.VersionMap;
 import com.worthwise.log.state.VersionMapLoader;
 import com.worthwise.log.write.LeaderWriter;
@@ -65,7 +65,6 @@ final class PartitionReplica implements StateMachine {
     private final RowPurger purger;
     private final VersionMap versionMap;
     private final PartitionEraser eraser;
-    private final LossPolicy lossPolicy;
     private final TextRepair textRepair;
     private volatile @Nullable LeaderWriter writer;
     private volatile long sizeBytes;
@@ -83,8 +82,7 @@ final class PartitionReplica implements StateMachine {
         logClock = context.takeClock(group.getGroupId());
         logClock.observePosition(state.getApplied().position());
         waiters = new StateWaiters(context.getEnvironment(), state::getApplied);
-        lossPolicy = new LossPolicy(context.getEnvironment().getClock());
-        textRepair = new TextRepair(group, database, state, lossPolicy, this::handleRepair);
+        textRepair = new TextRepair(group, database, state, addTextStores(group), this::handleRepair);
         reads = new PartitionReads(context, group, state, tail, waiters, logClock, textRepair);
         purger = new RowPurger(
                 database, versionMap, compaction -> context.submitCompaction(() -> runOnDatabase(compaction)));
@@ -194,7 +192,7 @@ final class PartitionReplica implements StateMachine {
 
     @Override
     public CompletableFuture<ByteString> completeCopyBatch(ByteString batch, RepairSource source) {
-        return CopyRepair.completeBatch(batch, source, group.getEventLoop(), lossPolicy);
+        return CopyRepair.completeBatch(batch, addTextStores(source), group.getEventLoop());
     }
 
     /** The leader checks its own copy at once, because its hints tell all replicas that a text is lost. */
@@ -308,6 +306,10 @@ final class PartitionReplica implements StateMachine {
                     KeyRanges.formatRange(partition.getRange()));
         }
         return partition;
+    }
+
+    private RepairSource addTextStores(RepairSource members) {
+        return new TextStoreCopies(members, context.getEnvironment().getTransport());
     }
 
     private void handleRepair(TextRepair.Result result) {

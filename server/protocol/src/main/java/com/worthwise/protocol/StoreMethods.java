@@ -1,5 +1,6 @@
 package com.worthwise.protocol;
 
+import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.CopyRowsRequest;
 import com.worthwise.protocol.message.CopyRowsResponse;
 import com.worthwise.protocol.message.FindSplitKeyRequest;
@@ -8,6 +9,7 @@ import com.worthwise.protocol.message.GetChunkTextsRequest;
 import com.worthwise.protocol.message.GetChunkTextsResponse;
 import com.worthwise.protocol.message.GetMetadataRequest;
 import com.worthwise.protocol.message.GetMetadataResponse;
+import com.worthwise.protocol.message.GetStoredDocumentRequest;
 import com.worthwise.protocol.message.ReplicaRequest;
 import com.worthwise.protocol.message.SearchKeywordsRequest;
 import com.worthwise.protocol.message.SearchKeywordsResponse;
@@ -36,6 +38,10 @@ public final class StoreMethods {
     /** Text store. */
     public static final RpcMethod<SearchKeywordsRequest, SearchKeywordsResponse> SEARCH_KEYWORDS =
             new RpcMethod<>(640, "search_keywords", SearchKeywordsRequest.parser(), SearchKeywordsResponse.parser());
+
+    /** Text store, in any state. The log asks for a document that none of its replicas can read. */
+    public static final RpcMethod<GetStoredDocumentRequest, Change> GET_STORED_DOCUMENT =
+            new RpcMethod<>(670, "get_stored_document", GetStoredDocumentRequest.parser(), Change.parser());
 
     /** Vector store. */
     public static final RpcMethod<SearchVectorsRequest, SearchVectorsResponse> SEARCH_VECTORS =

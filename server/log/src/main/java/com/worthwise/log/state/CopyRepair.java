@@ -25,28 +25,23 @@ public final class CopyRepair {
 
     private final RepairSource source;
     private final EventLoop loop;
-    private final LossPolicy lossPolicy;
     private final CopyBatch original;
     private final CopyBatch.Builder batch;
     private long addedBytes;
 
-    private CopyRepair(CopyBatch original, RepairSource source, EventLoop loop, LossPolicy lossPolicy) {
+    private CopyRepair(CopyBatch original, RepairSource source, EventLoop loop) {
         this.original = original;
         this.source = source;
         this.loop = loop;
-        this.lossPolicy = lossPolicy;
         batch = original.toBuilder().clearDocuments().clearWorkspaces();
     }
 
     /** The future fails with UNAVAILABLE if a member that can have a missing row has not supplied it yet. */
-    public static CompletableFuture<ByteString> completeBatch(
-            ByteString bytes, RepairSource source, EventLoop loop, LossPolicy lossPolicy) {
+    public static CompletableFuture<ByteString> completeBatch(ByteString bytes, RepairSource source, EventLoop loop) {
         CopyBatch batch = LogTables.parseMessage(CopyBatch.parser(), bytes);
         boolean complete = batch.getDocumentsList().stream().noneMatch(CopyBatch.Document::getIncomplete)
                 && batch.getWorkspacesList().stream().allMatch(CopyBatch.Workspace::hasRow);
-        return complete
-                ? CompletableFuture.completedFuture(bytes)
-                : new CopyRepair(batch, source, loop, lossPolicy).repairRows();
+        return complete ? CompletableFuture.completedFuture(bytes) : new CopyRepair(batch, source, loop).repairRows();
     }
 
     private CompletableFuture<ByteString> repairRows() {
@@ -68,7 +63,7 @@ public final class CopyRepair {
             } else {
                 long version = workspace.getIndexEntriesList().getLast().getVersion();
                 steps = addQuery(
-                        steps, workspace.getKey(), version, copies -> repairWorkspace(workspace, version, copies));
+                        steps, workspace.getKey(), version, copies -> repairWorkspace(workspace, copies));
             }
         }
         return steps.thenApply(_ -> {
@@ -90,7 +85,9 @@ public final class CopyRepair {
         if (version > batch.getThroughVersion()) {
             return;
         }
-        DocumentRow row = copies.findDocument().orElse(document.getRow());
+        DocumentRow row = copies.findDocument().orElse(document.getRow()).toBuilder()
+                .setLogTimeMillis(document.getRow().getLogTimeMillis())
+                .build();
         StoredText text = copies.completeText(row, StoredText.fromCopy(document));
         boolean incomplete = row.getLost() || !text.isCompleteAfter(row, 0);
         if (incomplete) {
@@ -99,8 +96,8 @@ public final class CopyRepair {
                 requireState(newer.get());
                 return;
             }
-            if (!(row.getLost() ? copies.isExhaustive() : lossPolicy.isTextLost(copies))) {
-                throw LossPolicy.createWaitingException(document.getKey(), version);
+            if (!copies.isExhaustive()) {
+                throw copies.createWaitingException(document.getKey());
             }
             TextRepair.logLoss(document.getKey(), version);
         }
@@ -112,7 +109,7 @@ public final class CopyRepair {
         }
     }
 
-    private void repairWorkspace(CopyBatch.Workspace workspace, long version, MemberCopies copies) {
+    private void repairWorkspace(CopyBatch.Workspace workspace, MemberCopies copies) {
         Optional<WorkspaceRow> row =
                 copies.findWorkspace(original.getSourcePosition().getAppliedVersion());
         Optional<RepairRows> newer = copies.findWorkspaceState();
@@ -132,7 +129,7 @@ public final class CopyRepair {
                             .filter(entry -> entry.getVersion() <= batch.getThroughVersion())
                             .toList());
         } else {
-            throw LossPolicy.createWaitingException(workspace.getKey(), version);
+            throw copies.createWaitingException(workspace.getKey());
         }
     }
 

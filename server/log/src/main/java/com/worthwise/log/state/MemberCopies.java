@@ -6,7 +6,13 @@ import com.worthwise.log.message.DocumentRow;
 import com.worthwise.log.message.RepairQuery;
 import com.worthwise.log.message.RepairRows;
 import com.worthwise.log.message.WorkspaceRow;
+import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.message.Replica;
+import com.worthwise.protocol.message.Role;
 import com.worthwise.runtime.disk.Database;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -21,7 +27,7 @@ public final class MemberCopies {
     private final boolean complete;
     private final boolean memberBehind;
 
-    private MemberCopies(RepairSource.Answers answers, long version) {
+    MemberCopies(RepairSource.Answers answers, long version) {
         this.version = version;
         copies = answers.answers().stream()
                 .map(answer -> LogTables.parseMessage(RepairRows.parser(), answer.rows()))
@@ -57,6 +63,10 @@ public final class MemberCopies {
                         LogTables.decodeDocument(snapshot.getValue(LogTables.ROWS, key.toByteArray()))));
                 LogTables.readIfIntact(() -> rows.setVersionIndexed(
                         snapshot.getValue(LogTables.CHANGES, LogTables.encodeLong(query.getVersion())) != null));
+                LogTables.readIfIntact(() -> rows.addAllTextReplicas(reader.readPartition().getShardsList().stream()
+                        .filter(shard -> shard.getStore() == Role.TEXT && KeyRanges.containsKey(shard.getRange(), key))
+                        .flatMap(shard -> shard.getReplicasList().stream())
+                        .toList()));
                 StoredText text = reader.readIntactText(key, true, true);
                 Optional.ofNullable(text.page()).ifPresent(rows::setPageText);
                 Optional.ofNullable(text.literals()).ifPresent(rows::setLiterals);
@@ -68,6 +78,31 @@ public final class MemberCopies {
     /** Returns true if every member answered and none is yet to apply the version, so that what they lack is lost. */
     boolean isExhaustive() {
         return complete && !memberBehind;
+    }
+
+    /** Returns the refusal of whatever needs the damaged row or text of {@code key}, while a copy may still exist. */
+    RpcException createWaitingException(ByteString key) {
+        return new RpcException(
+                RpcStatus.UNAVAILABLE,
+                "workspaceId=" + Keys.getWorkspaceId(key)
+                        + (LogTables.isWorkspaceKey(key) ? "" : " documentId=" + Keys.getDocumentId(key))
+                        + " is damaged, and no replica has supplied version=" + version
+                        + " yet: start its log and text nodes, or replace or delete it");
+    }
+
+    /** Returns the text store replicas of the document, as the most recent member knows them. */
+    List<Replica> listTextReplicas() {
+        return copies.stream()
+                .filter(copy -> copy.getTextReplicasCount() > 0)
+                .max(Comparator.comparingLong(copy -> copy.getPosition().getAppliedIndex()))
+                .map(RepairRows::getTextReplicasList)
+                .orElse(List.of());
+    }
+
+    boolean hasCompleteDocument() {
+        return findDocument()
+                .filter(row -> completeText(row, StoredText.NONE).isCompleteAfter(row, 0))
+                .isPresent();
     }
 
     /** Returns the document's row at the queried version. */

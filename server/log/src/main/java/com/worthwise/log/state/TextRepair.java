@@ -2,6 +2,7 @@ package com.worthwise.log.state;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.consensus.RaftGroup;
+import com.worthwise.consensus.RepairSource;
 import com.worthwise.log.message.DocumentRow;
 import com.worthwise.protocol.Keys;
 import com.worthwise.runtime.disk.Database;
@@ -26,9 +27,12 @@ public final class TextRepair {
     private final RaftGroup group;
     private final Database database;
     private final PartitionState state;
-    private final LossPolicy lossPolicy;
+    private final RepairSource source;
     private final Consumer<Result> resultListener;
     private final Map<ByteString, CompletableFuture<Result>> runningRepairs = new ConcurrentHashMap<>();
+
+    /** Confined to the event loop. */
+    private long lastWaitingVersion;
 
     /** How a repair ended. */
     public enum Result {
@@ -41,12 +45,12 @@ public final class TextRepair {
             RaftGroup group,
             Database database,
             PartitionState state,
-            LossPolicy lossPolicy,
+            RepairSource source,
             Consumer<Result> resultListener) {
         this.group = group;
         this.database = database;
         this.state = state;
-        this.lossPolicy = lossPolicy;
+        this.source = source;
         this.resultListener = resultListener;
     }
 
@@ -92,7 +96,7 @@ public final class TextRepair {
         if (reader.readIntactText(key, row, 0).isCompleteAfter(row, 0)) {
             finishRepair(key, Result.INTACT);
         } else {
-            MemberCopies.queryMembers(group, key, row.getVersion())
+            MemberCopies.queryMembers(source, key, row.getVersion())
                     .thenAccept(copies -> group.getEventLoop().execute(() -> writeText(key, row, copies)));
         }
     }
@@ -126,12 +130,17 @@ public final class TextRepair {
                     group.getGroupId(),
                     row.getVersion());
             finishRepair(key, Result.REPAIRED);
-        } else if (copies.findSupersedingState().isEmpty() && lossPolicy.isTextLost(copies)) {
+        } else if (copies.findSupersedingState().isEmpty() && copies.isExhaustive()) {
             logLoss(key, row.getVersion());
             state.markTextLost(row);
             finishRepair(key, Result.LOST);
         } else {
-            removeRepair(key).completeExceptionally(LossPolicy.createWaitingException(key, row.getVersion()));
+            RpcException refusal = copies.createWaitingException(key);
+            if (row.getVersion() != lastWaitingVersion) {
+                lastWaitingVersion = row.getVersion();
+                LOGGER.warn("partitionId={}: {}", group.getGroupId(), refusal.getMessage());
+            }
+            removeRepair(key).completeExceptionally(refusal);
         }
     }
 

@@ -7,14 +7,18 @@ import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.TextDeltas;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.ChunkReference;
+import com.worthwise.protocol.message.MetadataRow;
 import com.worthwise.protocol.message.PreviousDocument;
 import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.Table;
 import com.worthwise.runtime.disk.ValueCache;
 import com.worthwise.runtime.disk.WriteBatch;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
 import com.worthwise.store.ChangeBatch;
 import com.worthwise.store.ChangeBatch.DocumentChange;
+import com.worthwise.store.DocumentRows;
 import com.worthwise.store.VerificationReport;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -124,6 +128,36 @@ final class TextStore {
             // A row cannot be parsed or decompressed.
             return false;
         }
+    }
+
+    /** Returns the whole stored document, or an empty change. Throws UNAVAILABLE if it changes meanwhile. Thread-safe. */
+    Change readDocument(ByteString documentKey) {
+        byte[] key = documentKey.toByteArray();
+        byte[] row = database.getValue(DOCUMENTS, key);
+        if (row == null) {
+            return Change.getDefaultInstance();
+        }
+        TextRow head = BaseRows.findRow(database, key);
+        TextRow base = head == null ? null : BaseRows.joinBase(database, key, head);
+        TextRow delta = BaseRows.findRow(database, TextDeltas.createRowKey(key));
+        if (base == null || !Arrays.equals(row, database.getValue(DOCUMENTS, key))) {
+            throw new RpcException(RpcStatus.UNAVAILABLE, "the document changed while it was read");
+        }
+        Change.Builder document = Change.newBuilder()
+                .setVersion(DocumentRows.getVersion(row))
+                .setTextVersion(TextLayout.parseRow(row).textVersion())
+                .setPageText(base.content());
+        if (delta != null) {
+            document.setDelta(delta.parseDelta());
+        }
+        if (TextLayout.hasMetadata(row)) {
+            MetadataRow metadata = TextLayout.parseMetadata(row);
+            document.addAllReaders(metadata.getReadersList())
+                    .setHeader(metadata.getHeader().toBuilder()
+                            .setChunkList(
+                                    (delta == null ? base : delta).chunks().toBytes()));
+        }
+        return document.build();
     }
 
     /** Returns the text of each chunk. That of a chunk which its document no longer has is empty unless it is cached. */

@@ -65,6 +65,12 @@ public final class TextStoreFactory implements StoreFactory {
                 request -> admission.submitRead(
                         SearchableTextStore.class, request.getTarget(), new ChunkRead(request.getChunksList())));
         transport.registerHandler(
+                StoreMethods.GET_STORED_DOCUMENT,
+                request -> admission.submitPeerRead(
+                        SearchableTextStore.class,
+                        request.getReplicaId(),
+                        store -> store.getRows().readDocument(request.getDocumentKey())));
+        transport.registerHandler(
                 StoreMethods.SEARCH_KEYWORDS,
                 request -> admission.submitRead(
                         SearchableTextStore.class,

@@ -163,9 +163,8 @@ final class LogCorruptionTest {
     void textThatNoReplicaCanReadFailsAloneAndCanBeReplaced() throws IOException {
         for (ClusterFile.Node node : nodes) {
             IntStream.of(5, 6, 7).forEach(index -> damageText(node, index));
-            // The stores must then read every text from the log.
-            Files.move(Path.of(node.dataDir(), "store"), cluster.getDirectory().resolve(node.name() + "-store"));
         }
+        removeStores();
         cluster.startCluster();
 
         checkDocuments(Set.of(5, 6, 7));
@@ -192,10 +191,11 @@ final class LogCorruptionTest {
     }
 
     @Test
-    void tableBlockThatNoReplicaCanReadCostsOnlyItsDocuments() {
+    void tableBlockThatNoReplicaCanReadCostsOnlyItsDocuments() throws IOException {
         // The first document shares its block with the row of the workspace.
         int damagedIndex = listIndexesInKeyOrder().getFirst();
         nodes.forEach(node -> damageRow(node, damagedIndex));
+        removeStores();
         cluster.startCluster();
         assertThat(isLost(damagedIndex)).isTrue();
         waitUntilReplicasAreReplaced();
@@ -206,6 +206,38 @@ final class LogCorruptionTest {
         checkDocuments(lostIndexes);
         lostIndexes.forEach(this::putDocument);
         checkDocuments(Set.of());
+    }
+
+    @Test
+    void tableBlockThatNoReplicaCanReadIsRestoredFromTheTextStores() throws InterruptedException {
+        cluster.startCluster();
+        int damagedIndex = listIndexesInKeyOrder().get(DOCUMENT_COUNT / 2);
+        DocumentWrite restricted = DocumentWrite.ofText(createText(damagedIndex))
+                .withTitle(createTitle(damagedIndex))
+                .withReaders(List.of("ann"));
+        long version =
+                client.putDocument(workspaceId, "d" + damagedIndex, restricted).version();
+        assertThat(client.getAdmin()
+                        .waitForOperation(client.getAdmin().startCompaction(null), TIMEOUT)
+                        .state())
+                .isEqualTo("succeeded");
+        cluster.stopCluster();
+        nodes.forEach(node -> damageRow(node, damagedIndex));
+        cluster.startCluster();
+
+        checkDocuments(Set.of());
+        waitUntilReplicasAreReplaced();
+        Document restored = client.getDocument(workspaceId, "d" + damagedIndex).orElseThrow();
+        assertThat(restored.readers()).containsExactly("ann");
+        assertThat(restored.version()).isEqualTo(version);
+    }
+
+    /** The stores then have no copy to offer, and must read every text from the log. */
+    private void removeStores() throws IOException {
+        for (ClusterFile.Node node : nodes) {
+            Files.move(
+                    Path.of(node.dataDir(), "store"), cluster.getDirectory().resolve(node.name() + "-" + workspaceId));
+        }
     }
 
     private void putDocument(int index) {

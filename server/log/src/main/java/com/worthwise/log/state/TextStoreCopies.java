@@ -1,0 +1,86 @@
+package com.worthwise.log.state;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.consensus.RepairSource;
+import com.worthwise.log.message.DocumentRow;
+import com.worthwise.log.message.RepairQuery;
+import com.worthwise.log.message.RepairRows;
+import com.worthwise.protocol.StoreMethods;
+import com.worthwise.protocol.message.Change;
+import com.worthwise.protocol.message.GetStoredDocumentRequest;
+import com.worthwise.protocol.message.Replica;
+import com.worthwise.protocol.message.StringList;
+import com.worthwise.runtime.Futures;
+import com.worthwise.runtime.rpc.Transport;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** Adds the copies of the text stores to the members' answers, for a document that no member can read. Thread-safe. */
+public final class TextStoreCopies implements RepairSource {
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
+
+    private final RepairSource members;
+    private final Transport transport;
+
+    public TextStoreCopies(RepairSource members, Transport transport) {
+        this.members = members;
+        this.transport = transport;
+    }
+
+    @Override
+    public CompletableFuture<Answers> queryMembers(ByteString queryBytes) {
+        RepairQuery query = LogTables.parseMessage(RepairQuery.parser(), queryBytes);
+        return members.queryMembers(queryBytes).thenCompose(answers -> {
+            MemberCopies copies = new MemberCopies(answers, query.getVersion());
+            return LogTables.isWorkspaceKey(query.getKey()) || copies.hasCompleteDocument()
+                    ? CompletableFuture.completedFuture(answers)
+                    : addStoreAnswers(answers, copies.listTextReplicas(), query.getKey());
+        });
+    }
+
+    private CompletableFuture<Answers> addStoreAnswers(Answers memberAnswers, List<Replica> replicas, ByteString key) {
+        List<CompletableFuture<Optional<Change>>> calls = replicas.stream()
+                .map(replica -> transport
+                        .call(
+                                replica.getAddress(),
+                                StoreMethods.GET_STORED_DOCUMENT,
+                                GetStoredDocumentRequest.newBuilder()
+                                        .setReplicaId(replica.getReplicaId())
+                                        .setDocumentKey(key)
+                                        .build(),
+                                CALL_TIMEOUT)
+                        .handle((document, _) -> Optional.ofNullable(document)))
+                .toList();
+        return Futures.collectResults(calls)
+                .thenApply(documents -> new Answers(
+                        Stream.concat(
+                                        memberAnswers.answers().stream(),
+                                        documents.stream()
+                                                .flatMap(Optional::stream)
+                                                .map(TextStoreCopies::createAnswer))
+                                .toList(),
+                        memberAnswers.complete() && documents.stream().allMatch(Optional::isPresent)));
+    }
+
+    /** A store keeps no source versions and no log time, so the row has none. */
+    private static Answer createAnswer(Change document) {
+        RepairRows.Builder rows = RepairRows.newBuilder();
+        DocumentRow.Builder row = rows.getDocumentBuilder()
+                .setVersion(document.getVersion())
+                .setTextVersion(document.getTextVersion())
+                .setHeader(document.getHeader())
+                .setReaders(StringList.newBuilder().addAllValues(document.getReadersList()))
+                .setLost(!document.hasHeader());
+        if (document.hasPageText()) {
+            rows.setPageText(document.getPageText());
+        }
+        if (document.hasDelta()) {
+            row.setDelta(document.getDelta().toBuilder().clearLiterals());
+            rows.setLiterals(document.getDelta().getLiterals());
+        }
+        return new Answer(rows.build().toByteString(), false);
+    }
+}

@@ -1,0 +1,79 @@
+package com.worthwise.system.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.worthwise.simulator.SimulatedDisk;
+import com.worthwise.system.simulation.SimulatedCluster;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Damages the base text of an edited document on every running log replica. */
+class DamagedTextSimulationTest {
+    private final SimulatedApi api = new SimulatedApi(1, Map.of("log.initial_partition_count", "1"));
+    private final SimulatedCluster cluster = api.cluster;
+    private final List<String> logNodes = cluster.listNodes("log");
+    private String text = "";
+
+    @BeforeEach
+    void putDocument() {
+        text = new Random(1)
+                .ints(10_000, 0, 1_000_000)
+                .mapToObj(word -> "w" + word)
+                .collect(Collectors.joining(" "));
+        api.workspace.putText("page", text);
+        text += " edited";
+        api.workspace.putText("page", text);
+        api.waitUntilSettled();
+        cluster.stopNodes(logNodes);
+    }
+
+    @Test
+    void restoresTheTextFromATextStore() {
+        logNodes.forEach(this::damageTextAndStart);
+        cluster.waitFor(Duration.ofSeconds(30));
+
+        assertThat(api.workspace
+                        .getDocument("page")
+                        .requireSuccess()
+                        .path("text")
+                        .asText())
+                .isEqualTo(text);
+        assertThat(cluster.sumCounter("worthwise.log.damaged.texts")).isPositive();
+    }
+
+    @Test
+    void waitsForASilentMemberThatHasTheOnlyCopy() {
+        for (String node : cluster.listNodes("text")) {
+            cluster.killNode(node);
+            cluster.emptyDisk(node);
+            cluster.startNode(node);
+        }
+        logNodes.subList(0, 2).forEach(this::damageTextAndStart);
+        cluster.waitFor(Duration.ofMinutes(6));
+        api.workspace.getDocument("page").requireProblem(503, "unavailable");
+
+        cluster.startNode(logNodes.getLast());
+        cluster.waitFor(Duration.ofSeconds(30));
+
+        assertThat(api.workspace
+                        .getDocument("page")
+                        .requireSuccess()
+                        .path("text")
+                        .asText())
+                .isEqualTo(text);
+        assertThat(api.workspace.searchAllChunks().listHitValues("document_id")).contains("page");
+    }
+
+    private void damageTextAndStart(String node) {
+        SimulatedDisk disk = api.simulation.getDisk(SimulatedCluster.getAddress(node));
+        disk.listPaths().stream()
+                .filter(path -> path.endsWith(".blob") && disk.readPath(path).length > 10_000)
+                .forEach(path -> disk.corruptPath(path, api.simulation.getRandom()));
+        cluster.startNode(node);
+    }
+}
