@@ -37,6 +37,9 @@ final class CatchUp {
     private static final Logger LOGGER = LoggerFactory.getLogger(CatchUp.class);
     private static final Duration LOG_TIMEOUT = Duration.ofSeconds(5);
 
+    /** After this many consecutive failures of a state copy, the status names their cause. */
+    private static final int REPORTED_FAILURE_COUNT = 30;
+
     private final ReplicaContext context;
     private final LogContent content;
     private final ReplicaState state;
@@ -50,6 +53,8 @@ final class CatchUp {
     private LogPosition knownCommitted = LogPosition.getDefaultInstance();
     private long copiedStateBytes;
     private String splitWaitReason = "";
+    private long failureCount;
+    private String lastFailureMessage = "";
     private boolean cancelled;
     private boolean waitingForSpace;
 
@@ -98,6 +103,14 @@ final class CatchUp {
         }
         if (waitingForSpace) {
             return "waiting for free disk space to copy the state of other replicas";
+        }
+        if (failureCount >= REPORTED_FAILURE_COUNT) {
+            return (isOnlyMember()
+                            ? "the database " + ReplicaFiles.getDatabasePath(context.groupId())
+                                    + " is damaged or has lost files, and the group has no other replica: restore the data directory from a"
+                                    + " backup, or import an export into a new cluster: "
+                            : "no replica can supply the state: ")
+                    + lastFailureMessage;
         }
         return stateImport.isRunning()
                 ? stateImport.describeProgress()
@@ -216,6 +229,7 @@ final class CatchUp {
             if (handover.handleCopyFailure(refusal)) {
                 splitWaitReason = String.valueOf(refusal.getMessage());
             }
+            recordFailure(failure);
             context.loop()
                     .schedule(
                             RetryPolicy.BACKGROUND.firstDelay(),
@@ -250,8 +264,25 @@ final class CatchUp {
                 retry);
     }
 
+    /** Halts if the controller's only replica cannot be repaired, because no other group serves without it. */
+    private void recordFailure(Throwable failure) {
+        lastFailureMessage = String.valueOf(failure.getMessage());
+        if (++failureCount == REPORTED_FAILURE_COUNT && isOnlyMember()) {
+            if (context.groupId() == ReplicaContext.CONTROLLER_GROUP_ID) {
+                context.host().environment.halt(describeWait(), failure);
+            } else {
+                LOGGER.error("not serving: {}: {}", context.describeReplica(), describeWait());
+            }
+        }
+    }
+
+    private boolean isOnlyMember() {
+        return Memberships.listMembers(content.getLatestMembership()).equals(List.of(context.self()));
+    }
+
     /** Returns the delay before the next batch. */
     private Duration applyBatch(FetchStateResponse response, long requestNanos) {
+        failureCount = 0;
         int batchBytes = response.getBatch().size();
         adoptTerm(response.getTerm());
         raiseKnownCommitted(response.getCommitted());

@@ -105,6 +105,19 @@ final class DiskFaultTest {
     }
 
     @Test
+    void onlyReplicaNamesItsLostDatabase() {
+        cluster.removeMember(GROUP, B);
+        cluster.removeMember(GROUP, C);
+        cluster.stopNodes(A);
+        cluster.changeDisk(A, disk -> disk.deletePath("raft/state/1"));
+        cluster.startNode(A);
+        cluster.runFor(10_000);
+
+        assertThat(cluster.getGroup(A).getStatus().waitReason())
+                .contains("raft/state/1 is damaged", "no other replica");
+    }
+
+    @Test
     void keepsEveryEntryWhenTheRecordOfEveryReplicaIsCorrupt() {
         for (String address : FOUNDERS) {
             cluster.getNode(address).kill();

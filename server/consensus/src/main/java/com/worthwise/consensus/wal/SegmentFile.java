@@ -159,7 +159,7 @@ final class SegmentFile implements AutoCloseable {
         ByteBuffer window =
                 ByteBuffer.allocate(SCAN_BUFFER_BYTES + FRAME_PREFIX_BYTES).order(ByteOrder.LITTLE_ENDIAN);
         for (long windowOffset = fileOffset + 1; windowOffset < fileBytes; windowOffset += SCAN_BUFFER_BYTES) {
-            int lastIndex = file.read(windowOffset, window.clear()) - FRAME_PREFIX_BYTES;
+            int lastIndex = WalReads.readOrZeroFill(file, windowOffset, window.clear()) - FRAME_PREFIX_BYTES;
             for (int index = 0; index <= lastIndex; index++) {
                 if (window.get(index + FRAME_HEADER_BYTES) == LOG_ID_TAG
                         && scan.isKnownLog(window.getLong(index + FRAME_HEADER_BYTES + 1))
@@ -177,13 +177,13 @@ final class SegmentFile implements AutoCloseable {
         long maxLength = fileBytes - offset - FRAME_HEADER_BYTES;
         ByteBuffer header = ByteBuffer.allocate(FRAME_HEADER_BYTES);
         if (maxLength < 0
-                || file.read(offset, header) < FRAME_HEADER_BYTES
+                || WalReads.readOrZeroFill(file, offset, header) < FRAME_HEADER_BYTES
                 || header.getInt(0) < 0
                 || header.getInt(0) > maxLength) {
             return null;
         }
         byte[] payload = new byte[header.getInt(0)];
-        file.read(offset + FRAME_HEADER_BYTES, ByteBuffer.wrap(payload));
+        WalReads.readOrZeroFill(file, offset + FRAME_HEADER_BYTES, ByteBuffer.wrap(payload));
         return header.getInt(Integer.BYTES) == computeFrameChecksum(ByteBuffer.wrap(payload)) ? payload : null;
     }
 
@@ -195,7 +195,7 @@ final class SegmentFile implements AutoCloseable {
     private boolean readHeader() {
         ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
         int checkedBytes = HEADER_BYTES - Integer.BYTES;
-        if (file.read(0, header) < HEADER_BYTES
+        if (WalReads.readOrZeroFill(file, 0, header) < HEADER_BYTES
                 || header.getInt(checkedBytes) != computeChecksum(header.slice(0, checkedBytes))
                 || header.flip().getInt() != MAGIC) {
             return false;

@@ -136,7 +136,7 @@ final class WalManifest {
     /** Returns the bytes from the sequence number on, or null unless the file is intact. */
     private static @Nullable ByteBuffer readContent(DiskFile file) {
         ByteBuffer bytes = ByteBuffer.allocate(Math.toIntExact(file.getSizeBytes()));
-        if (file.read(0, bytes) < HEADER_BYTES) {
+        if (WalReads.readOrZeroFill(file, 0, bytes) < HEADER_BYTES) {
             return null;
         }
         long length = HEADER_BYTES + POSITION_BYTES * Integer.toUnsignedLong(bytes.getInt(Integer.BYTES));

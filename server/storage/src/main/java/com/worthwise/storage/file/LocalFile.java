@@ -1,5 +1,6 @@
 package com.worthwise.storage.file;
 
+import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -87,7 +88,11 @@ final class LocalFile implements DiskFile {
             }
             return totalBytes;
         } catch (IOException e) {
-            throw LocalVolume.createFailure("read", path, e);
+            DiskException failure = LocalVolume.createFailure("read", path, e);
+            // Like a bad checksum, a bad sector costs only this file's data.
+            throw failure.getKind() == DiskException.Kind.IO_ERROR
+                    ? new DiskException(DiskException.Kind.CORRUPT, String.valueOf(failure.getMessage()), e)
+                    : failure;
         }
     }
 

@@ -66,7 +66,10 @@ final class RocksHandle {
         String message = String.valueOf(failure.getMessage());
         boolean corrupt = code == Status.Code.Corruption
                 || code == Status.Code.NotFound
-                || message.contains("No such file or directory");
+                || message.contains("No such file or directory")
+                // A manifest that has lost a table, and a bad sector in a table file.
+                || message.contains("Column family not found")
+                || message.contains("While pread");
         return new DiskException(
                 corrupt ? DiskException.Kind.CORRUPT : DiskException.Kind.IO_ERROR,
                 "database " + directory + ": " + message,

@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 
 /**
@@ -27,7 +28,7 @@ final class RocksManifest {
 
     private RocksManifest() {}
 
-    /** Throws {@code CORRUPT} if the current manifest of the database in {@code directory} has an invalid record type. */
+    /** Throws {@code CORRUPT} if the current manifest of the database in {@code directory} is missing or has an invalid record type. */
     static void checkRecordTypes(Path directory) {
         ByteBuffer manifest = ByteBuffer.wrap(readManifest(directory)).order(ByteOrder.LITTLE_ENDIAN);
         for (int blockOffset = 0; blockOffset < manifest.limit(); blockOffset += BLOCK_BYTES) {
@@ -50,7 +51,13 @@ final class RocksManifest {
             String name = Files.readString(directory.resolve("CURRENT"), StandardCharsets.ISO_8859_1)
                     .strip();
             return name.matches("MANIFEST-\\d+") ? Files.readAllBytes(directory.resolve(name)) : new byte[0];
-        } catch (IOException _) {
+        } catch (IOException e) {
+            // RocksDB would start an empty database over the table files.
+            String[] tableFileNames = directory.toFile().list((_, name) -> name.endsWith(".sst"));
+            if (e instanceof NoSuchFileException && tableFileNames != null && tableFileNames.length > 0) {
+                throw new DiskException(
+                        DiskException.Kind.CORRUPT, "database " + directory + " lacks the file " + e.getMessage(), e);
+            }
             // The database is new, or RocksDB reports the same failure when it opens it.
             return new byte[0];
         }

@@ -1,6 +1,7 @@
 package com.worthwise.storage.rocks;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DiskException;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.RocksDBException;
 
 final class RocksManifestTest {
     private static final List<Table> TABLES =
@@ -70,6 +72,39 @@ final class RocksManifestTest {
         try (Database database = store.openRows("db", TABLES, null)) {
             assertThat(database.getValue(TABLES.getFirst(), key)).isEqualTo(KEY);
         }
+    }
+
+    @Test
+    void missingCurrentFileIsCorruptAndChangesNoFile() throws IOException {
+        writeRows(KEY);
+        Files.move(volume.resolvePath("db/CURRENT"), volume.resolvePath("CURRENT"));
+
+        assertCorrupt(() -> store.openRows("db", TABLES, null));
+        assertCorrupt(() -> store.openDamagedRows("db", TABLES));
+
+        Files.move(volume.resolvePath("CURRENT"), volume.resolvePath("db/CURRENT"));
+        try (Database database = store.openRows("db", TABLES, null)) {
+            assertThat(database.getValue(TABLES.getFirst(), KEY)).isEqualTo(KEY);
+        }
+    }
+
+    @Test
+    void missingTableAndFailedReadAreCorrupt() {
+        writeRows(KEY);
+
+        assertCorrupt(() -> store.openDamagedRows("db", List.of(new Table("third", Table.Layout.SMALL_VALUES))));
+        assertCorrupt(() -> {
+            throw RocksHandle.translateFailure(
+                    volume.resolvePath("db"),
+                    new RocksDBException("While pread offset 0 len 9: 1.sst: Input/output error"));
+        });
+    }
+
+    private static void assertCorrupt(Runnable action) {
+        assertThatThrownBy(action::run)
+                .isInstanceOfSatisfying(
+                        DiskException.class,
+                        failure -> assertThat(failure.getKind()).isEqualTo(DiskException.Kind.CORRUPT));
     }
 
     private void writeRows(byte[] key) {
