@@ -66,7 +66,10 @@ final class FailureDetector {
         keepalivesByAddress.forEach((address, keepalive) -> transport.send(
                 address,
                 ConsensusMethods.KEEPALIVE,
-                keepalive.setSenderAddress(host.environment.getAddress()).build()));
+                keepalive
+                        .setSenderAddress(host.environment.getAddress())
+                        .setDiskStatus(host.wal.getDiskStatus())
+                        .build()));
     }
 
     private static void addKeepalives(
@@ -96,6 +99,9 @@ final class FailureDetector {
             LocalReplica<?> replica = replicasByGroupId.get(group.getGroupId());
             if (replica != null) {
                 replica.getContacts().recordKeepalive(keepalive.getSenderAddress(), group);
+                if (keepalive.hasDiskStatus()) {
+                    replica.getContacts().recordDiskStatus(keepalive.getSenderAddress(), keepalive.getDiskStatus());
+                }
             }
         }
         return CompletableFuture.completedFuture(Empty.getDefaultInstance());

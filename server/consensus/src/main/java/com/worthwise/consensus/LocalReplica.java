@@ -2,6 +2,7 @@ package com.worthwise.consensus;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.consensus.message.ConfirmTermRequest;
+import com.worthwise.consensus.message.DiskStatus;
 import com.worthwise.consensus.message.Entry;
 import com.worthwise.consensus.message.FetchLogRequest;
 import com.worthwise.consensus.message.FetchLogResponse;
@@ -342,6 +343,11 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
     @Override
     public Membership getMembership() {
         return status.membership();
+    }
+
+    @Override
+    public List<DiskStatus> listVoterDiskStatuses() {
+        return contacts.listVoterDiskStatuses();
     }
 
     @Override

@@ -1,6 +1,7 @@
 package com.worthwise.consensus;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.consensus.message.DiskStatus;
 import com.worthwise.protocol.message.ChangeMembershipRequest;
 import com.worthwise.protocol.message.ReadConfirmation;
 import com.worthwise.protocol.message.Replica;
@@ -42,6 +43,9 @@ public interface RaftGroup extends RepairSource {
     Membership getMembership();
 
     ReplicaStatus getStatus();
+
+    /** At the leader: returns the disk space of each voter that it hears from, itself included. */
+    List<DiskStatus> listVoterDiskStatuses();
 
     /**
      * Appends {@code command} and returns the result of {@link StateMachine#applyCommand}, directly after that call.

@@ -33,12 +33,10 @@ final class LogContext {
     private final long feedCacheBytes;
     private final AtomicLong freeVersionMapBytes;
     private final Throttle versionMapThrottle;
-    private final long minFreeDiskBytes;
     private final Set<PartitionReplica> openReplicas = ConcurrentHashMap.newKeySet();
     private final Map<Long, LogClock> childClocksByPartition = new ConcurrentHashMap<>();
     private final Queue<Runnable> compactions = new ArrayBlockingQueue<>(MAX_QUEUED_COMPACTION_COUNT);
     private final AtomicInteger unfinishedCompactionCount = new AtomicInteger();
-    private volatile boolean diskNearlyFull;
 
     LogContext(NodeEnvironment environment) {
         this.environment = environment;
@@ -48,7 +46,6 @@ final class LogContext {
         versionMapThrottle = new Throttle(environment.getClock(), VERSION_MAP_LOAD_BYTES_PER_SECOND);
         Settings settings = environment.getSettings();
         feedCacheBytes = settings.get(LogSettings.FEED_CACHE_BYTES);
-        minFreeDiskBytes = settings.get(LogSettings.MIN_FREE_DISK_BYTES);
         metrics = new LogMetrics(
                 environment.getMeterRegistry(),
                 () -> openReplicas.stream()
@@ -62,7 +59,7 @@ final class LogContext {
                 environment.getWorkerExecutor(),
                 LogSettings.readWriteLimits(settings),
                 new WriteMemory(environment.getMemoryPlan().getBytes(HeapBudget.LOG_WRITES)),
-                () -> diskNearlyFull,
+                settings.get(LogSettings.MIN_FREE_DISK_BYTES),
                 metrics);
     }
 
@@ -107,10 +104,6 @@ final class LogContext {
     Duration reserveVersionMapStep() {
         return versionMapThrottle.chargeUnits(
                 VersionMapLoader.STEP_BYTES, environment.getClock().getMonotonicNanos());
-    }
-
-    void checkDiskSpace() {
-        diskNearlyFull = environment.getDisk().getFreeBytes() < minFreeDiskBytes;
     }
 
     /** Keeps {@code clock} for the replica that a split is about to open. */

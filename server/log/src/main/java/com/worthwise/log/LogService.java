@@ -37,7 +37,6 @@ import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcHandler;
 import com.worthwise.runtime.rpc.RpcMethod;
 import com.worthwise.runtime.rpc.RpcStatus;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -47,8 +46,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The log role of a node: it hosts partition replicas and serves {@link LogMethods}. Thread-safe. */
 public final class LogService implements RoleService {
-    private static final Duration DISK_CHECK_INTERVAL = Duration.ofSeconds(1);
-
     private final NodeContext nodeContext;
     private final NodeEnvironment environment;
     private final RaftHost raftHost;
@@ -67,12 +64,6 @@ public final class LogService implements RoleService {
 
     @Override
     public void start() {
-        context.checkDiskSpace();
-        environment
-                .getTimer()
-                .scheduleRepeatedly(
-                        DISK_CHECK_INTERVAL,
-                        () -> environment.getWorkerExecutor().execute(context::checkDiskSpace));
         replicas = raftHost.openPartitionReplicas(new StateMachineFactory<PartitionReplica>() {
             @Override
             public RowFormat getRowFormat() {

@@ -21,16 +21,21 @@ import com.worthwise.protocol.message.ShardTransition;
 import com.worthwise.protocol.message.WriteOperation;
 import com.worthwise.protocol.message.WriteResult;
 import com.worthwise.protocol.message.WriteResult.Outcome;
+import com.worthwise.runtime.disk.DiskFile;
 import com.worthwise.runtime.rpc.RpcStatus;
 import com.worthwise.runtime.settings.Setting;
 import com.worthwise.runtime.settings.Settings;
 import com.worthwise.simulator.SimulatedDisk;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class BackpressureTest {
     private LogCluster cluster;
@@ -147,6 +152,47 @@ final class BackpressureTest {
 
         assertThat(cluster.simulation.waitForResult(write).getFirst().getOutcome())
                 .isEqualTo(BACKLOG_FULL);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void electionsDoNotResetABoundWhileTheStoresAreSilent(boolean lagBound) {
+        startCluster(lagBound ? LogSettings.MAX_STORE_LAG_VERSIONS : LogSettings.MAX_CHUNKS_PER_WORKSPACE, "20");
+        assertThat(countAcceptedPages(0, 20)).isEqualTo(20);
+        for (int election = 0; election < 3; election++) {
+            cluster.simulation.runFor(Duration.ofSeconds(5));
+            String leader = cluster.waitForLeader(PARTITION_ID);
+            cluster.crashNode(leader);
+            cluster.startNode(leader);
+            cluster.checkVersion(PARTITION_ID, createKey(0, "page"));
+
+            assertThat(write(createNewPage(0))).containsExactly(BACKLOG_FULL);
+        }
+        Stream.of(Role.VECTOR, Role.TEXT, Role.METADATA).forEach(store -> report(store, 0, 20, 0));
+        assertThat(write(createNewPage(0))).containsExactly(APPLIED);
+    }
+
+    @Test
+    void diskOfAFollowerRefusesWritesBeforeItIsFull() {
+        startCluster(LogSettings.MIN_FREE_DISK_BYTES, "1GiB");
+        List<String> followers = cluster.listFollowers(PARTITION_ID);
+        WriteOperation delete = createDelete(createKey(0, "page"));
+        SimulatedDisk disk = cluster.simulation.getDisk(followers.getFirst());
+        disk.setTotalBytes(disk.getUsedBytes() + (900 << 20));
+        cluster.simulation.runFor(Duration.ofSeconds(2));
+        assertThat(write(createNewPage(0), delete)).containsExactly(DISK_FULL, APPLIED);
+
+        cluster.crashNode(followers.getFirst());
+        cluster.simulation.runFor(Duration.ofSeconds(6));
+        assertThat(write(createNewPage(0))).containsExactly(APPLIED);
+
+        try (DiskFile ballast = cluster.getNode(followers.getLast()).getDisk().openFile("ballast")) {
+            ballast.write(0, ByteBuffer.allocate(8 << 20));
+        }
+        SimulatedDisk lastDisk = cluster.simulation.getDisk(followers.getLast());
+        lastDisk.setTotalBytes(lastDisk.getUsedBytes() + (100 << 10));
+        cluster.simulation.runFor(Duration.ofSeconds(2));
+        assertThat(write(delete, Operations.createWorkspaceDeletion(1))).containsExactly(DISK_FULL, APPLIED);
     }
 
     @Test

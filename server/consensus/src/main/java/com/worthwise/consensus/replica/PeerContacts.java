@@ -1,8 +1,11 @@
 package com.worthwise.consensus.replica;
 
+import com.worthwise.consensus.message.DiskStatus;
 import com.worthwise.consensus.message.Keepalive;
 import com.worthwise.consensus.message.Member;
 import com.worthwise.consensus.message.MembershipRecord;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -30,6 +33,7 @@ public final class PeerContacts {
     private final AtomicLong leaderContactMillis = new AtomicLong();
     private final Map<String, Long> followerContactMillis = new ConcurrentHashMap<>();
     private final Map<String, Long> followerCommitIndexes = new ConcurrentHashMap<>();
+    private final Map<String, DiskStatus> diskStatusesByAddress = new ConcurrentHashMap<>();
     private volatile @Nullable Role role;
     private volatile long replicatedIndex;
     private volatile long loopProgressMillis;
@@ -85,6 +89,25 @@ public final class PeerContacts {
             leaderContactMillis.accumulateAndGet(context.getNowMillis() + keepalive.getGraceMillis(), Math::max);
             replicatedIndex = keepalive.getReplicatedIndex();
         }
+    }
+
+    public void recordDiskStatus(String address, DiskStatus diskStatus) {
+        diskStatusesByAddress.put(address, diskStatus);
+    }
+
+    /** At the leader: returns the disk space of each voter that it hears from, itself included. */
+    public List<DiskStatus> listVoterDiskStatuses() {
+        List<DiskStatus> diskStatuses =
+                new ArrayList<>(List.of(context.host().wal.getDiskStatus()));
+        Role current = role;
+        for (Member voter :
+                current == null ? List.<Member>of() : current.membership().getVotersList()) {
+            DiskStatus diskStatus = diskStatusesByAddress.get(voter.getAddress());
+            if (diskStatus != null && isFollowerHeardWithin(voter.getAddress(), MAX_LOOP_STALL_MILLIS)) {
+                diskStatuses.add(diskStatus);
+            }
+        }
+        return diskStatuses;
     }
 
     public void recordLeaderContact() {

@@ -1,5 +1,6 @@
 package com.worthwise.consensus.wal;
 
+import com.worthwise.consensus.message.DiskStatus;
 import com.worthwise.consensus.message.LogPosition;
 import com.worthwise.consensus.message.WalRecord;
 import com.worthwise.runtime.EventLoop;
@@ -72,7 +73,7 @@ public final class WriteAheadLog {
     private volatile long currentSegment;
     private volatile long minRetainedSegment;
     private volatile boolean queueFull;
-    private volatile boolean diskNearlyFull;
+    private volatile DiskStatus diskStatus;
 
     /**
      * Replays the stored records into {@code replayConsumer} and starts a new segment. Nothing is reclaimed before
@@ -95,6 +96,7 @@ public final class WriteAheadLog {
         this.currentSegment = directory.getLastNumber();
         manifest.recordSync(currentSegment, 0, Map.of());
         manifest.syncManifest(firstSegment);
+        this.diskStatus = measureDiskStatus(environment.getDisk());
         this.loop = environment.createEventLoop("raft-wal");
     }
 
@@ -213,7 +215,7 @@ public final class WriteAheadLog {
 
     /** Returns why new commands must be refused, or an empty string. */
     public String getOverloadReason() {
-        if (diskNearlyFull) {
+        if (diskStatus.getNearlyFull()) {
             return "the disk is nearly full";
         }
         if (queueFull) {
@@ -222,6 +224,11 @@ public final class WriteAheadLog {
         return getSegmentCount() * segmentBytes > MAX_SEGMENT_COUNT * maxSegmentBytes
                 ? "the WAL has more than " + MAX_SEGMENT_COUNT * maxSegmentBytes + " bytes"
                 : "";
+    }
+
+    /** Returns a measurement of the last second. */
+    public DiskStatus getDiskStatus() {
+        return diskStatus;
     }
 
     public long getFirstSegment() {
@@ -323,9 +330,16 @@ public final class WriteAheadLog {
         syncTimer.record(lastSyncNanos, TimeUnit.NANOSECONDS);
     }
 
+    private static DiskStatus measureDiskStatus(Disk disk) {
+        long freeBytes = disk.getFreeBytes();
+        return DiskStatus.newBuilder()
+                .setFreeBytes(freeBytes)
+                .setNearlyFull(freeBytes < Math.min(MAX_RESERVED_DISK_BYTES, disk.getTotalBytes() / 50))
+                .build();
+    }
+
     private void runMaintenance() {
-        Disk disk = environment.getDisk();
-        diskNearlyFull = disk.getFreeBytes() < Math.min(MAX_RESERVED_DISK_BYTES, disk.getTotalBytes() / 50);
+        diskStatus = measureDiskStatus(environment.getDisk());
         boolean salvageDeleted = salvage.deleteUnusedFiles(pinnedSegmentsByLogId.keySet());
         synchronized (fileLock) {
             long oldestNeeded = currentSegment;

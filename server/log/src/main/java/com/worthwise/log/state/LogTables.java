@@ -47,6 +47,9 @@ public final class LogTables {
 
     static final byte[] POSITION_KEY = "position".getBytes(StandardCharsets.US_ASCII);
     static final byte[] PARTITION_KEY = "partition".getBytes(StandardCharsets.US_ASCII);
+    /** The value is the latest BacklogSummary that this replica applied. */
+    static final byte[] BACKLOG_KEY = "backlog".getBytes(StandardCharsets.US_ASCII);
+
     /** Present while a state copy is unfinished. The value is its CopyCursor. */
     static final byte[] COPY_KEY = "copy".getBytes(StandardCharsets.US_ASCII);
     /** Present while the change index has entries outside the range. The value is the next version to examine. */

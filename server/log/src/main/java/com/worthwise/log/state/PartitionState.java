@@ -2,6 +2,7 @@ package com.worthwise.log.state;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.consensus.Membership;
+import com.worthwise.log.message.BacklogSummary;
 import com.worthwise.log.message.CopyBatch;
 import com.worthwise.log.message.DocumentRow;
 import com.worthwise.log.message.LogCommand;
@@ -49,6 +50,7 @@ public final class PartitionState {
     private volatile boolean hasLostTexts;
     private CatchUpProgress copyProgress = new CatchUpProgress();
     private double copyBacklogShare;
+    private BacklogSummary backlogSummary;
 
     /** Receives the effects of commands, on the group's event loop. */
     public interface Listener {
@@ -71,6 +73,13 @@ public final class PartitionState {
         this.database = database;
         this.listener = listener;
         applied = loadAppliedState(0);
+        backlogSummary = LogTables.parseValue(
+                BacklogSummary.parser(), database.getValue(LogTables.CONTROL, LogTables.BACKLOG_KEY));
+    }
+
+    /** Call it on the event loop. */
+    public BacklogSummary getBacklogSummary() {
+        return backlogSummary;
     }
 
     public AppliedState getApplied() {
@@ -91,7 +100,12 @@ public final class PartitionState {
         } else if (command.getSkipVersions()) {
             skipVersions(position, command);
         } else {
-            writeBatch(database, new WriteBatch(), position);
+            WriteBatch batch = new WriteBatch();
+            if (command.hasBacklog()) {
+                backlogSummary = command.getBacklog();
+                batch.put(LogTables.CONTROL, LogTables.BACKLOG_KEY, backlogSummary.toByteArray());
+            }
+            writeBatch(database, batch, position);
             publishState(position, applied.partition());
         }
         return response.build();

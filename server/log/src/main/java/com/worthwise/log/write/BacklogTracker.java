@@ -1,6 +1,7 @@
 package com.worthwise.log.write;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.log.message.BacklogSummary;
 import com.worthwise.log.state.AppliedState;
 import com.worthwise.protocol.ChunkHash;
 import com.worthwise.protocol.ChunkList;
@@ -27,15 +28,40 @@ final class BacklogTracker {
     /** Up to this many comparisons, searching the old chunk list is cheaper than building sets. */
     private static final int MAX_SEARCHED_PAIR_COUNT = 4096;
 
+    /** A backlog counts as large from this fraction of its bound. */
+    private static final int LARGE_BACKLOG_DIVISOR = 16;
+
     private final NavigableMap<ByteString, ShardBacklog> vectorShardsByStartKey = new TreeMap<>(Keys::compareKeys);
+    private final long minLargeChunkCount;
     private final CounterHistory appliedVersions;
     private final BulkWindow bulkWindow;
     private Map<Long, ShardBacklog> shardsById = new LinkedHashMap<>();
 
-    BacklogTracker(AppliedState applied, Duration maxStoreLag) {
+    BacklogTracker(AppliedState applied, WriteLimits limits, BacklogSummary inherited) {
+        Duration maxStoreLag = limits.maxStoreLag();
+        minLargeChunkCount = Math.max(
+                1, Math.min(limits.maxWorkspaceChunkCount(), limits.maxPartitionChunkCount()) / LARGE_BACKLOG_DIVISOR);
         appliedVersions = new CounterHistory(maxStoreLag.toMillis(), applied.getAppliedVersion());
         bulkWindow = new BulkWindow(applied.getAppliedVersion(), maxStoreLag);
         updateShards(applied);
+        for (BacklogSummary.Shard summary : inherited.getShardsList()) {
+            ShardBacklog shard = shardsById.get(summary.getShardId());
+            if (shard != null) {
+                shard.adoptSummary(summary);
+            }
+        }
+    }
+
+    /** Returns what the next leader needs to enforce the bounds before it has reports. It is empty in a healthy partition. */
+    BacklogSummary createSummary(long appliedVersion, long nowMillis) {
+        BacklogSummary.Builder summary = BacklogSummary.newBuilder();
+        for (ShardBacklog shard : shardsById.values()) {
+            boolean behind = shard.getChunkCount() > 0 || shard.getAppliedVersion() < appliedVersion;
+            if (shard.getChunkCount() >= minLargeChunkCount || (behind && shard.isSilent(nowMillis))) {
+                summary.addShards(shard.createSummary(appliedVersion));
+            }
+        }
+        return summary.build();
     }
 
     BulkWindow getBulkWindow() {
@@ -70,7 +96,8 @@ final class BacklogTracker {
         bulkWindow.retainReplicas(applied.partition().getShardsList());
         for (ShardDescriptor shard : applied.partition().getShardsList()) {
             ShardBacklog backlog = Objects.requireNonNullElseGet(
-                    previous.get(shard.getShardId()), () -> new ShardBacklog(shard, applied.getAppliedVersion()));
+                    previous.get(shard.getShardId()),
+                    () -> new ShardBacklog(shard, applied.getAppliedVersion(), minLargeChunkCount));
             backlog.setShard(shard);
             shardsById.put(shard.getShardId(), backlog);
             if (StoreTrait.PENDING_CHUNKS.appliesTo(shard.getStore())) {

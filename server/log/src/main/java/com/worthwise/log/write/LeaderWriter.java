@@ -2,6 +2,7 @@ package com.worthwise.log.write;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.consensus.RaftGroup;
+import com.worthwise.log.message.BacklogSummary;
 import com.worthwise.log.message.LogCommand;
 import com.worthwise.log.message.RowHint;
 import com.worthwise.log.state.AppliedState;
@@ -39,6 +40,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LeaderWriter {
     private static final int MAX_UNAPPLIED_ENTRY_COUNT = 8;
+    private static final int SUMMARY_REPEAT_PERIOD = 10;
     /** A store replica repeats an unchanged report once a second. */
     private static final Duration REPORT_TIMEOUT = Duration.ofMillis(1300);
 
@@ -62,6 +64,7 @@ public final class LeaderWriter {
     private boolean blocked;
 
     private int unappliedEntryCount;
+    private long unchangedSummaryCount;
     private long lastProposalNanos;
 
     public LeaderWriter(WriteContext context, RaftGroup group, PartitionState state, LogClock logClock) {
@@ -74,7 +77,7 @@ public final class LeaderWriter {
         linger = new LingerPolicy(group.getEventLoop(), clock, context.limits().linger(), this::proposeQueuedWrites);
         queue = new WriteQueue(context.limits().maxQueuedBytes());
         statistics = new WriteStatistics(clock.getMonotonicMillis());
-        tracker = new BacklogTracker(state.getApplied(), context.limits().maxStoreLag());
+        tracker = new BacklogTracker(state.getApplied(), context.limits(), state.getBacklogSummary());
         admission = new BacklogAdmission(context.limits(), state, tracker);
         lastProposalNanos = clock.getMonotonicNanos() - MIN_TICK_INTERVAL_NANOS;
         if (state.getApplied().position().getNearBacklogBound()) {
@@ -143,7 +146,14 @@ public final class LeaderWriter {
     public void runPeriodicTasks() {
         statistics.advanceWindow(clock.getMonotonicMillis());
         backlogChunkCount = tracker.getChunkCount();
-        if (unappliedEntryCount == 0 && clock.getMonotonicNanos() - lastProposalNanos >= MIN_TICK_INTERVAL_NANOS) {
+        BacklogSummary summary =
+                tracker.createSummary(state.getApplied().getAppliedVersion(), clock.getMonotonicMillis());
+        // A state copy lacks the summary, so an unchanged one is repeated.
+        if (!summary.equals(state.getBacklogSummary())
+                || (summary.getShardsCount() > 0 && ++unchangedSummaryCount % SUMMARY_REPEAT_PERIOD == 0)) {
+            proposeCommand(LogCommand.newBuilder().setBacklog(summary), WriteResponse.class);
+        } else if (unappliedEntryCount == 0
+                && clock.getMonotonicNanos() - lastProposalNanos >= MIN_TICK_INTERVAL_NANOS) {
             proposeCommand(LogCommand.newBuilder(), WriteResponse.class);
         }
     }
@@ -217,6 +227,7 @@ public final class LeaderWriter {
         // For each operation in order, its refusal, or null if it is in the command.
         List<@Nullable Outcome> refusals = new ArrayList<>();
         int deltaCount = 0;
+        DiskAdmission disks = DiskAdmission.assessDisks(group, context.minFreeDiskBytes());
         try {
             for (QueuedWrite write : writes) {
                 PreparedWrite prepared = write.prepared();
@@ -228,7 +239,7 @@ public final class LeaderWriter {
                     int storedBytes = prepared.rowSizes().get(index);
                     Outcome refusal = storedBytes == PreparedWrite.DEFERRED || !budget.hasCapacity(key)
                             ? Outcome.DEFERRED
-                            : findRefusal(operation, hint, !prepared.sharesKeyWithNeighbor(index), reservation);
+                            : findRefusal(operation, hint, !prepared.sharesKeyWithNeighbor(index), disks, reservation);
                     refusals.add(refusal);
                     if (refusal == null) {
                         budget.chargeRow(key, grownRows.estimateRowBytes(key, storedBytes));
@@ -273,12 +284,16 @@ public final class LeaderWriter {
     }
 
     private @Nullable Outcome findRefusal(
-            WriteOperation operation, RowHint hint, boolean deferrable, BacklogAdmission.Reservation reservation) {
+            WriteOperation operation,
+            RowHint hint,
+            boolean deferrable,
+            DiskAdmission disks,
+            BacklogAdmission.Reservation reservation) {
         // The state machine checks the range again, because a split can be ordered before this entry.
         if (!KeyRanges.containsKey(state.getApplied().partition().getRange(), operation.getKey())) {
             return Outcome.MOVED;
         }
-        if (operation.hasPut() && context.diskNearlyFull().getAsBoolean()) {
+        if (!disks.admitsOperation(operation)) {
             return Outcome.DISK_FULL;
         }
         return reservation.admitOperation(operation, hint, deferrable);

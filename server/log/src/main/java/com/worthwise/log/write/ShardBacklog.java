@@ -1,6 +1,7 @@
 package com.worthwise.log.write;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.log.message.BacklogSummary;
 import com.worthwise.protocol.message.ReportBacklogRequest;
 import com.worthwise.protocol.message.ShardDescriptor;
 import com.worthwise.routing.CongestionWindow;
@@ -10,6 +11,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -23,11 +25,14 @@ final class ShardBacklog {
 
     private static final int MAX_ADDITION_COUNT = 65_536;
     private static final int MERGED_WORKSPACE_COUNT = 1024;
+    private static final int MAX_SUMMARIZED_WORKSPACE_COUNT = 1024;
+    private static final int MAX_UNLISTED_WORKSPACE_COUNT = 65_536;
 
     private final Deque<Addition> additions = new ArrayDeque<>();
     private final Map<ByteString, Long> addedCountsByWorkspace = new HashMap<>();
     private final Map<ByteString, Long> reportedCountsByWorkspace = new HashMap<>();
     private final CongestionWindow window = new CongestionWindow(0);
+    private final long minLargeChunkCount;
     private ShardDescriptor shard;
     private long addedCount;
     private long reportedCount;
@@ -41,8 +46,13 @@ final class ShardBacklog {
     /** New chunks that a report includes from {@code version} on. */
     private record Addition(long version, ByteString workspaceKey, long chunkCount) {}
 
-    /** Until its first report, the shard counts as having applied {@code assumedVersion} with no pending chunk. */
-    ShardBacklog(ShardDescriptor shard, long assumedVersion) {
+    /**
+     * Until its first report, the shard counts as having applied {@code assumedVersion} with no pending chunk.
+     *
+     * @param minLargeChunkCount a workspace with fewer pending chunks is far from its bound
+     */
+    ShardBacklog(ShardDescriptor shard, long assumedVersion, long minLargeChunkCount) {
+        this.minLargeChunkCount = minLargeChunkCount;
         this.shard = shard;
         appliedVersion = assumedVersion;
     }
@@ -81,6 +91,29 @@ final class ShardBacklog {
 
     boolean hasReport() {
         return reportingReplicaId != null;
+    }
+
+    boolean isSilent(long nowMillis) {
+        return !hasReport() || nowMillis - reportMillis > REPORT_LIFETIME_MILLIS;
+    }
+
+    /** Continues from what an earlier leader knew. Call it before any report or addition. */
+    void adoptSummary(BacklogSummary.Shard summary) {
+        appliedVersion -= summary.getLagVersionCount();
+        reportedCount = summary.getChunkCount();
+        putReportedCounts(summary.getWorkspacesList());
+    }
+
+    BacklogSummary.Shard createSummary(long partitionVersion) {
+        BacklogSummary.Shard.Builder summary = BacklogSummary.Shard.newBuilder()
+                .setShardId(shard.getShardId())
+                .setLagVersionCount(Math.max(0, partitionVersion - appliedVersion))
+                .setChunkCount(Math.max(0, getChunkCount()));
+        listHeaviestWorkspaces(MAX_SUMMARIZED_WORKSPACE_COUNT)
+                .forEach(workspace -> summary.addWorkspacesBuilder()
+                        .setWorkspaceKey(workspace.getKey())
+                        .setPendingCount(workspace.getValue()));
+        return summary.build();
     }
 
     long getAppliedVersion() {
@@ -126,14 +159,43 @@ final class ShardBacklog {
         reportMillis = nowMillis;
         appliedVersion = report.getAppliedVersion();
         reportedCount = report.getPendingCount();
-        reportedCountsByWorkspace.clear();
-        for (ReportBacklogRequest.WorkspaceBacklog workspace : report.getWorkspacesList()) {
-            reportedCountsByWorkspace.put(workspace.getWorkspaceKey(), workspace.getPendingCount());
-        }
+        long maxUnlistedCount = computeMaxUnlistedCount(report);
+        List<Map.Entry<ByteString, Long>> estimates = maxUnlistedCount >= minLargeChunkCount
+                ? listHeaviestWorkspaces(MAX_UNLISTED_WORKSPACE_COUNT)
+                : List.of();
         while (!additions.isEmpty() && additions.getFirst().version() <= appliedVersion) {
             Addition addition = additions.removeFirst();
             adjustAddedCounts(addition.workspaceKey(), -addition.chunkCount());
         }
+        reportedCountsByWorkspace.clear();
+        for (Map.Entry<ByteString, Long> estimate : estimates) {
+            long countAtReport = estimate.getValue() - addedCountsByWorkspace.getOrDefault(estimate.getKey(), 0L);
+            reportedCountsByWorkspace.put(estimate.getKey(), Math.min(countAtReport, maxUnlistedCount));
+        }
+        putReportedCounts(report.getWorkspacesList());
+    }
+
+    /** A report lists only the heaviest workspaces. Returns the most pending chunks that any other one can have. */
+    private static long computeMaxUnlistedCount(ReportBacklogRequest report) {
+        LongSummaryStatistics listed = report.getWorkspacesList().stream()
+                .mapToLong(ReportBacklogRequest.WorkspaceBacklog::getPendingCount)
+                .summaryStatistics();
+        return Math.min(listed.getMin(), report.getPendingCount() - listed.getSum());
+    }
+
+    private void putReportedCounts(List<ReportBacklogRequest.WorkspaceBacklog> workspaces) {
+        workspaces.forEach(
+                workspace -> reportedCountsByWorkspace.put(workspace.getWorkspaceKey(), workspace.getPendingCount()));
+    }
+
+    private List<Map.Entry<ByteString, Long>> listHeaviestWorkspaces(int maxCount) {
+        Map<ByteString, Long> counts = new HashMap<>(reportedCountsByWorkspace);
+        addedCountsByWorkspace.forEach((workspaceKey, count) -> counts.merge(workspaceKey, count, Long::sum));
+        return counts.entrySet().stream()
+                .filter(entry -> entry.getValue() > 0)
+                .sorted(Map.Entry.<ByteString, Long>comparingByValue().reversed())
+                .limit(maxCount)
+                .toList();
     }
 
     private long estimatePendingCount(long version) {

@@ -3,16 +3,10 @@ package com.worthwise.log.write;
 import com.worthwise.protocol.message.WriteResult;
 import com.worthwise.runtime.Clock;
 import java.util.concurrent.Executor;
-import java.util.function.BooleanSupplier;
 
 /** What the writers of all partitions of a node share. */
 public record WriteContext(
-        Clock clock,
-        Executor workers,
-        WriteLimits limits,
-        WriteMemory memory,
-        BooleanSupplier diskNearlyFull,
-        Metrics metrics) {
+        Clock clock, Executor workers, WriteLimits limits, WriteMemory memory, long minFreeDiskBytes, Metrics metrics) {
     /** The events of the write path that are counted. */
     public interface Metrics {
         void recordEntry(int operationCount, int deltaCount);

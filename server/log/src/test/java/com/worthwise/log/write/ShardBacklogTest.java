@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 final class ShardBacklogTest {
     private static final ByteString HEAVY_KEY = Keys.createWorkspaceKey("heavy");
 
-    private final ShardBacklog backlog = new ShardBacklog(ShardDescriptor.getDefaultInstance(), 0);
+    private final ShardBacklog backlog = new ShardBacklog(ShardDescriptor.getDefaultInstance(), 0, 6);
 
     @Test
     void silentShardKeepsItsTotalAndHeaviestWorkspaceButForgetsLightOnes() {
@@ -37,6 +37,21 @@ final class ShardBacklogTest {
 
         backlog.handleReport(createReport(2, 10, 9), 5000);
         assertThat(backlog.getChunkCount()).isEqualTo(9);
+    }
+
+    @Test
+    void workspaceThatAReportOmitsKeepsItsCountUpToTheSmallestListedOne() {
+        ByteString omittedKey = Keys.createWorkspaceKey("omitted");
+        backlog.addChunks(1, omittedKey, 100);
+        backlog.addChunks(2, HEAVY_KEY, 100);
+        for (long pendingCount : new long[] {100, 100, 40, 0}) {
+            ReportBacklogRequest.Builder report = createReport(1, 2, 2 * pendingCount).toBuilder();
+            report.addWorkspacesBuilder().setWorkspaceKey(HEAVY_KEY).setPendingCount(pendingCount);
+            backlog.handleReport(report.build(), 0);
+
+            assertThat(backlog.getChunkCount(omittedKey)).isEqualTo(pendingCount);
+            assertThat(backlog.getChunkCount(Keys.createWorkspaceKey("idle"))).isZero();
+        }
     }
 
     private static ReportBacklogRequest createReport(long replicaId, long appliedVersion, long pendingCount) {
