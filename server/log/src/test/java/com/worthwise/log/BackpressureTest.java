@@ -76,7 +76,7 @@ final class BackpressureTest {
                         createPut(createKey(0, "empty"), " "),
                         createDelete(createKey(0, "empty")),
                         first))
-                .containsOnly(APPLIED);
+                .containsExactly(APPLIED, APPLIED, APPLIED, APPLIED, Outcome.STALE_SOURCE_VERSION);
         assertThat(write(createDelete(first.getKey()), createPut(first.getKey(), "b a")))
                 .containsExactly(APPLIED, BACKLOG_FULL);
     }

@@ -7,6 +7,7 @@ import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.DocumentHeader;
 import com.worthwise.protocol.message.KeyRange;
+import com.worthwise.protocol.message.PatchDocument;
 import com.worthwise.protocol.message.PutDocument;
 import com.worthwise.protocol.message.WorkspaceState;
 import com.worthwise.protocol.message.WriteOperation;
@@ -139,10 +140,19 @@ final class LogModel {
             for (Source source : document.sourcesByField.values()) {
                 if (source.sourceVersion() == sourceVersion
                         && sourceVersion >= document.getSource("text").sourceVersion()) {
-                    return operation.getOperationDigest().equals(source.digest())
+                    if (!operation.getOperationDigest().equals(source.digest())) {
+                        return createResult(Outcome.SOURCE_VERSION_CONFLICT, 0);
+                    }
+                    return isInEffect(operation, document)
                             ? createResult(Outcome.APPLIED, source.resultVersion())
-                            : createResult(Outcome.SOURCE_VERSION_CONFLICT, 0);
+                            : createResult(Outcome.STALE_SOURCE_VERSION, 0);
                 }
+            }
+            Source readersSource = document.getSource("readers");
+            if (fields.equals(List.of("readers"))
+                    && readersSource.sourceVersion() == sourceVersion
+                    && isInEffect(operation, document)) {
+                return createResult(Outcome.APPLIED, readersSource.resultVersion());
             }
             fields.removeIf(field -> document.getSource(field).sourceVersion() >= sourceVersion);
             if (fields.isEmpty() && sourceVersion < getSourceVersion(operation.getKey())) {
@@ -176,6 +186,36 @@ final class LogModel {
                         : createChange(Change.Kind.DOCUMENT_TOMBSTONE, operation)
                                 .build());
         return createResult(Outcome.APPLIED, lastVersion);
+    }
+
+    private boolean isInEffect(WriteOperation operation, Document document) {
+        Change current = createDocument(operation, document);
+        List<String> readers = (operation.hasPatch()
+                        ? operation.getPatch().getReaders()
+                        : operation.getPut().getReaders())
+                .getValuesList();
+        if (listFields(operation).contains("readers")
+                && document.getSource("readers").sourceVersion() == operation.getSourceVersion()
+                && !readers.equals(current.getReadersList())) {
+            return false;
+        }
+        if (!operation.hasPatch()) {
+            return operation.hasPut() == (document.live != null)
+                    && operation
+                            .getPut()
+                            .getHeader()
+                            .getChunkList()
+                            .equals(current.getHeader().getChunkList());
+        }
+        PatchDocument patch = operation.getPatch();
+        DocumentHeader header = document.live == null ? DocumentHeader.getDefaultInstance() : current.getHeader();
+        return (document.live == null
+                        && operation.getSourceVersion()
+                                > document.getSource("text").sourceVersion())
+                || (patch.hasTitle() && patch.getTitle().equals(header.getTitle()))
+                || (patch.hasAttributes()
+                        && patch.getAttributes().getAttributesList().equals(header.getAttributesList()))
+                || (patch.hasReaders() && patch.getReaders().getValuesList().equals(current.getReadersList()));
     }
 
     private static List<String> listFields(WriteOperation operation) {

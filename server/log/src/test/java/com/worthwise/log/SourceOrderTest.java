@@ -3,15 +3,21 @@ package com.worthwise.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.log.message.DocumentRow;
+import com.worthwise.log.state.BaseTextEraser;
+import com.worthwise.log.state.LogTables;
 import com.worthwise.log.state.PartitionQueries;
 import com.worthwise.log.write.PreparedWrite;
 import com.worthwise.protocol.message.Attribute;
 import com.worthwise.protocol.message.AttributeList;
 import com.worthwise.protocol.message.Change;
+import com.worthwise.protocol.message.DocumentHeader;
 import com.worthwise.protocol.message.PatchDocument;
 import com.worthwise.protocol.message.StringList;
 import com.worthwise.protocol.message.WriteOperation;
+import com.worthwise.protocol.message.WriteResult;
 import com.worthwise.protocol.message.WriteResult.Outcome;
+import com.worthwise.runtime.disk.WriteBatch;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -20,6 +26,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Writes with source versions give one document, in whatever order and however often they arrive. */
 final class SourceOrderTest {
@@ -78,6 +85,93 @@ final class SourceOrderTest {
                         .getLast()
                         .getOutcome())
                 .isEqualTo(Outcome.STALE_SOURCE_VERSION);
+    }
+
+    @Test
+    void repeatOfAnOperationThatAnUnversionedWriteUndidIsStale() {
+        ByteString key = Operations.createKey(0, "page");
+        WriteOperation put = addSourceVersion(Operations.createPut(key, "first"), 5);
+        WriteResult first = replica.write(put);
+        replica.write(Operations.createPatch(key, "title"));
+        assertThat(replica.write(put)).isEqualTo(first);
+
+        for (WriteOperation later : List.of(Operations.createPut(key, "second"), Operations.createDelete(key))) {
+            replica.write(later);
+            assertThat(replica.write(put).getOutcome()).isEqualTo(Outcome.STALE_SOURCE_VERSION);
+        }
+    }
+
+    @Test
+    void repeatOfADeleteOrRestrictionThatARestoreUndidIsStale() {
+        ByteString key = Operations.createKey(0, "page");
+        WriteOperation.Builder restriction = Operations.createPut(key, "text").toBuilder();
+        restriction.getPutBuilder().setReaders(createReaders("hr"));
+        WriteOperation.Builder restore = Operations.createPut(key, "text").toBuilder();
+        restore.getPutBuilder().setReaders(createReaders("*"));
+        restore.getRestoreBuilder().setOverwrite(true);
+
+        for (WriteOperation operation :
+                List.of(addSourceVersion(restriction.build(), 1), addSourceVersion(Operations.createDelete(key), 2))) {
+            replica.write(List.of(operation, restore.build()));
+            assertThat(replica.write(operation).getOutcome()).isEqualTo(Outcome.STALE_SOURCE_VERSION);
+        }
+    }
+
+    @Test
+    void repeatOfAPatchOfReadersBelowTheLatestPutGetsItsFirstVersion() {
+        ByteString key = Operations.createKey(0, "page");
+        replica.write(addSourceVersion(Operations.createPut(key, "text"), 5));
+        WriteOperation patch = addSourceVersion(
+                WriteOperation.newBuilder()
+                        .setKey(key)
+                        .setPatch(PatchDocument.newBuilder().setReaders(createReaders("ann")))
+                        .build(),
+                3);
+        WriteResult first = replica.write(patch);
+
+        assertThat(first.getOutcome()).isEqualTo(Outcome.APPLIED);
+        assertThat(replica.write(patch)).isEqualTo(first);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {3, 4})
+    void tombstoneRetainsATitleOnlyIfADelayedPutCanNeedIt(long patchSourceVersion) {
+        ByteString key = deleteBelowPatch(patchSourceVersion);
+
+        assertThat(replica.state.readStoredRow(key).toStringUtf8().contains("confidential"))
+                .isEqualTo(patchSourceVersion == 4);
+        replica.write(addSourceVersion(Operations.createPut(key, "delayed"), 3).toBuilder()
+                .clearOperationDigest()
+                .build());
+        assertThat(readContent(key).getHeader().getTitle()).isEqualTo(patchSourceVersion == 4 ? "confidential" : "");
+    }
+
+    @Test
+    void erasureRemovesTheUnusableTitleOfATombstoneOfFormatVersion2() {
+        ByteString key = deleteBelowPatch(3);
+        ByteString expected = replica.state.readStoredRow(key);
+        DocumentRow retained = DocumentRow.newBuilder()
+                .setRetainedFields(DocumentHeader.newBuilder().setTitle("confidential"))
+                .build();
+        WriteBatch batch = new WriteBatch();
+        batch.put(
+                LogTables.ALL.getFirst(),
+                key.toByteArray(),
+                expected.concat(retained.toByteString()).toByteArray());
+        replica.database.write(batch);
+
+        new BaseTextEraser(replica.database)
+                .commitStep(replica.read(reader -> BaseTextEraser.prepareStep(reader, ByteString.EMPTY)));
+
+        assertThat(replica.state.readStoredRow(key)).isEqualTo(expected);
+    }
+
+    private ByteString deleteBelowPatch(long patchSourceVersion) {
+        ByteString key = Operations.createKey(0, "page");
+        replica.write(addSourceVersion(Operations.createPut(key, "text"), 1));
+        replica.write(addSourceVersion(Operations.createPatch(key, "confidential"), patchSourceVersion));
+        replica.write(addSourceVersion(Operations.createDelete(key), 2));
+        return key;
     }
 
     private void deliverInRandomOrder(SplittableRandom random, ByteString key, List<WriteOperation> operations) {

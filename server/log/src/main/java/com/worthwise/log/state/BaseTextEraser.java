@@ -12,15 +12,20 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Overwrites the text that edits have removed from the base texts of one replica, in steps of bounded size. */
+/**
+ * Overwrites the text that edits have removed from the base texts of one replica, and the unusable fields of older tombstones, in
+ * steps of bounded size.
+ */
 public final class BaseTextEraser {
     private static final int STEP_BYTES = 1 << 20;
 
     private final Database database;
 
-    /** The base texts to replace, and the start key of the next step, or null after the last row. */
+    /** The base texts to replace, the tombstones to rewrite, and the start key of the next step, or null after the last row. */
     public record Step(
-            List<Replacement> replacements, @Nullable ByteString nextKey) {}
+            List<Replacement> replacements,
+            List<ByteString> tombstoneKeys,
+            @Nullable ByteString nextKey) {}
 
     /** A base text without its unused text. */
     public record Replacement(ByteString documentKey, long baseVersion, ByteString basePage) {}
@@ -32,17 +37,21 @@ public final class BaseTextEraser {
     /** Blocks while it examines the documents from {@code startKey}. Thread-safe. */
     public static Step prepareStep(PartitionReader snapshot, ByteString startKey) {
         List<Replacement> replacements = new ArrayList<>();
+        List<ByteString> tombstoneKeys = new ArrayList<>();
         long readBytes = 0;
         try (DatabaseReader.Cursor rows =
                 snapshot.getDatabase().openCursor(LogTables.ROWS, startKey.toByteArray(), LogTables.UNBOUNDED)) {
             while (rows.advance()) {
                 ByteString key = UnsafeByteOperations.unsafeWrap(rows.getKey());
                 if (readBytes >= STEP_BYTES) {
-                    return new Step(replacements, key);
+                    return new Step(replacements, tombstoneKeys, key);
                 }
                 byte[] value = rows.getValue();
                 readBytes += key.size() + value.length;
                 DocumentRow row = LogTables.decodeDocument(LogTables.isWorkspaceKey(key) ? null : value);
+                if (row.getVersion() != 0 && !row.hasHeader() && Long.BYTES + row.getSerializedSize() < value.length) {
+                    tombstoneKeys.add(key);
+                }
                 ByteString stored =
                         snapshot.readIntactText(key, row.hasDelta(), false).page();
                 if (stored != null) {
@@ -54,7 +63,7 @@ public final class BaseTextEraser {
                 }
             }
         }
-        return new Step(replacements, null);
+        return new Step(replacements, tombstoneKeys, null);
     }
 
     /** Returns {@code text} without what {@code row} does not use, which the member that supplied it can still have. */
@@ -75,6 +84,13 @@ public final class BaseTextEraser {
             DocumentRow row = LogTables.decodeDocument(database.getValue(LogTables.ROWS, key));
             if (Changes.getBaseVersion(row) == replacement.baseVersion()) {
                 batch.put(LogTables.TEXTS, key, replacement.basePage().toByteArray());
+            }
+        }
+        for (ByteString tombstoneKey : step.tombstoneKeys()) {
+            byte[] key = tombstoneKey.toByteArray();
+            DocumentRow row = LogTables.decodeDocument(database.getValue(LogTables.ROWS, key));
+            if (row.getVersion() != 0) {
+                LogTables.putDocument(batch, key, row, row, StoredText.NONE);
             }
         }
         if (!batch.getMutations().isEmpty()) {

@@ -62,8 +62,7 @@ public final class CopyRepair {
                 batch.addWorkspaces(workspace);
             } else {
                 long version = workspace.getIndexEntriesList().getLast().getVersion();
-                steps = addQuery(
-                        steps, workspace.getKey(), version, copies -> repairWorkspace(workspace, copies));
+                steps = addQuery(steps, workspace.getKey(), version, copies -> repairWorkspace(workspace, copies));
             }
         }
         return steps.thenApply(_ -> {

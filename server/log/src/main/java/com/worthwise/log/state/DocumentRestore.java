@@ -54,9 +54,17 @@ final class DocumentRestore {
         for (Field field : Field.values()) {
             long restoredVersion = getSourceVersion(restore, field);
             long storedVersion = SourceOrder.getSourceVersion(stored, field);
+            boolean dropped = restoredVersion == storedVersion
+                    && (field == Field.TITLE || field == Field.ATTRIBUTES)
+                    && ((!operation.hasPut()
+                                    && SourceOrder.excludesDelayedPut(
+                                            getSourceVersion(restore, Field.TEXT), restoredVersion))
+                            || (!stored.hasHeader()
+                                    && SourceOrder.excludesDelayedPut(
+                                            SourceOrder.getSourceVersion(stored, Field.TEXT), storedVersion)));
             if (restoredVersion > storedVersion) {
                 unchanged = false;
-            } else if (!hasEqualValue(operation, field, stored, textEqual)) {
+            } else if (!dropped && !hasEqualValue(operation, field, stored, textEqual)) {
                 if (restore.getSourcesCount() > 0 && storedVersion != SourceOrder.NONE && !restore.getOverwrite()) {
                     return WriteResult.newBuilder()
                             .setOutcome(

@@ -90,10 +90,11 @@ public final class LogTables {
         return decodeDocument(wrapValue(value));
     }
 
+    /** A tombstone of format version 2 can have fields that the result omits. Erasure rewrites it. */
     public static DocumentRow decodeDocument(ByteString value) {
         return value.isEmpty()
                 ? DocumentRow.getDefaultInstance()
-                : parseMessage(DocumentRow.parser(), value.substring(Long.BYTES));
+                : SourceOrder.dropUnusableFields(parseMessage(DocumentRow.parser(), value.substring(Long.BYTES)));
     }
 
     /** Decodes a key of the change index, the log time of its value, or the live version of a document row. */

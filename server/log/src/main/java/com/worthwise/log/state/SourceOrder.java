@@ -2,7 +2,10 @@ package com.worthwise.log.state;
 
 import com.worthwise.log.message.DocumentRow;
 import com.worthwise.log.message.SourceVersion;
+import com.worthwise.protocol.Attributes;
+import com.worthwise.protocol.message.DocumentHeader;
 import com.worthwise.protocol.message.PatchDocument;
+import com.worthwise.protocol.message.StringList;
 import com.worthwise.protocol.message.WriteOperation;
 import java.util.EnumSet;
 import java.util.List;
@@ -57,6 +60,70 @@ final class SourceOrder {
         return null;
     }
 
+    /** Returns true if a restore or writes without a source version have undone {@code operation}, which {@code row} identifies. */
+    static boolean isUndone(WriteOperation operation, DocumentRow row) {
+        StringList readers = operation.hasPatch()
+                ? operation.getPatch().getReaders()
+                : operation.getPut().getReaders();
+        if (setsField(operation, Field.READERS)
+                && getSourceVersion(row, Field.READERS) == operation.getSourceVersion()
+                && !readers.equals(row.getReaders())) {
+            return true;
+        }
+        if (!operation.hasPatch()) {
+            return operation.hasPut() ? !Changes.hasChunks(row, operation.getPut()) : row.hasHeader();
+        }
+        PatchDocument patch = operation.getPatch();
+        DocumentHeader header = row.getHeader();
+        // A delete with a lower source version does not undo a patch.
+        boolean followsDelete = !row.hasHeader() && operation.getSourceVersion() > getSourceVersion(row, Field.TEXT);
+        return !(followsDelete
+                || (patch.hasTitle() && patch.getTitle().equals(header.getTitle()))
+                || (patch.hasAttributes()
+                        && Attributes.normalizeList(patch.getAttributes().getAttributesList())
+                                .equals(Attributes.normalizeList(header.getAttributesList())))
+                || (patch.hasReaders() && row.hasReaders() && patch.getReaders().equals(row.getReaders())));
+    }
+
+    /** Returns the first version of {@code operation} if it is a patch of only the readers that a later put has kept, or 0. */
+    static long findVersionOfKeptReaders(WriteOperation operation, DocumentRow row) {
+        SourceVersion source = getSource(row, Field.READERS);
+        return source.getSourceVersion() == operation.getSourceVersion()
+                        && operation
+                                .getPatch()
+                                .equals(PatchDocument.newBuilder()
+                                        .setReaders(row.getReaders())
+                                        .build())
+                ? source.getFirstVersion()
+                : 0;
+    }
+
+    /**
+     * A tombstone retains the title or attributes of a patch for a delayed put between the delete and that patch. Returns true if
+     * there is no source version for such a put.
+     */
+    static boolean excludesDelayedPut(long deleteSourceVersion, long patchSourceVersion) {
+        return patchSourceVersion == deleteSourceVersion + 1;
+    }
+
+    /** Returns {@code row} without the retained fields that no put can bring back. */
+    static DocumentRow dropUnusableFields(DocumentRow row) {
+        if (!row.hasRetainedFields()) {
+            return row;
+        }
+        long deleteSourceVersion = getSourceVersion(row, Field.TEXT);
+        DocumentHeader.Builder retained = row.getRetainedFields().toBuilder();
+        if (excludesDelayedPut(deleteSourceVersion, getSourceVersion(row, Field.TITLE))) {
+            retained.clearTitle();
+        }
+        if (excludesDelayedPut(deleteSourceVersion, getSourceVersion(row, Field.ATTRIBUTES))) {
+            retained.clearAttributes();
+        }
+        return retained.getTitle().isEmpty() && retained.getAttributesCount() == 0
+                ? row.toBuilder().clearRetainedFields().build()
+                : row.toBuilder().setRetainedFields(retained).build();
+    }
+
     /** Records in {@code row}, which has its new version, that {@code operation} has set {@code fields}. */
     static void recordWrite(
             WriteOperation operation, Set<Field> fields, DocumentRow previous, DocumentRow.Builder row) {
@@ -90,10 +157,10 @@ final class SourceOrder {
                 continue;
             }
             if (source.getSourceVersion() < textSource.getSourceVersion()) {
-                // A retry of that write is stale, so the row need not identify it.
+                // A retry of that write is stale, unless it set only the readers, which then identify it.
                 source = source.toBuilder()
                         .clearOperationDigest()
-                        .clearFirstVersion()
+                        .setFirstVersion(field == Field.READERS ? source.getFirstVersion() : 0)
                         .build();
             }
             switch (field) {

@@ -251,7 +251,7 @@ final class WriteTransaction {
         if (putsText) {
             applyText(operation.getPut(), hint, document, previous, row);
         }
-        document.row = row.build();
+        document.row = SourceOrder.dropUnusableFields(row.build());
         document.workspace.row = workspace.toBuilder()
                 .setLatestVersion(lastVersion)
                 .setDocumentCount(
@@ -276,14 +276,18 @@ final class WriteTransaction {
                 boolean equivalent = !operation.getEquivalentDigest().isEmpty()
                         && operation.getEquivalentDigest().equals(source.getOperationDigest())
                         && previous.getReaders().equals(DEFAULT_READERS);
-                return equivalent || operation.getOperationDigest().equals(source.getOperationDigest())
-                        ? createResult(Outcome.APPLIED, source.getFirstVersion())
-                        : createResult(Outcome.SOURCE_VERSION_CONFLICT, 0);
+                if (!equivalent && !operation.getOperationDigest().equals(source.getOperationDigest())) {
+                    return createResult(Outcome.SOURCE_VERSION_CONFLICT, 0);
+                }
+                return SourceOrder.isUndone(operation, previous)
+                        ? createResult(Outcome.STALE_SOURCE_VERSION, 0)
+                        : createResult(Outcome.APPLIED, source.getFirstVersion());
             }
             if (fields.isEmpty()
                     && operation.getSourceVersion()
                             < SourceOrder.findHighestSourceVersion(previous).orElse(0)) {
-                return createResult(Outcome.STALE_SOURCE_VERSION, 0);
+                long firstVersion = SourceOrder.findVersionOfKeptReaders(operation, previous);
+                return createResult(firstVersion == 0 ? Outcome.STALE_SOURCE_VERSION : Outcome.APPLIED, firstVersion);
             }
         }
         long liveVersion = previous.hasHeader() ? previous.getVersion() : 0;
