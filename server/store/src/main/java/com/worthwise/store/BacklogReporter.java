@@ -10,11 +10,15 @@ final class BacklogReporter {
     /** A new leader waits for the reports of a backlog before it admits puts, for a limited time. */
     private static final long UNCHANGED_BACKLOG_INTERVAL_MILLIS = 500;
 
+    /** The estimate of log time gives way by one part in this many, in case this clock runs fast. */
+    private static final int CLOCK_DRIFT_DIVISOR = 1000;
+
     private final Clock clock;
     private final ReportSender sender;
     private final ReplicaHandle replica;
     private ReportBacklogRequest lastReport = ReportBacklogRequest.getDefaultInstance();
     private long nextReportMillis = Long.MIN_VALUE;
+    private long logTimeOffsetMillis = Long.MIN_VALUE;
     private volatile boolean reporting;
 
     BacklogReporter(Clock clock, ReportSender sender, ReplicaHandle replica) {
@@ -26,6 +30,9 @@ final class BacklogReporter {
     /** Sends a report unless one is in flight, or an equal one was sent recently. */
     void reportBacklog(Store store) {
         long nowMillis = clock.getMonotonicMillis();
+        long slowNowMillis = nowMillis - nowMillis / CLOCK_DRIFT_DIVISOR;
+        logTimeOffsetMillis =
+                Math.max(logTimeOffsetMillis, replica.getFreshness().getLogTimeMillis() - slowNowMillis);
         long pendingCount = store.getPendingCount();
         boolean changed = lastReport.getAppliedVersion() != replica.getAppliedVersion()
                 || lastReport.getPendingCount() != pendingCount;
@@ -38,6 +45,8 @@ final class BacklogReporter {
                 .setShardId(replica.getShard().getShardId())
                 .setReplicaId(replica.getReplicaId())
                 .setAppliedVersion(replica.getAppliedVersion())
+                .setWallClockMillis(clock.getWallClockMillis())
+                .setMinLogTimeMillis(slowNowMillis + logTimeOffsetMillis)
                 .setPendingCount(pendingCount);
         store.addWorkspaceBacklogs(report);
         lastReport = report.build();

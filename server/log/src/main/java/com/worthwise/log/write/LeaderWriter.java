@@ -104,6 +104,7 @@ public final class LeaderWriter {
 
     public void submitReport(ReportBacklogRequest report) {
         group.getEventLoop().execute(() -> {
+            logClock.observeReport(report);
             tracker.handleReport(report, clock.getMonotonicMillis());
             if (collectingReports && tracker.hasAllReports()) {
                 finishCollectingReports();

@@ -1,6 +1,7 @@
 package com.worthwise.log.write;
 
 import com.worthwise.log.message.PositionRow;
+import com.worthwise.protocol.message.ReportBacklogRequest;
 import com.worthwise.runtime.Clock;
 
 /**
@@ -21,12 +22,23 @@ public final class LogClock {
     /** Covers the delay between stamping a command and applying it here, so that a failover loses no time. */
     private static final long TAKEOVER_MARGIN_MILLIS = 20;
 
+    /** Covers the delays of the feed and of the report, by which a store's estimate is too low. */
+    private static final long REPORT_DELAY_MARGIN_MILLIS = 1500;
+
+    /** How long after a downtime the clocks of store nodes can still lengthen its estimate. */
+    private static final long CORRECTION_WINDOW_MILLIS = 60_000;
+
     private final Clock clock;
     private volatile long offsetMillis;
     private boolean followedInRealTime;
     private long spanOffsetMillis;
     private long lastStepMillis;
     private int stepCount;
+
+    /** The last command before a downtime that this replica estimated from its wall clock, and when it did. */
+    private PositionRow positionBeforeDowntime = PositionRow.getDefaultInstance();
+
+    private long downtimeEndMillis;
 
     public LogClock(Clock clock) {
         this.clock = clock;
@@ -62,10 +74,26 @@ public final class LogClock {
         }
     }
 
+    /** Lengthens the estimate of a recent downtime, if the clocks of the store node that sent {@code report} show a longer one. */
+    public void observeReport(ReportBacklogRequest report) {
+        long nowMillis = clock.getMonotonicMillis();
+        if (positionBeforeDowntime.getWallClockMillis() != 0
+                && nowMillis - downtimeEndMillis < CORRECTION_WINDOW_MILLIS) {
+            long elapsedMillis = report.getWallClockMillis() - positionBeforeDowntime.getWallClockMillis();
+            long logTimeMillis =
+                    Math.max(report.getMinLogTimeMillis(), positionBeforeDowntime.getLogTimeMillis() + elapsedMillis);
+            if (logTimeMillis - nowMillis > offsetMillis + TAKEOVER_MARGIN_MILLIS) {
+                offsetMillis = logTimeMillis - nowMillis + REPORT_DELAY_MARGIN_MILLIS;
+            }
+        }
+    }
+
     /** Accounts for the time since {@code position}, the last command of earlier leaders. */
     public void startLeading(PositionRow position) {
         long newOffsetMillis = offsetMillis + TAKEOVER_MARGIN_MILLIS;
         if (!followedInRealTime) {
+            positionBeforeDowntime = position;
+            downtimeEndMillis = clock.getMonotonicMillis();
             // A negative difference shows that a wall clock is wrong by more than the downtime. Its magnitude then
             // stands in for the downtime, because lag may be overstated but not understated.
             long elapsedMillis = Math.abs(clock.getWallClockMillis() - position.getWallClockMillis());
