@@ -21,7 +21,8 @@ sealed interface WriteOutcome {
             case STALE_SOURCE_VERSION ->
                 createFailure(
                         ErrorCode.STALE_SOURCE_VERSION,
-                        describeSourceVersion(operation) + " is lower than the document's highest");
+                        describeSourceVersion(operation)
+                                + " is lower than the document's highest, or a later write has undone it");
             case SOURCE_VERSION_CONFLICT ->
                 createFailure(
                         ErrorCode.SOURCE_VERSION_CONFLICT,

@@ -156,12 +156,20 @@ class DocumentApiTest {
                 .putDocument("page", "{'text': 'b', 'source_version': 5}")
                 .requireProblem(409, "source_version_conflict");
         deleteWithSourceVersion(5).requireProblem(409, "source_version_conflict");
-        long laterVersion = workspace.putText("page", "later");
+        long laterVersion =
+                workspace.patchDocument("page", "{'title': 'later'}").getVersion();
 
         Reply retry = viaOtherGateway.putDocument(
                 "page", "{'attributes': {'y': 2, 'x': 1}, 'title': '', 'text': 'a', 'source_version': 5}");
         assertThat(retry.getVersion()).isEqualTo(version);
         assertThat(workspace.getDocument("page").getVersion()).isEqualTo(laterVersion);
+        assertThat(workspace.getDocument("page").body().path("source_version").asLong())
+                .isEqualTo(5);
+        long replacingVersion = workspace.putText("page", "later");
+        viaOtherGateway
+                .putDocument("page", "{'text': 'a', 'source_version': 5, 'attributes': {'x': 1, 'y': 2}}")
+                .requireProblem(409, "stale_source_version");
+        assertThat(workspace.getDocument("page").getVersion()).isEqualTo(replacingVersion);
         assertThat(workspace.getDocument("page").body().path("source_version").asLong())
                 .isEqualTo(5);
 
