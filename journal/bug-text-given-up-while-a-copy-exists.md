@@ -19,6 +19,9 @@ is catching up may be waiting for this very repair. They hold the base text, the
 members name those replicas, because a log replica that is being rebuilt has no shard table yet. A document is lost only when all have answered. A lost
 row still has no readers, never `*`.
 
+The first version also waited for a text node with an emptied disk, which creates its replica only once the log has a leader. `LogCorruptionTest`
+showed that deadlock. A node without the replica now answers that it has no copy.
+
 ## Tests
 
 `DamagedTextSimulationTest`, and `LogCorruptionTest.tableBlockThatNoReplicaCanReadIsRestoredFromTheTextStores`. The test of a block without any

@@ -15,4 +15,9 @@ public interface ReadAdmission {
 
     /** Runs {@code read} for a peer, on a store in any state: catching up, serving, or retired and still open. */
     <S extends Store, R> CompletableFuture<R> submitPeerRead(Class<S> storeClass, long replicaId, Function<S, R> read);
+
+    /** Returns true if the node lacks the replica, or has only begun to copy it from a peer. */
+    default boolean isReplicaAbsent(long replicaId) {
+        return false;
+    }
 }

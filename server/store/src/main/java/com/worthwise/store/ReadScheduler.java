@@ -5,6 +5,7 @@ import com.worthwise.protocol.HeapSizes;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.ReadTarget;
+import com.worthwise.protocol.message.StoreReplicaStatus;
 import com.worthwise.protocol.message.StoreReplicaStatus.State;
 import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.EventLoop;
@@ -110,6 +111,13 @@ final class ReadScheduler implements ReadAdmission {
             result.completeExceptionally(e);
         }
         return result;
+    }
+
+    @Override
+    public boolean isReplicaAbsent(long replicaId) {
+        return registry.streamStatuses(context.factory().getRole())
+                .noneMatch(status ->
+                        status.getReplicaId() == replicaId && status.getState() != StoreReplicaStatus.State.COPYING);
     }
 
     /** Completes {@code result} with the outcome of {@code read}, and reports a disk failure to {@code replica}. */

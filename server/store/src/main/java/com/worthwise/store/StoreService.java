@@ -31,13 +31,14 @@ public final class StoreService implements RoleService {
 
     @Override
     public void start() {
+        // First, so that no handler reports a stored replica as absent.
+        registry.openReplicas();
         stores.forEach((role, context) -> {
             context.factory().registerHandlers(node.environment().getTransport(), new ReadScheduler(context, registry));
             context.metrics().registerGauges(() -> registry.streamStatuses(role));
         });
         new MaintenanceHandlers(node.environment(), registry, resources.copyBudget())
                 .registerHandlers(node.fileTransfers());
-        registry.openReplicas();
         node.controllerLink().addParticipant(new ControllerLink.Participant() {
             @Override
             public void addToHeartbeat(HeartbeatRequest.Builder heartbeat) {

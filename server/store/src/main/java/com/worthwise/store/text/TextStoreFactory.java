@@ -3,6 +3,7 @@ package com.worthwise.store.text;
 import com.google.protobuf.ByteString;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.StoreMethods;
+import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.ChunkReference;
 import com.worthwise.protocol.message.Freshness;
 import com.worthwise.protocol.message.GetChunkTextsResponse;
@@ -21,6 +22,7 @@ import com.worthwise.store.Store;
 import com.worthwise.store.StoreFactory;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /** Plugs the text store into the replica runtime. */
 public final class TextStoreFactory implements StoreFactory {
@@ -66,10 +68,12 @@ public final class TextStoreFactory implements StoreFactory {
                         SearchableTextStore.class, request.getTarget(), new ChunkRead(request.getChunksList())));
         transport.registerHandler(
                 StoreMethods.GET_STORED_DOCUMENT,
-                request -> admission.submitPeerRead(
-                        SearchableTextStore.class,
-                        request.getReplicaId(),
-                        store -> store.getRows().readDocument(request.getDocumentKey())));
+                request -> admission.isReplicaAbsent(request.getReplicaId())
+                        ? CompletableFuture.completedFuture(Change.getDefaultInstance())
+                        : admission.submitPeerRead(
+                                SearchableTextStore.class,
+                                request.getReplicaId(),
+                                store -> store.getRows().readDocument(request.getDocumentKey())));
         transport.registerHandler(
                 StoreMethods.SEARCH_KEYWORDS,
                 request -> admission.submitRead(
