@@ -15,6 +15,7 @@ its values. The row keeps the first version of its readers, so that a repeated p
 Clearing the digest at the unversioned write would have been simpler. It would not cover existing rows, and a replica that replays an entry
 after the upgrade would store other bytes than one that applied it before.
 
-**Tests.** The three `SourceOrderTest.repeatOf…` tests. `LogModel` and one assertion of `BackpressureTest` had the wrong 200 built in.
+**Tests.** The three `SourceOrderTest.repeatOf…` tests. `LogModel`, the promise checker and one assertion each of `BackpressureTest` and
+`DocumentApiTest` expected the 200, against the manual.
 
 **Cost.** A retry after a lost response gets 409 instead of 200 if another client has undone the write meanwhile. A few bytes in some rows.
