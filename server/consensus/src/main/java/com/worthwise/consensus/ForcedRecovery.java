@@ -31,8 +31,8 @@ final class ForcedRecovery {
         long coveredIndex = context.getContent().getLastIndex();
         appendCommand(context, term, state.machine.createForcedRecoveryCommand(stateDescriptions));
         for (Entry entry : salvagedEntries) {
-            if (entry.getIndex() > coveredIndex) {
-                appendCommand(context, term, entry.getCommand());
+            if (entry.getIndex() > coveredIndex && entry.hasCommand()) {
+                appendCommand(context, term, state.machine.createSalvagedCommand(entry.getCommand()));
             }
         }
         long index = context.getContent().getLastIndex() + 1;

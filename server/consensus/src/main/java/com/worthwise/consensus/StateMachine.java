@@ -104,6 +104,11 @@ public interface StateMachine {
         return ByteString.EMPTY;
     }
 
+    /** Returns what a forced recovery appends for {@code command}, which is intact but follows a lost entry. */
+    default ByteString createSalvagedCommand(ByteString command) {
+        return command;
+    }
+
     /** Returns the splits whose rows the database may already lack. Runs on any thread. */
     default List<Split> listSplits() {
         return List.of();

@@ -258,6 +258,11 @@ final class PartitionReplica implements StateMachine {
     }
 
     @Override
+    public ByteString createSalvagedCommand(ByteString command) {
+        return command.concat(LogCommand.newBuilder().setSalvaged(true).build().toByteString());
+    }
+
+    @Override
     public void onLeadershipAcquired(long term) {
         logClock.startLeading(state.getApplied().position());
         writer = new LeaderWriter(context.getWriteContext(), group, state, logClock);

@@ -50,6 +50,7 @@ final class WriteTransaction {
     private final boolean hasHints;
     private final long logTimeMillis;
     private final boolean ordersFields;
+    private final boolean salvaged;
     private final Map<ByteString, Workspace> workspaces = new LinkedHashMap<>();
     private final Map<ByteString, Document> documents = new LinkedHashMap<>();
     private final List<Change> changes = new ArrayList<>();
@@ -63,6 +64,7 @@ final class WriteTransaction {
         lastVersion = position.getAppliedVersion();
         logTimeMillis = position.getLogTimeMillis();
         ordersFields = command.getOrdersFields();
+        salvaged = command.getSalvaged();
         hintVersion = command.getHintVersion();
         hasHints = command.getHintsCount() > 0;
     }
@@ -232,7 +234,9 @@ final class WriteTransaction {
                         () -> isCompared(hint, previous)
                                 ? hint.getTextEqual()
                                 : Changes.hasText(previous, readCurrentText(document), operation.getPut()))
-                : checkConditions(operation, fields, previous);
+                : salvaged
+                        ? checkSalvagedConditions(operation, hint, fields, previous)
+                        : checkConditions(operation, fields, previous);
         if (earlyResult != null && !restoresLostText) {
             return earlyResult.getOutcome() == Outcome.VERSION_MISMATCH
                     ? earlyResult.toBuilder()
@@ -246,6 +250,12 @@ final class WriteTransaction {
         applyFields(operation, fields, row);
         if (operation.hasRestore()) {
             DocumentRestore.completeRow(operation, previous, row);
+        }
+        if (salvaged
+                && !fields.contains(Field.READERS)
+                && !operation.hasRestore()
+                && (row.hasReaders() || !hint.getDocument().isEmpty())) {
+            row.setReaders(SalvagedWrites.restrictReaders(hint, previous, row));
         }
         boolean putsText = operation.hasPut() && fields.contains(Field.TEXT);
         if (putsText) {
@@ -264,6 +274,16 @@ final class WriteTransaction {
         changes.add(previous.getLost() || hint.getTextLost() ? change : Changes.addPrevious(change, previous));
 
         return createResult(Outcome.APPLIED, lastVersion);
+    }
+
+    /** Like {@link #checkConditions}. The operation must have passed against its original row, and be applicable to this one. */
+    private static @Nullable WriteResult checkSalvagedConditions(
+            WriteOperation operation, RowHint hint, Set<Field> fields, DocumentRow previous) {
+        DocumentRow original = SalvagedWrites.selectConditionRow(hint, previous);
+        WriteResult result = checkConditions(operation, SourceOrder.selectFields(operation, original), original);
+        return result != null
+                ? result
+                : checkConditions(operation.toBuilder().clearIfVersion().build(), fields, previous);
     }
 
     /** Returns the result of an operation that must not change the document, or null. */

@@ -1,0 +1,39 @@
+package com.worthwise.log.state;
+
+import com.worthwise.log.message.DocumentRow;
+import com.worthwise.log.message.RowHint;
+import com.worthwise.protocol.message.StringList;
+import java.util.Set;
+
+/**
+ * Adapts operations that a forced recovery applies after a lost entry. The rows then lack that entry's writes and have other
+ * versions, so the leader's hint is the only record of the row that an operation first met.
+ */
+final class SalvagedWrites {
+    private SalvagedWrites() {}
+
+    /** Returns the row for the conditions of an operation: that of {@code hint}, unless {@code stored} has changed since. */
+    static DocumentRow selectConditionRow(RowHint hint, DocumentRow stored) {
+        DocumentRow hinted = LogTables.decodeDocument(hint.getDocument());
+        return hinted.getVersion() != 0 && hinted.getLogTimeMillis() >= stored.getLogTimeMillis() ? hinted : stored;
+    }
+
+    /**
+     * Returns the readers of {@code row} after an operation that does not set them. The lost entry can have restricted them, so
+     * they exceed neither those of {@code hint} nor those of {@code previous}. Without a hint, they are empty.
+     */
+    static StringList restrictReaders(RowHint hint, DocumentRow previous, DocumentRow.Builder row) {
+        DocumentRow hinted = LogTables.decodeDocument(hint.getDocument());
+        if (hint.hasDocument() && !hinted.hasReaders()) {
+            return row.getReaders();
+        }
+        Set<String> previousReaders = Set.copyOf(previous.getReaders().getValuesList());
+        return hinted.getLogTimeMillis() > previous.getLogTimeMillis()
+                ? hinted.getReaders()
+                : StringList.newBuilder()
+                        .addAllValues(hinted.getReaders().getValuesList().stream()
+                                .filter(previousReaders::contains)
+                                .toList())
+                        .build();
+    }
+}
