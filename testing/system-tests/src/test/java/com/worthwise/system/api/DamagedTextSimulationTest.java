@@ -29,12 +29,15 @@ class DamagedTextSimulationTest {
         text += " edited";
         api.workspace.putText("page", text);
         api.waitUntilSettled();
+        // A restart writes the text to a file, and empties the caches.
         cluster.stopNodes(logNodes);
+        logNodes.forEach(cluster::startNode);
+        cluster.getOperator().waitUntilHealthy();
     }
 
     @Test
     void restoresTheTextFromATextStore() {
-        logNodes.forEach(this::damageTextAndStart);
+        logNodes.forEach(this::damageText);
         cluster.waitFor(Duration.ofSeconds(30));
 
         assertThat(api.workspace
@@ -48,14 +51,15 @@ class DamagedTextSimulationTest {
 
     @Test
     void waitsForASilentMemberThatHasTheOnlyCopy() {
+        cluster.killNode(logNodes.getLast());
+        logNodes.subList(0, 2).forEach(this::damageText);
         for (String node : cluster.listNodes("text")) {
             cluster.killNode(node);
             cluster.emptyDisk(node);
             cluster.startNode(node);
         }
-        logNodes.subList(0, 2).forEach(this::damageTextAndStart);
         cluster.waitFor(Duration.ofMinutes(6));
-        api.workspace.getDocument("page").requireProblem(503, "unavailable");
+        api.workspace.getDocument("page").requireProblem(503, "unavailable", "documentId=page is damaged");
 
         cluster.startNode(logNodes.getLast());
         cluster.waitFor(Duration.ofSeconds(30));
@@ -69,11 +73,10 @@ class DamagedTextSimulationTest {
         assertThat(api.workspace.searchAllChunks().listHitValues("document_id")).contains("page");
     }
 
-    private void damageTextAndStart(String node) {
+    private void damageText(String node) {
         SimulatedDisk disk = api.simulation.getDisk(SimulatedCluster.getAddress(node));
         disk.listPaths().stream()
                 .filter(path -> path.endsWith(".blob") && disk.readPath(path).length > 10_000)
                 .forEach(path -> disk.corruptPath(path, api.simulation.getRandom()));
-        cluster.startNode(node);
     }
 }
