@@ -160,6 +160,8 @@ public final class PartitionState {
                     child.members(),
                     childDatabase -> initializeChild(childDatabase, child.partition(), skipped));
         }
+        // The hints of a command that was salvaged from a damaged WAL can show rows that a lost entry wrote.
+        versionMap.invalidateEarlierReads(skipped.getAppliedVersion());
         listener.onVersionsAssigned(afterVersion, skipped, List.of());
         storePartition(
                 result.partition(), skipped, !result.partition().getRange().equals(recovered.getRange()));
