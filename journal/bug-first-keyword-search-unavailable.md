@@ -16,3 +16,6 @@ ends in the same way.
 `searchDuringABuildFindsTheIndexedPages` and `replicaWithoutPostingsAnswersOnlyAfterAFailover`.
 
 **Cost.** Two fields in the messages. During a build, a search takes half of its timeout.
+
+**On real processes.** With 1,600 long pages on three nodes, `e4d6857` answered the first search with 503. Now the first three searches were
+`partial`, and the fourth was complete after 4 s. The same held after an upgrade, and with a text node killed during the build.

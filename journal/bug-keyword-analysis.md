@@ -17,3 +17,7 @@ removed after the stop words, or `thé` would be dropped as "the". The parts of 
 
 **Cost.** `KEYWORD_POSTINGS` has version 2. At its first start, a replica deletes older postings and builds them again, and keyword searches
 of large workspaces are `partial` meanwhile. `5551234` no longer finds `555-1234`.
+
+**Relevance.** `RelevanceTest` ran once on `e4d6857` and once with this fix and that of [the fusion](bug-hybrid-drops-tied-matches.md), on
+Debian's `linux-doc-6.1` 6.1.197. The nDCG@10 of the mode `keyword` was the same for all five kinds of query, with a mean of 0.9027. That of
+`hybrid` went from 0.9093 to 0.9100. The SciFact data was not available.
