@@ -18,6 +18,9 @@ copies and migrations, and in the feed of a store node, whose free space no log 
 - RocksDB's `SstFileManager` postpones compactions. Its limit also fails flushes, so the limit includes a huge buffer that only compactions must keep free.
 - A start on a nearly full disk releases a reserve file, for a disk that another program has filled.
 
+**Wrong guess.** The first version looked only at the free space. On real processes that were killed and restarted on full disks, the stores caught up
+into memory, and their flushes then took the log's last space. Unflushed bytes now count as used, and a store postpones a flush that does not fit.
+
 **Tests.** `LowDiskCompactionTest`, `MergeSpaceTest`, `CompactionLimitTest`, `LowDiskTest`, `ReserveFileTest`.
 
 **Cost.** Up to 32 MiB for each node. A replica that does not fit into the free space is not erased until there is more, even past

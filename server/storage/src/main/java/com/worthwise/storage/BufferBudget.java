@@ -80,6 +80,10 @@ public final class BufferBudget {
         return totalBytes.get() > maxBytes;
     }
 
+    public long getTotalBytes() {
+        return totalBytes.get();
+    }
+
     /** Call it after a buffer has grown, without a lock that a release needs. */
     public void releaseLargestIfDue() {
         if (totalBytes.get() - releasingBytes.get() <= RELEASE_THRESHOLD * maxBytes) {

@@ -7,7 +7,6 @@ import com.worthwise.protocol.message.ReplicaCheckpoint;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.routing.PartitionRoute;
 import com.worthwise.runtime.Clock;
-import com.worthwise.runtime.disk.Disk;
 import com.worthwise.runtime.disk.DiskSpace;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
@@ -235,9 +234,9 @@ final class FeedFollower implements FeedFetch.Listener {
         if (context.getNowMillis() >= nextSpaceCheckMillis
                 || response.getSerializedSize() > MAX_UNCHECKED_BATCH_BYTES) {
             nextSpaceCheckMillis = context.getNowMillis() + SPACE_CHECK_INTERVAL_MILLIS;
-            Disk disk = context.environment().getDisk();
-            long requiredBytes = disk.getSpace().getMinimumBytes() / (listener.hasCaughtUp() ? 1 : 4);
-            long freeBytes = disk.getFreeBytes();
+            DiskSpace space = context.environment().getDisk().getSpace();
+            long requiredBytes = space.getMinimumBytes() / (listener.hasCaughtUp() ? 1 : 4);
+            long freeBytes = space.getFreeBytesAfterFlush();
             if (freeBytes < requiredBytes && !lackingSpace) {
                 LOGGER.warn(
                         "a replica applies no changes until its disk has space: replicaId={} freeBytes={} requiredBytes={}",

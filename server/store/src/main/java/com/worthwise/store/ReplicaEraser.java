@@ -93,6 +93,10 @@ final class ReplicaEraser implements ErasureTarget {
         if (!applied || store == null || replica.getState() == State.RETIRED) {
             throw ReadScheduler.createUnavailableFailure(replica);
         }
+        if (!replica.hasSpaceForFlush()) {
+            throw new DiskException(
+                    DiskException.Kind.NO_SPACE, "not enough free disk space to flush the replica", null);
+        }
         return store.eraseRemovedContent().thenApply(_ -> true);
     }
 }

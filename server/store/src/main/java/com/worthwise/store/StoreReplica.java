@@ -127,7 +127,7 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
             scheduleTick(false);
             Settings settings = context.environment().getSettings();
             RandomGenerator random = context.environment().createRandom();
-            scheduleWithJitter(settings.get(StoreSettings.FLUSH_INTERVAL), random, this::flushDatabase);
+            scheduleWithJitter(settings.get(StoreSettings.FLUSH_INTERVAL), random, this::flushIfSpaceAllows);
             scheduleWithJitter(
                     settings.get(StoreSettings.SCRUB_INTERVAL), random, new Scrubber(database, loop)::startPass);
         });
@@ -136,8 +136,10 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
     /** Flushes and closes the replica. The future also completes if the flush fails. */
     CompletableFuture<@Nullable Void> stopGracefully() {
         loop.execute(() -> {
-            database.writeCheckpoint();
-            getDatabase().flush();
+            if (hasSpaceForFlush()) {
+                database.writeCheckpoint();
+                getDatabase().flush();
+            }
             close();
         });
         return closing;
@@ -474,6 +476,18 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
             });
         }
         return cutOverFlushFinished ? State.READY_FOR_CUT_OVER : State.CATCHING_UP;
+    }
+
+    boolean hasSpaceForFlush() {
+        return context.environment().getDisk().getSpace().hasSpaceForFlush();
+    }
+
+    private void flushIfSpaceAllows(Runnable onCompletion) {
+        if (hasSpaceForFlush()) {
+            flushDatabase(onCompletion);
+        } else {
+            onCompletion.run();
+        }
     }
 
     private void flushDatabase(Runnable onCompletion) {

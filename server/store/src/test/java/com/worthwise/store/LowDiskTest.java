@@ -52,6 +52,20 @@ class LowDiskTest {
         assertThat(cluster.getCounter(1, "copied.bytes")).isPositive();
     }
 
+    @Test
+    void replicaPostponesAFlushThatWouldFillTheDisk() {
+        KEYS.forEach(key -> cluster.log.putDocument(key, "text"));
+        cluster.waitUntilInSync();
+        fillDisk();
+        // The simulated row store does not report its unflushed rows, as RocksDB does.
+        cluster.getNode(1).getDisk().getSpace().addUnflushedByteCounter(() -> 50_000);
+
+        cluster.simulation.runFor(Duration.ofMinutes(2));
+
+        assertThat(cluster.getCounter(1, "disk.failures")).isZero();
+        assertThat(cluster.readChunks(1, KEYS.getLast(), "text")).containsExactly("text");
+    }
+
     private SimulatedDisk fillDisk() {
         try (DiskFile file = cluster.getNode(1).getDisk().openFile("other")) {
             file.write(0, ByteBuffer.allocate(1 << 20));

@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Backlogs that exceed the memory of a replica. */
 class SpilledBacklogTest {
@@ -119,6 +120,19 @@ class SpilledBacklogTest {
             }
         }
         cluster.assertConverged();
+    }
+
+    @Test
+    @ExpectedToFail(
+            "a change of more than 256 chunks waits until the resident long page of another workspace is nearly embedded")
+    void importOfALongPageDelaysNoLargeChangeOfAnotherWorkspace() {
+        cluster.embedder.serviceTime = () -> Duration.ofMillis(100);
+        cluster.importDocuments("importer", 1, 4000);
+        cluster.importDocuments("w", 1, 300);
+
+        cluster.runFor(5000);
+
+        assertThat(cluster.readFreshness(1, "w").getVersion()).isEqualTo(2);
     }
 
     private void importWorkspaces(int workspaceCount) {

@@ -1,13 +1,16 @@
 package com.worthwise.runtime.disk;
 
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.LongSupplier;
 
 /**
  * Keeps background work from filling a disk, on which the write-ahead log and flushes would then fail. Thread-safe.
  *
  * <p>A disk is nearly full below its minimum of free space, which is 576 MiB or 4% of its size, whichever is smaller. That is
- * below the default at which puts are refused, and above the space at which the log refuses deletions too.
+ * below the default at which puts are refused, and above the space at which the log refuses deletions too. Writes that are
+ * still in memory count as used space.
  */
 public final class DiskSpace {
     /** How long work that was refused should wait before its next attempt. */
@@ -18,6 +21,7 @@ public final class DiskSpace {
 
     private final LongSupplier freeBytes;
     private final LongSupplier totalBytes;
+    private final List<LongSupplier> unflushedByteCounters = new CopyOnWriteArrayList<>();
     private long reservedBytes;
 
     /** The space for the output of one rewrite. Close it once that is written or deleted. */
@@ -50,17 +54,31 @@ public final class DiskSpace {
         this.totalBytes = totalBytes;
     }
 
+    /** {@code unflushedBytes} measures writes in memory that will reach this disk. It must not block. */
+    public void addUnflushedByteCounter(LongSupplier unflushedBytes) {
+        unflushedByteCounters.add(unflushedBytes);
+    }
+
+    public long getFreeBytesAfterFlush() {
+        return Math.max(0, freeBytes.getAsLong() - sumUnflushedBytes());
+    }
+
+    /** Returns false if data that can be recomputed should stay in memory, because flushing it could take the log's last space. */
+    public boolean hasSpaceForFlush() {
+        return sumUnflushedBytes() == 0 || getFreeBytesAfterFlush() > getMinimumBytes() / 8;
+    }
+
     public long getMinimumBytes() {
         return Math.min(MAX_MINIMUM_BYTES, totalBytes.getAsLong() / MINIMUM_DIVISOR);
     }
 
     public boolean isNearlyFull() {
-        return freeBytes.getAsLong() < getMinimumBytes();
+        return getFreeBytesAfterFlush() < getMinimumBytes();
     }
 
     /** Returns the bytes that further rewrites may use, which can be negative. */
     public synchronized long getRewriteBytes() {
-        return freeBytes.getAsLong() - reservedBytes - computeKeptBytes();
+        return getFreeBytesAfterFlush() - reservedBytes - computeKeptBytes();
     }
 
     /** Reserves {@code sizeBytes} for files that will replace larger ones, or throws NO_SPACE. */
@@ -73,7 +91,7 @@ public final class DiskSpace {
 
     /** Returns true if a copy may continue. It leaves twice the minimum, so that it does not stop the node's other replicas. */
     public boolean hasSpaceForCopy() {
-        return freeBytes.getAsLong() >= 2 * getMinimumBytes();
+        return getFreeBytesAfterFlush() >= 2 * getMinimumBytes();
     }
 
     /** Throws NO_SPACE unless {@link #hasSpaceForCopy} would hold after {@code sizeBytes} more. */
@@ -81,13 +99,17 @@ public final class DiskSpace {
         requireBytes(sizeBytes, 2 * getMinimumBytes(), purpose);
     }
 
+    private long sumUnflushedBytes() {
+        return unflushedByteCounters.stream().mapToLong(LongSupplier::getAsLong).sum();
+    }
+
     /** A rewrite can always use a quarter of the free space. Otherwise deletions could not relieve a nearly full disk. */
     private long computeKeptBytes() {
-        return Math.min(getMinimumBytes(), freeBytes.getAsLong() / 4 * 3);
+        return Math.min(getMinimumBytes(), getFreeBytesAfterFlush() / 4 * 3);
     }
 
     private void requireBytes(long sizeBytes, long keptBytes, String purpose) {
-        long currentFreeBytes = freeBytes.getAsLong();
+        long currentFreeBytes = getFreeBytesAfterFlush();
         if (currentFreeBytes - sizeBytes < keptBytes) {
             throw new DiskException(
                     DiskException.Kind.NO_SPACE,

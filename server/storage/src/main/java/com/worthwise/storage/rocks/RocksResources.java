@@ -62,6 +62,7 @@ final class RocksResources {
         compactionLimit = new CompactionLimit(space);
         cache = new LRUCache(memoryBytes, CACHE_SHARD_BITS, false, PROTECTED_CACHE_SHARE);
         memtableBudget = new BufferBudget(memoryBytes * 55 / 100, executor);
+        space.addUnflushedByteCounter(memtableBudget::getTotalBytes);
         int threadCount =
                 Math.clamp(Math.min(Runtime.getRuntime().availableProcessors() / 2, memoryBytes / (128 * MIB)), 2, 6);
         Env.getDefault()

@@ -66,6 +66,7 @@ public final class ExtentContext {
             int indexThreshold,
             VectorMetrics metrics) {
         this.disk = disk;
+        disk.getSpace().addUnflushedByteCounter(bufferBytes::get);
         this.codec = codec;
         cache = new SectionCache(() -> Math.max(0, cacheBytes.getAsLong() - metrics.directoryBytes.get()), metrics);
         this.metrics = metrics;

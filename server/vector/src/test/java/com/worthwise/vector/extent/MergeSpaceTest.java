@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -22,6 +23,17 @@ class MergeSpaceTest {
     private final SimulatedDisk disk = simulation.getDisk(node.getAddress());
     private final ModeledDatabase replica =
             new ModeledDatabase(node.getDisk(), node.getBackgroundExecutor(), 0, 1 << 24);
+
+    @Test
+    void bufferedVectorsCountAsUsedSpace() {
+        disk.setTotalBytes(disk.getUsedBytes() + 100_000);
+        assertThat(node.getDisk().getSpace().isNearlyFull()).isFalse();
+
+        replica.importDocuments("w", 200);
+
+        assertThat(node.getDisk().getSpace().isNearlyFull()).isTrue();
+        assertThat(node.getDisk().getSpace().hasSpaceForFlush()).isFalse();
+    }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
