@@ -17,7 +17,7 @@ cluster, answered 404 for every document and acknowledged writes. The intact nod
 | A file outside the data directory that says "this cluster has grown" | A replaced machine lacks it, so its absence proves nothing |
 | **Found only on positive evidence** | Chosen, together with that file |
 
-**Fix.** `SoleSeedGuard` accepts three kinds of evidence: all expected nodes have called with empty disks; one has, if no count is set; or the
+**Fix.** `SoleSeedGuard` accepts three kinds of evidence: a node other than a gateway has called with an empty disk; the operator says so; or the
 secret was created here and has never served a second log node. The last is a file that names the secret's inode, so a copy does not count. A
 caller with a cluster's data forbids founding. So does the growth file, which also stops a sole voter on a disk from before the growth.
 
@@ -31,7 +31,7 @@ It also took `cluster.expected_node_count=1` as evidence. A second independent t
 lost a write, because that setting outlives the first start. The operator's word is now a file in the data directory, which is lost with the disk.
 
 **What remains.** Without the growth file, because the machine is new or the directory is read-only, a disk from the time with one log node equals
-that of a cluster of one node. It starts if no other node runs.
+that of a cluster of one node. It starts if no other node runs. An empty disk still founds a cluster then, if only a newly added node calls it.
 
 **Tests.** `SeedReplacementTest`, `SeedRestartTest` and `SoleSeedGuardTest`.
 

@@ -29,6 +29,7 @@ In each case, every disk and message equals those of a start that has to succeed
 | Case | It equals | Test that is expected to fail |
 |---|---|---|
 | The only seed has lost its growth file too, and starts alone with a disk from before the growth | A cluster of one node | `SeedRestartTest.onlySeedWithoutAHistoryWaitsWithADiskFromBeforeTheGrowth` |
+| It has lost that file and its disk, and only a newly added node calls it | A first start of two nodes | `SeedRestartTest.onlySeedWithoutAHistoryWaitsAlthoughANewNodeCalls` |
 | Of three former controller voters, one has an old disk, one missed its removal and one is empty, and no other current voter is reachable | Three voters with one replaced disk | `SeedRestartTest.formerVotersWait*` |
 | All of several seeds start empty, and no controller reaches them for 1 s | A first start | `SeedRestartTest.drainedSeedsThatReturnEmptyWait*` |
 

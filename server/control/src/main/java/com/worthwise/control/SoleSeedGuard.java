@@ -71,12 +71,10 @@ final class SoleSeedGuard implements SoleVoterGuard {
             return growthReason;
         }
         // A gateway may run without a persistent disk, and then always looks new.
-        return expectedNodeCount > 1
-                        || history.isClusterNew()
-                        || newRoles.stream().anyMatch(role -> role != Role.GATEWAY)
+        return history.isClusterNew() || newRoles.stream().anyMatch(role -> role != Role.GATEWAY)
                 ? ""
                 : "the only seed has an empty data directory, and its secret may belong to an existing cluster: start the"
-                        + " other nodes, or for a new cluster of one node, create the file "
+                        + " other nodes, or for a new cluster, create the file "
                         + SecretOrigin.NEW_CLUSTER_FILE_NAME + " in the data directory";
     }
 

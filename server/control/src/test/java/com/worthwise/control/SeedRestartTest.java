@@ -93,6 +93,19 @@ class SeedRestartTest {
         assertThat(cluster.lastResponses.keySet()).isEmpty();
     }
 
+    @Test
+    @ExpectedToFail("Every input equals that of the first start of two nodes")
+    void onlySeedWithoutAHistoryWaitsAlthoughANewNodeCalls() {
+        startOnlySeed(SeedHistory.NONE);
+        startNodes(1, 2);
+        killNodes(1, 2);
+        replaceDisk(0, new SimulatedDisk());
+
+        startNodes(0, 3);
+
+        assertThat(cluster.lastResponses.keySet()).isEmpty();
+    }
+
     private void drainAndEmptySeeds() {
         startNodes(0, 1, 2, 3, 4, 5);
         for (int index = 0; index < 3; index++) {

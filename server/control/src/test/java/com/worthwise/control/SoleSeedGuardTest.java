@@ -41,6 +41,13 @@ class SoleSeedGuardTest {
         assertThat(guard.findWaitReason(true)).isEmpty();
     }
 
+    @Test
+    void doesNotFoundWithGatewaysAloneAlthoughTheyCompleteTheExpectedCount() {
+        SoleSeedGuard guard = new SoleSeedGuard("seed:1", 2, SeedHistory.NONE);
+        guard.recordHeartbeat(createHeartbeat("gateway:1", Role.GATEWAY, true));
+        assertThat(guard.findWaitReason(true)).contains("new-cluster");
+    }
+
     private static HeartbeatRequest createHeartbeat(String address, Role role, boolean neverJoined) {
         return HeartbeatRequest.newBuilder()
                 .setNode(NodeDescriptor.newBuilder().setAddress(address).addRoles(role))
