@@ -19,9 +19,11 @@ copies and migrations, and in the feed of a store node, whose free space no log 
 - A start on a nearly full disk releases a reserve file, for a disk that another program has filled.
 
 **Wrong guess.** The first version looked only at the free space. On real processes that were killed and restarted on full disks, the stores caught up
-into memory, and their flushes then took the log's last space. Unflushed bytes now count as used, and a store postpones a flush that does not fit.
+into memory, and their flushes then took the log's last space. Unflushed bytes now count as used, and a store postpones a flush that does not fit. Leaving it to each eraser to
+ignore a refusal was wrong too: the controller's eraser did not, and halted all three nodes in such a run. `RaftGroup.reportDiskFailure` now ignores it.
 
-**Tests.** `LowDiskCompactionTest`, `MergeSpaceTest`, `CompactionLimitTest`, `LowDiskTest`, `ReserveFileTest`.
+**Tests.** `LowDiskCompactionTest`, `MergeSpaceTest`, `CompactionLimitTest`, `LowDiskTest`, `ReserveFileTest`,
+`DiskFaultTest.keepsRunningAfterBackgroundWorkWasRefusedSpace`.
 
 **Cost.** Up to 32 MiB for each node. A replica that does not fit into the free space is not erased until there is more, even past
 `erasure.max_delay`; `worthwise_erasure_overdue_seconds` shows that. RocksDB judges a compaction by its input, and stalls the writes of a table that

@@ -419,7 +419,7 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
 
     @Override
     public void reportDiskFailure(DiskException failure) {
-        if (failure.getKind() != DiskException.Kind.CLOSED) {
+        if (failure.getKind() != DiskException.Kind.CLOSED && !failure.isSpaceRefusal()) {
             context.loop().execute(() -> handleDiskFailure(failure));
         }
     }

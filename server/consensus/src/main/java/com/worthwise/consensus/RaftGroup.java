@@ -100,7 +100,7 @@ public interface RaftGroup extends RepairSource {
 
     /**
      * Reports a failure of the database outside a state machine callback. CORRUPT has the database replaced,
-     * CLOSED is ignored, and any other kind halts the node.
+     * CLOSED and NO_SPACE are ignored, and any other kind halts the node.
      */
     void reportDiskFailure(DiskException failure);
 }

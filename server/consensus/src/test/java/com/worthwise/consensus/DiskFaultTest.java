@@ -202,6 +202,14 @@ final class DiskFaultTest {
     }
 
     @Test
+    void keepsRunningAfterBackgroundWorkWasRefusedSpace() {
+        cluster.getGroup(B).reportDiskFailure(new DiskException(DiskException.Kind.NO_SPACE, "injected", null));
+        cluster.runFor(1000);
+
+        assertThat(cluster.getNode(B).isRunning()).isTrue();
+    }
+
+    @Test
     void refusesCommandsWhileEveryDiskIsNearlyFull() {
         cluster.runFor(3000);
         for (String address : FOUNDERS) {

@@ -128,9 +128,7 @@ final class PartitionEraser implements ErasureTarget {
                 .thenCompose(_ -> database.eraseObsoleteData())
                 .thenRun(() -> rangeInFiles = partition.getRange())
                 .whenComplete((_, failure) -> {
-                    if (failure != null
-                            && Futures.unwrapFailure(failure) instanceof DiskException diskFailure
-                            && !diskFailure.isSpaceRefusal()) {
+                    if (failure != null && Futures.unwrapFailure(failure) instanceof DiskException diskFailure) {
                         group.reportDiskFailure(diskFailure);
                     }
                 });
