@@ -30,6 +30,7 @@ public final class CheckedClient {
     private final HistoryChecker checker;
     private final int dimensions;
     private final Map<String, Long> outcomeCounts = new TreeMap<>();
+    private final Map<String, Long> writeFailureCounts = new TreeMap<>();
     private final Histogram searchLatencyMillis = new Histogram(3);
     private final Histogram intervalLatencyMillis = new Histogram(3);
     private Map<String, Long> previousOutcomeCounts = Map.of();
@@ -52,6 +53,11 @@ public final class CheckedClient {
     /** Returns the number of finished operations by outcome, such as {@code write 200} or {@code search partial}. */
     public Map<String, Long> getOutcomeCounts() {
         return new TreeMap<>(outcomeCounts);
+    }
+
+    /** Returns the number of writes with status 429 or above by the response's detail, without its numbers. */
+    public Map<String, Long> getWriteFailureCounts() {
+        return new TreeMap<>(writeFailureCounts);
     }
 
     /** Turns the recording of the latency of searches without {@code min_version} on or off, from any thread. */
@@ -168,6 +174,9 @@ public final class CheckedClient {
         } else if (!UNKNOWN_STATUSES.contains(status)) {
             checker.getViolations()
                     .addViolation(Promise.RESPONSE_FOLLOWS_API, write + " got status " + status + ": " + body);
+        }
+        if (status >= 429) {
+            writeFailureCounts.merge(status + " " + body.path("detail").asText().replaceAll("\\d+", "N"), 1L, Long::sum);
         }
         return countOutcome("write", status);
     }

@@ -150,9 +150,7 @@ final class HotSplit implements Scenario {
             }
         }
         run.recordFigure("writes_per_second", answeredCount * 1000 / duration.toMillis());
-        run.recordFigure("failed_write_count", failedCount);
-        run.requireCondition(
-                failedCount == 0 || run.options.externalFaults, failedCount + " writes were refused or failed");
+        run.requireNoFailedWrites(load, failedCount);
         run.recordLatency(
                 "search_p99_during_splits_ms",
                 load.readOnLoop(() -> load.getClient().getSearchLatencyMillis(99)),

@@ -63,9 +63,7 @@ final class Resize implements Scenario {
                 .filter(outcome -> outcome.getKey().matches("write (?!200|404|412).*"))
                 .mapToLong(Map.Entry::getValue)
                 .sum();
-        run.recordFigure("failed_write_count", failedCount);
-        run.requireCondition(
-                failedCount == 0 || run.options.externalFaults, failedCount + " writes were refused or failed");
+        run.requireNoFailedWrites(load, failedCount);
         run.recordFigure("search_p99_ms", load.readOnLoop(() -> load.getClient().getSearchLatencyMillis(99)));
     }
 

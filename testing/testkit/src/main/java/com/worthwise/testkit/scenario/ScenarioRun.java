@@ -106,6 +106,13 @@ final class ScenarioRun {
         }
     }
 
+    /** Records {@code failedCount} and the causes that {@code load} saw. Only external faults may fail a write. */
+    void requireNoFailedWrites(CheckedLoad load, long failedCount) {
+        recordFigure("failed_write_count", failedCount);
+        recordFigure("failed_write_causes", load.readOnLoop(load.getClient()::getWriteFailureCounts));
+        requireCondition(failedCount == 0 || options.externalFaults, failedCount + " writes were refused or failed");
+    }
+
     void recordLatency(String name, long millis, long limitMillis) {
         recordFigure(name, millis);
         requireCondition(
