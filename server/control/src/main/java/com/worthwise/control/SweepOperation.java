@@ -22,6 +22,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Visits a key range in each of the three stores, with several concurrent cursors. A cursor is a key, not a shard, so it
@@ -31,6 +32,10 @@ import java.util.stream.Stream;
 abstract class SweepOperation extends Operation {
     private static final int MAX_CURSORS_PER_STORE = 32;
     private static final int MAX_FINDINGS = 5;
+    private static final int MAX_CURSORS_PER_NODE = 4;
+
+    /** A cursor is halved if it needs more than this number of further visits to pass its workspace. */
+    private static final int MIN_DIVIDED_VISIT_COUNT = 16;
 
     /** The store and end key of each cursor with a visit in flight. */
     private final Set<CursorId> busyCursors = new HashSet<>();
@@ -56,9 +61,7 @@ abstract class SweepOperation extends Operation {
         KeyRange range = Keys.getPrefixRange(workspaceKey);
         List<TrackedPartition> partitions = cluster.partitions().listPartitions(range);
         for (Role store : ShardTables.STORE_ROLES) {
-            long nodeCount = cluster.registry().getNodes().stream()
-                    .filter(node -> node.descriptor.getRolesList().contains(store))
-                    .count();
+            long nodeCount = countNodes(cluster, store);
             int cursorCount = Math.clamp(Math.min(nodeCount, partitions.size()), 1, MAX_CURSORS_PER_STORE);
             SortedSet<ByteString> boundaries = new TreeSet<>(Keys::compareKeys);
             boundaries.addAll(selectEvenly(
@@ -77,6 +80,12 @@ abstract class SweepOperation extends Operation {
             }
         }
         return progress.build();
+    }
+
+    private static long countNodes(ClusterObserver cluster, Role store) {
+        return cluster.registry().getNodes().stream()
+                .filter(node -> node.descriptor.getRolesList().contains(store))
+                .count();
     }
 
     /** Returns the shard boundaries inside the workspaces of {@code range}. */
@@ -150,6 +159,30 @@ abstract class SweepOperation extends Operation {
                 });
     }
 
+    /**
+     * Returns the key at which to divide {@code rest}, the range that the latest visit of {@code cursor} has left, or null.
+     * A visit reads its rows one after another, so one cursor cannot pass a large workspace in a useful time.
+     */
+    private @Nullable ByteString findDividingKey(SweepProgress.Cursor cursor, KeyRange rest) {
+        ByteString workspaceKey = Keys.findWorkspaceKey(rest.getStartKey());
+        ByteString visitedKey = cursor.getRemainingRange().getStartKey();
+        if (workspaceKey == null || !visitedKey.startsWith(workspaceKey)) {
+            return null;
+        }
+        double visitedShare =
+                KeyRanges.computeShare(KeyRanges.createRange(visitedKey, rest.getStartKey()), workspaceKey);
+        long cursorCount = getProgress().getCursorsList().stream()
+                .filter(other -> other.getStore() == cursor.getStore())
+                .count();
+        long maxCursorCount =
+                Math.min(MAX_CURSORS_PER_STORE, MAX_CURSORS_PER_NODE * countNodes(cluster, cursor.getStore()));
+        return cursorCount < maxCursorCount
+                        && visitedShare > 0
+                        && KeyRanges.computeShare(rest, workspaceKey) > MIN_DIVIDED_VISIT_COUNT * visitedShare
+                ? KeyRanges.computeMiddleKey(rest, workspaceKey)
+                : null;
+    }
+
     private void advanceCursor(SweepProgress.Cursor cursor, Visit visit) {
         SweepProgress.Builder progress = getProgress();
         recordCounts(visit.counts());
@@ -161,9 +194,15 @@ abstract class SweepOperation extends Operation {
         if (visit.endKey().equals(remaining.getEndKey())) {
             progress.removeCursors(index);
         } else {
-            progress.setCursors(
-                    index,
-                    cursor.toBuilder().setRemainingRange(remaining.toBuilder().setStartKey(visit.endKey())));
+            KeyRange.Builder rest = remaining.toBuilder().setStartKey(visit.endKey());
+            ByteString dividingKey = findDividingKey(cursor, rest.build());
+            if (dividingKey != null) {
+                // The next call of advance starts this cursor.
+                progress.addCursors(cursor.toBuilder()
+                        .setRemainingRange(remaining.toBuilder().setStartKey(dividingKey)));
+                rest.setEndKey(dividingKey);
+            }
+            progress.setCursors(index, cursor.toBuilder().setRemainingRange(rest));
             startVisit(progress.getCursors(index));
         }
         double remainingShare = progress.getCursorsList().stream()

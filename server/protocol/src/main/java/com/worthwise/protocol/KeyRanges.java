@@ -2,6 +2,7 @@ package com.worthwise.protocol;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.protocol.message.KeyRange;
+import java.nio.ByteBuffer;
 import java.util.HexFormat;
 
 /** Operations on half-open key ranges, in which an empty end key is unbounded. */
@@ -37,6 +38,15 @@ public final class KeyRanges {
     public static double computeShare(KeyRange range, ByteString prefix) {
         return (range.getEndKey().isEmpty() ? 1 : computePosition(range.getEndKey(), prefix))
                 - computePosition(range.getStartKey(), prefix);
+    }
+
+    /** Returns the boundary that halves the hashes after {@code prefix} in {@code range}, to a precision of 32 bits. */
+    public static ByteString computeMiddleKey(KeyRange range, ByteString prefix) {
+        double position = computePosition(range.getStartKey(), prefix) + computeShare(range, prefix) / 2;
+        return ByteString.copyFrom(ByteBuffer.allocate(prefix.size() + Long.BYTES)
+                .put(prefix.asReadOnlyByteBuffer())
+                .putInt((int) (long) Math.scalb(position, Integer.SIZE))
+                .array());
     }
 
     /** Returns {@code key} in hexadecimal, which sorts as the key does. */
