@@ -176,7 +176,8 @@ public final class CheckedClient {
                     .addViolation(Promise.RESPONSE_FOLLOWS_API, write + " got status " + status + ": " + body);
         }
         if (status >= 429) {
-            writeFailureCounts.merge(status + " " + body.path("detail").asText().replaceAll("\\d+", "N"), 1L, Long::sum);
+            writeFailureCounts.merge(
+                    status + " " + body.path("detail").asText().replaceAll("\\d+", "N"), 1L, Long::sum);
         }
         return countOutcome("write", status);
     }

@@ -1,10 +1,12 @@
 package com.worthwise.testkit.scenario;
 
+import com.worthwise.client.model.ClusterStatus;
 import com.worthwise.client.model.Operation;
 import com.worthwise.client.model.SearchResponse;
 import com.worthwise.testkit.check.Promise;
 import com.worthwise.testkit.fault.ClusterOperator;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,6 +22,9 @@ import java.util.stream.Stream;
 final class HotSplit implements Scenario {
     private static final double CHUNK_COUNT = 60e6;
     private static final int ROUND_COUNT = 4;
+    private static final int KILL_ROUND = 1;
+    private static final Duration KILL_DELAY = Duration.ofSeconds(2);
+    private static final Duration DOWNTIME = Duration.ofSeconds(5);
     private static final int REFERENCE_PAGE_COUNT = 100;
     private static final List<String> STORES = List.of("vector", "text", "metadata");
     private static final int QUERY_COUNT = 40;
@@ -66,7 +71,11 @@ final class HotSplit implements Scenario {
             Duration splitStart = run.getElapsed();
             long embeddedBeforeSplit = countEmbeddedChunks(run);
             load.getClient().setLatencyRecording(true);
-            CompletableFuture<?> splits = CompletableFuture.runAsync(() -> splitStores(run, workspaceId, STORES));
+            List<String> operationIds = startSplits(run, workspaceId, STORES);
+            if (run.options.killDuringSplit && round == KILL_ROUND) {
+                restartVectorNode(run, workspaceId, operationIds.getFirst());
+            }
+            CompletableFuture<?> splits = CompletableFuture.runAsync(() -> waitForSplits(run, operationIds));
             do {
                 compareReferenceHits(run, pages, referenceHits);
                 comparisonCount++;
@@ -127,11 +136,32 @@ final class HotSplit implements Scenario {
         return run.operator.getEmbeddedChunkCount();
     }
 
-    private static void splitStores(ScenarioRun run, String workspaceId, List<String> stores) {
-        List<String> operationIds = stores.stream()
+    private static void restartVectorNode(ScenarioRun run, String workspaceId, String splitId) {
+        run.cluster.waitFor(KILL_DELAY);
+        ClusterStatus status = run.getStatus(workspaceId);
+        String name = status.shards().stream()
+                .filter(shard -> shard.store().equals("vector"))
+                .flatMap(shard -> shard.replicas().stream())
+                .max(Comparator.comparingLong(ClusterStatus.Replica::sizeBytes))
+                .orElseThrow()
+                .node();
+        boolean splitting =
+                run.getStatus("").operations().stream().anyMatch(operation -> splitId.equals(operation.operationId()));
+        run.cluster.killNode(name);
+        run.recordFigure("killed_node", name);
+        run.requireCondition(splitting, "the vector split ended before the kill: raise --scale");
+        run.cluster.waitFor(DOWNTIME);
+        run.cluster.startNode(name);
+    }
+
+    private static List<String> startSplits(ScenarioRun run, String workspaceId, List<String> stores) {
+        return stores.stream()
                 .map(store ->
                         run.operator.startOperation("splits", Map.of("store", store, "workspace_id", workspaceId)))
                 .toList();
+    }
+
+    private static void waitForSplits(ScenarioRun run, List<String> operationIds) {
         for (String operationId : operationIds) {
             Operation operation = run.operator.waitForOperation(operationId, ScenarioRun.LONG_TIMEOUT);
             run.requireCondition(operation.isSucceeded(), "a split ended with " + operation);
@@ -164,9 +194,11 @@ final class HotSplit implements Scenario {
         run.recordFigure("written_chunk_count", bulkChunkCount + editedChunkCount);
         run.recordFigure("embedded_chunk_count", embeddedCount);
         run.requireCondition(
-                embeddedCount <= bulkChunkCount + editedChunkCount * 1.05 || run.options.externalFaults,
+                embeddedCount <= bulkChunkCount + editedChunkCount * 1.05
+                        || run.options.externalFaults
+                        || run.options.killDuringSplit,
                 "more chunks were embedded than written");
-        splitStores(run, workspaceId, List.of("vector"));
+        waitForSplits(run, startSplits(run, workspaceId, List.of("vector")));
         long repeatedCount = run.operator.getEmbeddedChunkCount() - embeddedCount;
         run.requireCondition(repeatedCount == 0, "a split embedded " + repeatedCount + " chunks again");
     }

@@ -57,6 +57,12 @@ final class ScenarioOptions {
     boolean externalFaults;
 
     @Option(
+            names = "--kill-during-split",
+            description =
+                    "For hot-split: kill a vector node of the workspace during the second round of splits, and restart it after 5 s.")
+    boolean killDuringSplit;
+
+    @Option(
             names = "--save-logs",
             paramLabel = "DIR",
             description = "Copy the logs of the nodes to DIR/logs at the end.")

@@ -179,6 +179,7 @@ final class ScenarioRun {
         loads.forEach(CheckedLoad::stopTraffic);
         operator.waitUntilStable();
         loads.forEach(CheckedLoad::auditWorkspaces);
+        logProgress("verifying");
         Operation verification = loads.getFirst().verifyStores(LONG_TIMEOUT);
         recordFigure("verification", Objects.requireNonNullElse(verification.result(), verification.state()));
     }
