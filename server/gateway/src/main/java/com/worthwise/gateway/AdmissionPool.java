@@ -21,7 +21,9 @@ final class AdmissionPool {
     /** The headers, futures and timers of a request, and a small response. */
     private static final long REQUEST_OVERHEAD_BYTES = 4 << 10;
 
-    private static final long BULK_REQUEST_BYTES = 32 << 10;
+    /** About 128 KB of text. Edits of smaller pages arrive at their own rate, so pacing them would only fill the memory. */
+    private static final long BULK_REQUEST_BYTES = 256 << 10;
+
     private static final long BULK_WORKSPACE_BYTES = 4 << 20;
 
     private final String name;

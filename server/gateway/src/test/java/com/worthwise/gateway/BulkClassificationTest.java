@@ -13,7 +13,13 @@ class BulkClassificationTest {
     private final AdmissionPool pool = new AdmissionPool("put", 10_000, new GatewayMetrics(new SimpleMeterRegistry()));
 
     @ParameterizedTest
-    @CsvSource({"1000, 16, 64, false", "100, 64, 64, true", "100, 64, 16, false", "10, 64, 64, false"})
+    @CsvSource({
+        "1000, 16, 512, false",
+        "100, 512, 512, true",
+        "100, 512, 16, false",
+        "4, 512, 512, false",
+        "1000, 100, 100, false"
+    })
     void largePutIsBulkOnlyAmongManyLargePuts(int otherCount, long otherKib, long requestKib, boolean expectedBulk) {
         for (int index = 0; index < otherCount; index++) {
             admitPut(otherKib);
