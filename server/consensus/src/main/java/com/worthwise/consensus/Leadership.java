@@ -134,7 +134,7 @@ final class Leadership {
     }
 
     void runMaintenance(RaftEngine engine) {
-        proposals.expireProposals(isActive());
+        proposals.expireProposals(!getLeaderAddress().isEmpty());
         if (transfer != null && context.getNowMillis() >= transfer.startMillis + TRANSFER_TIMEOUT_MILLIS) {
             failTransfer("it did not finish within " + TRANSFER_TIMEOUT_MILLIS + " ms");
         } else if (transfer != null

@@ -23,6 +23,7 @@ final class Proposals {
     private final ReplicaContext context;
     private final Supplier<RpcException> notLeaderSupplier;
     private final Deque<Proposal> pending = new ArrayDeque<>();
+    private long leaderKnownMillis = Long.MIN_VALUE;
 
     Proposals(ReplicaContext context, Supplier<RpcException> notLeaderSupplier) {
         this.context = context;
@@ -46,8 +47,14 @@ final class Proposals {
         }
     }
 
-    void expireProposals(boolean leader) {
-        long timeoutMillis = leader ? TIMEOUT_MILLIS : TIMEOUT_WITHOUT_LEADERSHIP_MILLIS;
+    /** Abandons old proposals. The shorter timeout applies only if no leader, which would settle them, was known for as long. */
+    void expireProposals(boolean leaderKnown) {
+        if (leaderKnown) {
+            leaderKnownMillis = context.getNowMillis();
+        }
+        long timeoutMillis = leaderKnownMillis > context.getNowMillis() - TIMEOUT_WITHOUT_LEADERSHIP_MILLIS
+                ? TIMEOUT_MILLIS
+                : TIMEOUT_WITHOUT_LEADERSHIP_MILLIS;
         while (!pending.isEmpty() && context.getNowMillis() - pending.getFirst().appendMillis() >= timeoutMillis) {
             abandonProposal(pending.removeFirst(), "it did not commit within " + timeoutMillis + " ms");
         }

@@ -136,6 +136,7 @@ public final class LogService implements RoleService {
     }
 
     private void registerHandlers() {
+        register(LogMethods.PING, CompletableFuture::completedFuture);
         register(
                 LogMethods.WRITE,
                 request -> getReplica(request.getPartitionId()).getWriter().submitWrite(request));

@@ -36,6 +36,9 @@ import java.util.List;
 
 /** The remote procedures of a node with the log role. */
 public final class LogMethods {
+    /** Any log node, on the thread of keepalives. It tells a node that is short of CPU from a paused one. */
+    public static final RpcMethod<Empty, Empty> PING = new RpcMethod<>(2, "ping", Empty.parser(), Empty.parser());
+
     /** Leader. The response follows fsync on a majority. */
     public static final RpcMethod<WriteRequest, WriteResponse> WRITE =
             new RpcMethod<>(200, "write", WriteRequest.parser(), WriteResponse.parser());

@@ -27,6 +27,15 @@ public final class FairQueue<T> {
         return size;
     }
 
+    public int getWorkspaceCount() {
+        return queues.size();
+    }
+
+    public int countElements(ByteString workspaceKey) {
+        SequencedSet<T> queue = queues.get(workspaceKey);
+        return queue == null ? 0 : queue.size();
+    }
+
     public boolean isEmpty() {
         return size == 0;
     }

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Calls the members of one Raft group, following redirects and remembering who answered. Thread-safe. */
@@ -60,7 +61,17 @@ public final class ReplicaGroupClient {
      */
     public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callLeaderOnce(
             RpcMethod<Q, R> method, Q request, Duration timeout) {
-        return new Call<>(method, request, Mode.LEADER_ONCE, timeout, timeout).start();
+        return startLeaderCall(method, request, timeout).response();
+    }
+
+    /** A running {@link #callLeaderOnce}. {@code currentAddress} gives the member that got its latest attempt. */
+    public record LeaderCall<R>(CompletableFuture<R> response, Supplier<String> currentAddress) {}
+
+    /** Like {@link #callLeaderOnce}, for a caller that must know which member has the request. */
+    public <Q extends MessageLite, R extends MessageLite> LeaderCall<R> startLeaderCall(
+            RpcMethod<Q, R> method, Q request, Duration timeout) {
+        Call<Q, R> call = new Call<>(method, request, Mode.LEADER_ONCE, timeout, timeout);
+        return new LeaderCall<>(call.start(), () -> call.getLatestAttempt().address());
     }
 
     /** Calls the leader with an idempotent request, and tries another member after each {@code attemptTimeout}. */
@@ -215,9 +226,11 @@ public final class ReplicaGroupClient {
             if (roundEnded) {
                 onUnreachable.run();
             }
-            // An attempt with almost no time left would turn a definite refusal into an unknown outcome.
-            boolean outOfTime = getRemainingNanos()
-                    <= MIN_ATTEMPT_TIMEOUT.plusMillis(delayMillis).toNanos();
+            // An attempt with little time left would turn a definite refusal into an unknown outcome.
+            Duration minTimeout =
+                    mode == Mode.LEADER_ONCE ? Duration.ofNanos(attemptTimeoutNanos / 2) : MIN_ATTEMPT_TIMEOUT;
+            boolean outOfTime =
+                    getRemainingNanos() <= minTimeout.plusMillis(delayMillis).toNanos();
             if (outOfTime || (mode == Mode.LEADER_ONCE && !status.isDefiniteRefusal())) {
                 result.completeExceptionally(failure);
             } else if (roundEnded) {

@@ -81,9 +81,7 @@ public final class LogWriter {
         if (!status.isDefiniteRefusal()) {
             write.recordUnknownOutcome(failure, getNowMillis() + timeout.toMillis());
         }
-        boolean resendable = status.isDefiniteRefusal()
-                ? status != RpcStatus.OVERLOADED && status != RpcStatus.REJECTED
-                : write.isIdempotent();
+        boolean resendable = status.isDefiniteRefusal() ? status != RpcStatus.REJECTED : write.isIdempotent();
         if (!resendable || write.isExpired(getNowMillis())) {
             write.completeWithFailure(failure);
             return;

@@ -1,6 +1,7 @@
 package com.worthwise.gateway.document;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
 import com.worthwise.gateway.metrics.GatewayMetrics;
 import com.worthwise.gateway.partition.PartitionReader;
 import com.worthwise.protocol.LogMethods;
@@ -11,6 +12,7 @@ import com.worthwise.protocol.message.WriteResponse;
 import com.worthwise.protocol.message.WriteResult;
 import com.worthwise.routing.NodeContext;
 import com.worthwise.routing.PartitionRoute;
+import com.worthwise.routing.ReplicaGroupClient.LeaderCall;
 import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.rpc.RpcException;
@@ -41,7 +43,6 @@ final class PartitionWriteQueue {
     private static final int MAX_REQUEST_BYTES = 1 << 20;
     private static final int MAX_REQUEST_OPERATION_COUNT = 1024;
     private static final int MAX_IN_FLIGHT_REQUEST_COUNT = 16;
-    private static final Duration DEFERRAL = Duration.ofMillis(100);
     /** A put with less time left is refused instead of deferred. */
     private static final long MIN_DEFERRED_REMAINING_MILLIS = 1000;
 
@@ -62,6 +63,7 @@ final class PartitionWriteQueue {
     private final AckLatency ackLatency;
     private final EventLoop timer;
     private final PutThrottle throttle;
+    private final DeferredPuts deferredPuts;
     private final HedgePolicy stallPolicy = new HedgePolicy(MIN_STALL_TIMEOUT, MAX_STALL_TIMEOUT);
 
     private final Deque<PendingWrite> singleWrites = new ArrayDeque<>();
@@ -94,11 +96,13 @@ final class PartitionWriteQueue {
         throttle = new PutThrottle(context.environment().getClock());
         this.flusher = flusher;
         this.ackLatency = ackLatency;
+        deferredPuts = new DeferredPuts(context.environment(), this::resumeSinglePuts);
     }
 
-    /** See {@link PutThrottle#requireCapacity}. */
+    /** See {@link PutThrottle#requireCapacity} and {@link DeferredPuts#requireCapacity}. */
     void requirePutCapacity(ByteString documentKey) {
-        throttle.requireCapacity(documentKey);
+        throttle.requireCapacity();
+        deferredPuts.requireCapacity(documentKey);
     }
 
     synchronized void addWrite(PendingWrite write) {
@@ -135,16 +139,16 @@ final class PartitionWriteQueue {
 
     void flushQueue() {
         for (PendingWrite write : removeExpiredWrites()) {
-            write.completeWithFailure(createExpiryFailure(write));
+            write.completeWithFailure(createExpiryFailure());
         }
         for (List<PendingWrite> writes = takeWrites(); !writes.isEmpty(); writes = takeWrites()) {
             sendWrites(writes);
         }
     }
 
-    private RpcException createExpiryFailure(PendingWrite write) {
+    private RpcException createExpiryFailure() {
         String partition = "log partition " + route.getPartitionId();
-        return write.isBulk() && lastResponseMillis > getNowMillis() - timeout.toMillis() / 2
+        return lastResponseMillis > getNowMillis() - timeout.toMillis() / 2
                 ? new RpcException(RpcStatus.OVERLOADED, partition + " has more writes than it can take in time")
                 : new RpcException(RpcStatus.UNAVAILABLE, partition + " has no responsive leader");
     }
@@ -203,13 +207,11 @@ final class PartitionWriteQueue {
         }
         metrics.countEvent(GatewayMetrics.Event.WRITE_BATCH);
         flusher.recordSentRequest();
-        String leaderAddress = route.getClient().getLeaderAddress();
-        CompletableFuture<WriteResponse> call =
-                route.getClient().callLeaderOnce(LogMethods.WRITE, request.build(), timeout);
+        LeaderCall<WriteResponse> call = route.getClient().startLeaderCall(LogMethods.WRITE, request.build(), timeout);
         long sentMillis = getNowMillis();
         EventLoop.ScheduledTask stallCheck =
-                timer.schedule(Duration.ofMillis(stallPolicy.getDelayMillis()), () -> handleStall(call, leaderAddress));
-        call.whenComplete((response, failure) -> {
+                timer.schedule(Duration.ofMillis(stallPolicy.getDelayMillis()), () -> handleStall(call));
+        call.response().whenComplete((response, failure) -> {
             stallCheck.cancel();
             flusher.recordFinishedRequest();
             synchronized (this) {
@@ -233,8 +235,8 @@ final class PartitionWriteQueue {
             }
             if (singleCount == 0) {
                 finishBulkRequest(writes, deferred);
-            } else if (!deferred.isEmpty()) {
-                timer.schedule(DEFERRAL, () -> resumeSinglePuts(deferred));
+            } else if (failure == null) {
+                deferredPuts.recordAnswer(singleCount - deferred.size(), deferred, response.getLaggingRangesList());
             }
             requestFlush();
         });
@@ -242,6 +244,9 @@ final class PartitionWriteQueue {
 
     /** Returns the writes to send again later. Bulk writes wait for a full log, so that the gateway's admission, which knows the heaviest workspace, refuses. */
     private List<PendingWrite> handleFailure(List<PendingWrite> writes, RpcException failure) {
+        if (failure.getStatus() == RpcStatus.OVERLOADED) {
+            lastResponseMillis = getNowMillis();
+        }
         List<PendingWrite> deferred = new ArrayList<>();
         for (PendingWrite write : writes) {
             if (failure.getStatus() == RpcStatus.OVERLOADED
@@ -284,8 +289,7 @@ final class PartitionWriteQueue {
                             write, new RpcException(RpcStatus.UNAVAILABLE, "a concurrent write replaced the document"));
                 });
             } else if (countResults(results, WriteResult.Outcome.STORE_LAGGING) == results.size()
-                    && !write.isExpired(getNowMillis() + MIN_DEFERRED_REMAINING_MILLIS)
-                    && (write.isBulk() || throttle.tryDeferPut(response.getLaggingRangesList()))) {
+                    && !write.isExpired(getNowMillis() + MIN_DEFERRED_REMAINING_MILLIS)) {
                 deferred.add(write);
             } else if (results.getLast().getOutcome() == WriteResult.Outcome.DEFERRED
                     && !write.isExpired(getNowMillis() + MIN_DEFERRED_REMAINING_MILLIS)) {
@@ -309,7 +313,7 @@ final class PartitionWriteQueue {
     private synchronized void finishBulkRequest(List<PendingWrite> writes, List<PendingWrite> deferred) {
         queuedBytes += sumBytes(deferred);
         if (bulkWrites.finishRequest(sumBytes(writes), deferred, ackLatency.isHigh(getNowMillis()))) {
-            timer.schedule(DEFERRAL, this::resumeBulkWrites);
+            timer.schedule(DeferredPuts.DEFERRAL, this::resumeBulkWrites);
         }
     }
 
@@ -321,10 +325,7 @@ final class PartitionWriteQueue {
     }
 
     private void resumeSinglePuts(List<PendingWrite> deferred) {
-        for (PendingWrite write : deferred) {
-            throttle.releaseDeferredPut();
-            addWrite(write);
-        }
+        deferred.forEach(this::addWrite);
         requestFlush();
     }
 
@@ -348,35 +349,33 @@ final class PartitionWriteQueue {
         return context.environment().getClock().getMonotonicMillis();
     }
 
-    private void handleStall(CompletableFuture<WriteResponse> call, String originalLeaderAddress) {
+    /** Abandons {@code call} only if another node leads and the one that has it is silent. A slow node reports the outcome itself. */
+    private void handleStall(LeaderCall<WriteResponse> call) {
         synchronized (this) {
-            if (call.isDone()) {
+            if (call.response().isDone()) {
                 return;
             }
             holding = true;
         }
+        String address = call.currentAddress().get();
+        CompletableFuture<Boolean> responsive = context.environment()
+                .getTransport()
+                .call(address, LogMethods.PING, Empty.getDefaultInstance(), timeout)
+                // A node of an earlier release answers that it does not serve the method.
+                .handle((_, failure) ->
+                        failure == null || RpcException.fromFailure(failure).getStatus() == RpcStatus.UNAVAILABLE);
         // The route's address also changes when an unrelated call times out, so only the leader's own answer counts.
         probeLeader().thenAccept(partition -> {
-            if (!originalLeaderAddress.isEmpty()
-                    && !partition.getLeaderAddress().equals(originalLeaderAddress)) {
-                abandonUnlessResponsive(call, originalLeaderAddress);
+            if (!partition.getLeaderAddress().equals(address)) {
+                timer.schedule(REPLACED_LEADER_TIMEOUT, () -> {
+                    if (!responsive.getNow(false) && call.currentAddress().get().equals(address)) {
+                        call.response()
+                                .completeExceptionally(new RpcException(
+                                        RpcStatus.TIMEOUT, "the partition's leader changed before it answered"));
+                    }
+                });
             }
         });
-    }
-
-    /** A node that answers another request is only slow, and will report the outcome of {@code call} itself. */
-    private void abandonUnlessResponsive(CompletableFuture<WriteResponse> call, String address) {
-        EventLoop.ScheduledTask abandonment = timer.schedule(
-                REPLACED_LEADER_TIMEOUT,
-                () -> call.completeExceptionally(
-                        new RpcException(RpcStatus.TIMEOUT, "the partition's leader changed before it answered")));
-        GetPartitionRequest request = GetPartitionRequest.newBuilder()
-                .setPartitionId(route.getPartitionId())
-                .build();
-        context.environment()
-                .getTransport()
-                .call(address, LogMethods.GET_PARTITION, request, REPLACED_LEADER_TIMEOUT)
-                .thenRun(abandonment::cancel);
     }
 
     /** Returns a future that succeeds when a leader has answered. Concurrent callers share one probe. */

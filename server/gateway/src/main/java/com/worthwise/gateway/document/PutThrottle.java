@@ -1,13 +1,9 @@
 package com.worthwise.gateway.document;
 
-import com.google.protobuf.ByteString;
 import com.worthwise.gateway.http.ApiException;
 import com.worthwise.gateway.http.ErrorCode;
-import com.worthwise.protocol.KeyRanges;
-import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.routing.CongestionWindow;
 import com.worthwise.runtime.Clock;
-import java.util.List;
 
 /**
  * Refuses single puts for an overloaded partition before the gateway has parsed and compressed them. Thread-safe.
@@ -17,28 +13,21 @@ import java.util.List;
 final class PutThrottle {
     private static final long MAX_LATENCY_MILLIS = 1000;
     private static final long WINDOW_MILLIS = 750;
-    private static final int MAX_DEFERRED_COUNT = 32;
 
     private final Clock clock;
     private final CongestionWindow window = new CongestionWindow(0);
     private int unansweredCount;
-    private int deferredCount;
-    private List<KeyRange> laggingRanges = List.of();
 
     PutThrottle(Clock clock) {
         this.clock = clock;
     }
 
-    /** Throws if the log is congested, or if many puts already wait for the store shard of {@code documentKey}. */
-    synchronized void requireCapacity(ByteString documentKey) {
+    /** Throws if the log is congested. */
+    synchronized void requireCapacity() {
         if (!window.admitWork(unansweredCount, WINDOW_MILLIS, clock.getMonotonicMillis())) {
             throw new ApiException(
                     ErrorCode.OVERLOADED,
                     "the workspace's log partition is overloaded: unanswered_write_count=" + unansweredCount);
-        }
-        if (deferredCount >= MAX_DEFERRED_COUNT
-                && laggingRanges.stream().anyMatch(range -> KeyRanges.containsKey(range, documentKey))) {
-            throw WriteOutcome.createStoreLagError();
         }
     }
 
@@ -56,20 +45,5 @@ final class PutThrottle {
         unansweredCount -= writeCount;
         window.recordProgress(
                 window.getCompletedCount() + writeCount, nowMillis - enqueuedMillis > MAX_LATENCY_MILLIS, nowMillis);
-    }
-
-    /** Returns true if one more put may wait for the stores. It then counts until {@link #releaseDeferredPut}. */
-    synchronized boolean tryDeferPut(List<KeyRange> currentLaggingRanges) {
-        laggingRanges = currentLaggingRanges;
-        // The puts that were in flight when the limit was reached have been parsed already.
-        if (deferredCount >= 4 * MAX_DEFERRED_COUNT) {
-            return false;
-        }
-        deferredCount++;
-        return true;
-    }
-
-    synchronized void releaseDeferredPut() {
-        deferredCount--;
     }
 }

@@ -21,6 +21,12 @@ final class ThreadLoad {
 
     private static final int MIN_EXCESS_PERCENT = 5;
 
+    /** Refusing fewer requests relieves little, so they are served until a probe is late by the following time. */
+    private static final int MIN_REQUESTS_PER_SECOND = 200;
+
+    /** A write needs about ten passes of network threads, so longer ones risk its timeout. */
+    private static final long CRITICAL_PROBE_MILLIS = 500;
+
     private boolean probePending;
     private long probeDueMillis;
     private long serviceEndMillis;
@@ -48,21 +54,23 @@ final class ThreadLoad {
         probePending = false;
         if (overloaded) {
             if (nowMillis - periodStartMillis >= OBSERVATION_MILLIS) {
-                overloaded = 100L * excessCount >= (long) MIN_EXCESS_PERCENT * requestCount;
+                overloaded = needsRefusals(nowMillis) && 100L * excessCount >= (long) MIN_EXCESS_PERCENT * requestCount;
                 startPeriod(nowMillis);
             }
         } else if (nowMillis - probeDueMillis < LATE_PROBE_MILLIS) {
             lateProbeCount = 0;
         } else if (lateProbeCount++ == 0) {
             periodStartMillis = nowMillis;
+            requestCount = 0;
         } else if (lateProbeCount >= MIN_LATE_PROBE_COUNT && nowMillis - periodStartMillis >= OBSERVATION_MILLIS) {
-            overloaded = true;
+            overloaded = needsRefusals(nowMillis);
             startPeriod(nowMillis);
         }
     }
 
     /** Counts a request that is read after {@link #startProbe}, and returns true if it exceeds the capacity. */
     boolean countRequest(long nowMillis) {
+        requestCount++;
         if (!overloaded) {
             return false;
         }
@@ -70,9 +78,13 @@ final class ThreadLoad {
             serviceEndMillis = Math.min(serviceEndMillis, nowMillis + MAX_OVERDUE_SERVICE_MILLIS);
         }
         boolean excess = nowMillis > serviceEndMillis;
-        requestCount++;
         excessCount += excess ? 1 : 0;
         return excess;
+    }
+
+    private boolean needsRefusals(long nowMillis) {
+        return nowMillis - probeDueMillis >= CRITICAL_PROBE_MILLIS
+                || 1000L * requestCount >= MIN_REQUESTS_PER_SECOND * (nowMillis - periodStartMillis);
     }
 
     private void startPeriod(long nowMillis) {

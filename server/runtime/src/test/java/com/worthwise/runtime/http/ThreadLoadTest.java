@@ -39,6 +39,15 @@ final class ThreadLoadTest {
         assertThat(refusedCount).isZero();
     }
 
+    @Test
+    void threadWithFewRequestsRefusesOnlyIfItIsVeryLate() {
+        runSlowPasses(250);
+        assertThat(refusedCount).isZero();
+
+        runSlowPasses(1000);
+        assertThat(refusedCount).isPositive();
+    }
+
     /** With paced polls, the probe becomes due while the thread sleeps, and runs after the next pass. */
     @Test
     void overloadEndsAlthoughTheThreadSleepsBetweenPolls() {
@@ -73,6 +82,17 @@ final class ThreadLoadTest {
             }
             finishDueProbe();
             longestPassMillis = Math.max(longestPassMillis, nowMillis - startMillis);
+        }
+    }
+
+    private void runSlowPasses(long passMillis) {
+        for (int pass = 0; pass < 40; pass++) {
+            load.startProbe(nowMillis);
+            for (int index = 0; index < 10; index++) {
+                refusedCount += load.countRequest(nowMillis) ? 1 : 0;
+                nowMillis += passMillis / 10;
+            }
+            load.finishProbe(nowMillis);
         }
     }
 
