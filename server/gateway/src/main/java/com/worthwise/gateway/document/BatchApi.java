@@ -2,6 +2,7 @@ package com.worthwise.gateway.document;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.google.protobuf.ByteString;
 import com.worthwise.gateway.auth.Permissions;
 import com.worthwise.gateway.http.ApiException;
@@ -130,23 +131,32 @@ public final class BatchApi {
                     throw ApiException.ofExceededLimit(name, MAX_OPERATION_COUNT, "elements");
                 }
                 outcomes.add(null);
-                if (input.getHeapBytes() >= MAX_SLICE_HEAP_BYTES && input.getToken() == JsonToken.START_OBJECT) {
-                    int startByte = input.getByteOffset();
-                    input.skipToDepth(listDepth);
-                    unparsedElements.add(new UnparsedElement(index, startByte, input.getByteOffset() + 1));
-                    continue;
-                }
+                int startByte = input.getByteOffset();
                 try {
-                    BatchElement element = new BatchElement();
-                    input.readObject("an operation", element::readField);
-                    addOperation(index, element);
-                } catch (ApiException e) {
-                    if (e.getCode() == ErrorCode.OVERLOADED) {
-                        throw e;
-                    }
-                    outcomes.set(index, new WriteOutcome.Failed(e));
-                    input.skipToDepth(listDepth);
+                    readOperation(input, index, listDepth);
+                } catch (StreamConstraintsException e) {
+                    outcomes.set(index, new WriteOutcome.Failed(input.skipOversizedElement(e, startByte, listDepth)));
                 }
+            }
+        }
+
+        private void readOperation(JsonInput input, int index, int listDepth) throws IOException {
+            if (input.getHeapBytes() >= MAX_SLICE_HEAP_BYTES && input.getToken() == JsonToken.START_OBJECT) {
+                int startByte = input.getByteOffset();
+                input.skipToDepth(listDepth);
+                unparsedElements.add(new UnparsedElement(index, startByte, input.getByteOffset() + 1));
+                return;
+            }
+            try {
+                BatchElement element = new BatchElement();
+                input.readObject("an operation", element::readField);
+                addOperation(index, element);
+            } catch (ApiException e) {
+                if (e.getCode() == ErrorCode.OVERLOADED) {
+                    throw e;
+                }
+                outcomes.set(index, new WriteOutcome.Failed(e));
+                input.skipToDepth(listDepth);
             }
         }
 

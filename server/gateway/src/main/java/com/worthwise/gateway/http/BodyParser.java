@@ -2,6 +2,7 @@ package com.worthwise.gateway.http;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonFactoryBuilder;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.io.IOContext;
@@ -124,10 +125,38 @@ final class BodyParser extends UTF8StreamJsonParser {
 
     /** Returns the bytes of the body up to the end of the current string, which may be invalid. */
     int measureToken() {
-        int offset = _inputPtr;
+        return findClosingQuote(_inputPtr) - _inputPtr;
+    }
+
+    /** Continues at {@code depth} after the object or list at {@code startByte}, without parsing it. Returns false if it has no end. */
+    boolean skipContainer(int startByte, int depth) {
+        int offset = startByte;
+        int openCount = 0;
+        do {
+            if (offset >= _inputEnd) {
+                return false;
+            }
+            switch (_inputBuffer[offset++]) {
+                case '{', '[' -> openCount++;
+                case '}', ']' -> openCount--;
+                case '"' -> offset = findClosingQuote(offset) + 1;
+                default -> {}
+            }
+        } while (openCount > 0);
+        while (_parsingContext.getNestingDepth() > depth) {
+            _parsingContext = _parsingContext.clearAndGetParent();
+        }
+        _inputPtr = offset;
+        _currToken = JsonToken.END_OBJECT;
+        _tokenIncomplete = false;
+        return true;
+    }
+
+    private int findClosingQuote(int startOffset) {
+        int offset = startOffset;
         while (offset < _inputEnd && _inputBuffer[offset] != '"') {
             offset += _inputBuffer[offset] == '\\' ? 2 : 1;
         }
-        return offset - _inputPtr;
+        return offset;
     }
 }

@@ -66,17 +66,19 @@ public final class JsonInput {
                 throw ApiException.ofInvalidRequest("the request body has content after its JSON object");
             }
         } catch (JsonProcessingException e) {
-            String cause = e.getOriginalMessage();
-            if (e instanceof StreamConstraintsException && cause.startsWith("Name length")) {
-                throw ApiException.ofExceededLimit("a field name", StreamReadConstraints.DEFAULT_MAX_NAME_LEN, "bytes");
-            }
-            throw ApiException.ofInvalidRequest("the request body is not valid JSON: " + cause
-                    + (e.getLocation() == null
-                            ? ""
-                            : " at byte " + e.getLocation().getByteOffset()));
+            throw convertParserError(e);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private static ApiException convertParserError(JsonProcessingException e) {
+        String cause = e.getOriginalMessage();
+        if (e instanceof StreamConstraintsException && cause.startsWith("Name length")) {
+            return ApiException.ofExceededLimit("a field name", StreamReadConstraints.DEFAULT_MAX_NAME_LEN, "bytes");
+        }
+        return ApiException.ofInvalidRequest("the request body is not valid JSON: " + cause
+                + (e.getLocation() == null ? "" : " at byte " + e.getLocation().getByteOffset()));
     }
 
     public static ApiException createUnknownFieldError(String name) {
@@ -146,6 +148,18 @@ public final class JsonInput {
         while (getDepth() > depth) {
             parser.nextToken();
         }
+    }
+
+    /**
+     * Skips the element at {@code startByte} of the list at {@code depth}, in which a number, a name or the nesting exceeded
+     * a limit of the parser. Returns the error of that element, or throws {@code cause} if the element has no end.
+     */
+    public ApiException skipOversizedElement(StreamConstraintsException cause, int startByte, int depth)
+            throws IOException {
+        if (!parser.skipContainer(startByte, depth)) {
+            throw cause;
+        }
+        return convertParserError(cause);
     }
 
     /** Returns the approximate heap of the names and values that have been read. */

@@ -9,12 +9,10 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @ExtendWith(ClusterExtension.class)
 class BatchParserLimitTest {
     @Test
-    @ExpectedToFail("the JSON parser cannot continue after a token that exceeds its limits")
     void numberWithTooManyDigitsFailsOnlyItsOperation(ClusterFile cluster) {
         ApiClient client = ApiClient.connectToGateway(cluster, 0);
         TestWorkspace workspace = client.createWorkspace();
@@ -25,5 +23,19 @@ class BatchParserLimitTest {
                         workspace.createOperation("put", "valid", "text", ""))))
                 .extracting(result -> result.path("status").asInt())
                 .containsExactly(400, 200);
+    }
+
+    @Test
+    void nameThatIsTooLongFailsOnlyItsOperation(ClusterFile cluster) {
+        ApiClient client = ApiClient.connectToGateway(cluster, 0);
+        TestWorkspace workspace = client.createWorkspace();
+        Map<String, Object> attributes = Map.of("a".repeat(60_000), List.of("\"]}}\\"));
+
+        assertThat(client.writeBatch(List.of(
+                        workspace.createOperation("put", "first", "text", ""),
+                        workspace.createOperation("put", "invalid", "text", "{[", "attributes", attributes),
+                        workspace.createOperation("put", "last", "text", ""))))
+                .extracting(result -> result.path("status").asInt())
+                .containsExactly(200, 413, 200);
     }
 }
