@@ -109,8 +109,9 @@ async function sendWithRetries(gateways: GatewayPool, batch: Entry[], unsettled:
   const backoff = gateways.createBackoff();
   for (let pending = batch.filter((entry) => !unsettled.refuseIfUnsafe(entry)); pending.length > 0;) {
     const body = `{"operations":[${pending.map(encodeEntry).join(",")}]}`;
+    const effect = pending.some((entry) => entry.effect === "write") ? "write" : "idempotent_write";
     const attempt = await gateways.sendOnce<{ results?: BatchResult[] } | undefined>(
-      { method: "POST", path: "/v1/batch", effect: "write", body },
+      { method: "POST", path: "/v1/batch", effect, body },
       backoff,
     );
     const failure = "problem" in attempt ? attempt : undefined;

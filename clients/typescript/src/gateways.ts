@@ -8,7 +8,7 @@ export interface ClientOptions {
   apiKey: string;
   /** Timeout of one attempt. Default: 30,000. */
   requestTimeoutMs?: number;
-  /** Time after which no retry begins, without the wait for a failing gateway. Default: 30,000; 0 disables retries. */
+  /** Time after which no retry begins. Default: 30,000; 0 disables retries. */
   retryTimeoutMs?: number;
 }
 
@@ -41,6 +41,7 @@ export type Attempt<T> =
 const AVOIDANCE_PERIOD_MS = 5000;
 const SLOW_FAILURE_MS = 1000;
 const MAX_DELAY_MS = 2000;
+const MIN_SHARE_MS = 1000;
 const UNAVAILABLE_CODES = new Set(["unavailable", "version_not_searchable"]);
 const CONNECT_ERROR_CODE = /^(ECONNREFUSED|ENOTFOUND|EAI_AGAIN|UND_ERR_CONNECT_TIMEOUT)$/;
 const CERTIFICATE_ERROR_CODE = /CERT|UNABLE_TO_VERIFY_LEAF_SIGNATURE/;
@@ -112,21 +113,36 @@ export const timers = {
 /** The delays between the attempts of one request: exponential with jitter, within a total timeout. */
 export class Backoff {
   readonly #failureCountsByUrl = new Map<string, number>();
-  #deadlineMs: number;
+  readonly #retryTimeoutMs: number;
+  readonly #deadlineMs: number;
+  #timeoutCount = 0;
   #delayMs = 50;
 
   constructor(retryTimeoutMs: number) {
+    this.#retryTimeoutMs = retryTimeoutMs;
     this.#deadlineMs = performance.now() + retryTimeoutMs;
   }
 
   /**
-   * Records a lost response or a 5xx. One such attempt could use up the total timeout, so the first on each gateway does
-   * not count while another gateway is left to try. Nor does the first timeout of a single URL, which may be a proxy's.
+   * Returns the timeout of the next attempt. A silent gateway must not use up the total timeout, so a request that can be
+   * resent gets half of it, then a quarter and so on, until all gateways but one have timed out. A single
+   * URL may be a load balancer's, and counts as two.
    */
-  recordFailure(url: string, gatewayCount: number, elapsedMs: number, timedOut: boolean): void {
-    const failureCount = this.getFailureCount(url) + 1;
-    const hasUntriedGateway = this.#failureCountsByUrl.set(url, failureCount).size < gatewayCount;
-    if (failureCount === 1 && (hasUntriedGateway || (timedOut && gatewayCount === 1))) this.#deadlineMs += elapsedMs;
+  computeAttemptTimeoutMs(request: ApiRequest, requestTimeoutMs: number, gatewayCount: number): number {
+    const { effect, serverWaitMs = 0 } = request;
+    const shareMs = Math.floor((this.#retryTimeoutMs - serverWaitMs) / 2 ** (this.#timeoutCount + 1));
+    const shortened =
+      effect !== "write" &&
+      this.#timeoutCount < Math.max(1, gatewayCount - 1) &&
+      shareMs >= MIN_SHARE_MS &&
+      performance.now() + serverWaitMs + shareMs + this.#delayMs < this.#deadlineMs;
+    return serverWaitMs + (shortened ? Math.min(shareMs, requestTimeoutMs) : requestTimeoutMs);
+  }
+
+  /** Records a lost response or a 5xx. */
+  recordFailure(url: string, timedOut: boolean): void {
+    this.#failureCountsByUrl.set(url, this.getFailureCount(url) + 1);
+    if (timedOut) this.#timeoutCount++;
   }
 
   getFailureCount(url: string): number {
@@ -186,15 +202,16 @@ export class GatewayPool {
 
   /** Delivers `request` at most once. Gateways that accept no connection are skipped. */
   async sendOnce<T>(request: ApiRequest, backoff: Backoff): Promise<Attempt<T>> {
-    const timeoutMs = (this.#options.requestTimeoutMs ?? 30_000) + (request.serverWaitMs ?? 0);
+    const requestTimeoutMs = this.#options.requestTimeoutMs ?? 30_000;
     let code = "";
     for (const url of this.#orderGateways(backoff)) {
+      const timeoutMs = backoff.computeAttemptTimeoutMs(request, requestTimeoutMs, this.#urls.length);
       const startMs = performance.now();
       try {
         const attempt = await this.#sendTo<T>(url, request, timeoutMs);
         if ("problem" in attempt && attempt.problem.status >= 500) {
           const elapsedMs = performance.now() - startMs;
-          backoff.recordFailure(url, this.#urls.length, elapsedMs, false);
+          backoff.recordFailure(url, false);
           // A gateway that is cut off fails slowly.
           if (elapsedMs >= SLOW_FAILURE_MS) this.#avoidGateway(url);
         }
@@ -205,7 +222,7 @@ export class GatewayPool {
         code = cause.code ?? "";
         if (!isConnectFailure(cause) && !CERTIFICATE_ERROR_CODE.test(code)) {
           const timedOut = name === "TimeoutError";
-          backoff.recordFailure(url, this.#urls.length, performance.now() - startMs, timedOut);
+          backoff.recordFailure(url, timedOut);
           return {
             problem: describeLostResponse(request.effect, `no valid response from ${url}: ${code || error}`),
             timedOut,

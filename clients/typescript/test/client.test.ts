@@ -267,14 +267,38 @@ test("resends a refused put after a later patch if both have a source version", 
   );
 });
 
-test("fails over after a 503 that takes the whole retry timeout", async (context) => {
+test("fails over from a gateway whose 503 would take the whole retry timeout", async (context) => {
   const { url } = await startGateway(context, [ACK]);
   const client = new WorthwiseClient({ gateways: [`${url}/isolated`, url], apiKey: "key", retryTimeoutMs: 3000 });
-  context.mock.method(globalThis, "fetch").mock.mockImplementationOnce(async () => {
-    await timers.sleepFor(3000);
+  context.mock.method(globalThis, "fetch").mock.mockImplementationOnce(
+    (_, options) =>
+      new Promise((resolve, reject) => {
+        setTimeout(() => resolve(new Response("", { status: 503 })), 3000);
+        options?.signal?.addEventListener("abort", () => reject(options.signal?.reason));
+      }),
+  );
+  assert.equal((await client.getDocument("w", "d"))?.version, 7);
+});
+
+test("begins no retry after the retry timeout", async (context) => {
+  let nowMs = 0;
+  context.mock.method(performance, "now", () => nowMs);
+  const { mock } = context.mock.method(globalThis, "fetch", async () => {
+    nowMs += 30_001;
     return new Response("", { status: 503 });
   });
-  assert.equal((await client.getDocument("w", "d"))?.version, 7);
+  const client = new WorthwiseClient({ gateways: ["http://a.invalid", "http://b.invalid"], apiKey: "key" });
+  await assert.rejects(client.getDocument("w", "d"), /503/);
+  assert.equal(mock.callCount(), 1);
+});
+
+test("a batch with source versions fails over from a silent gateway", async (context) => {
+  const gateways = [
+    (await startGateway(context, ["stall"])).url,
+    (await startGateway(context, [createBatchAck(1)])).url,
+  ];
+  const client = new WorthwiseClient({ gateways, apiKey: "key", requestTimeoutMs: 4000, retryTimeoutMs: 4000 });
+  assert.equal((await client.writeBatch([{ ...createPut("d"), source_version: 1 }]))[0]?.status, 200);
 });
 
 test("avoids a gateway that closes its connections", async (context) => {

@@ -8,10 +8,13 @@ import java.util.concurrent.ThreadLocalRandom;
 /** The delays between the attempts of one request: exponential with jitter, within a total timeout. */
 final class Backoff {
     private static final long MAX_DELAY_MILLIS = 2000;
+    private static final long MIN_SHARE_MILLIS = 1000;
 
     private final Sleeper sleeper;
     private final Map<Integer, Integer> failureCountsByGatewayIndex = new HashMap<>();
-    private long deadlineNanos;
+    private final Duration retryTimeout;
+    private final long deadlineNanos;
+    private int timeoutCount;
     private long delayMillis = 50;
 
     @FunctionalInterface
@@ -21,18 +24,30 @@ final class Backoff {
 
     Backoff(Duration retryTimeout, Sleeper sleeper) {
         this.sleeper = sleeper;
+        this.retryTimeout = retryTimeout;
         deadlineNanos = System.nanoTime() + retryTimeout.toNanos();
     }
 
     /**
-     * Records a lost response or a 5xx. One such attempt could use up the total timeout, so the first on each gateway does
-     * not count while another gateway is left to try. Nor does the first timeout of a single URL, which may be a proxy's.
+     * Returns the timeout of the next attempt. A silent gateway must not use up the total timeout, so a request that can be
+     * resent gets half of it, then a quarter and so on, until all gateways but one have timed out. A single
+     * URL may be a load balancer's, and counts as two.
      */
-    void recordFailure(int gatewayIndex, int gatewayCount, long elapsedNanos, boolean timedOut) {
-        if (failureCountsByGatewayIndex.merge(gatewayIndex, 1, Integer::sum) == 1
-                && (failureCountsByGatewayIndex.size() < gatewayCount || (timedOut && gatewayCount == 1))) {
-            deadlineNanos += elapsedNanos;
-        }
+    Duration computeAttemptTimeout(ApiRequest request, Duration requestTimeout, int gatewayCount) {
+        Duration share = retryTimeout.minus(request.serverWait()).dividedBy(2L << Math.min(timeoutCount, 32));
+        Duration retryStart = request.serverWait().plus(share).plusMillis(delayMillis);
+        boolean shortened = request.effect() != ApiRequest.Effect.WRITE
+                && timeoutCount < Math.max(1, gatewayCount - 1)
+                && share.toMillis() >= MIN_SHARE_MILLIS
+                && retryStart.toNanos() < deadlineNanos - System.nanoTime()
+                && share.compareTo(requestTimeout) < 0;
+        return request.serverWait().plus(shortened ? share : requestTimeout);
+    }
+
+    /** Records a lost response or a 5xx. */
+    void recordFailure(int gatewayIndex, boolean timedOut) {
+        failureCountsByGatewayIndex.merge(gatewayIndex, 1, Integer::sum);
+        timeoutCount += timedOut ? 1 : 0;
     }
 
     int getFailureCount(int gatewayIndex) {

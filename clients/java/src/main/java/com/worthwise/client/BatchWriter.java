@@ -210,6 +210,7 @@ final class BatchWriter {
             body.write(index < entries.size() - 1 ? ',' : ']');
         }
         body.write('}');
-        return new ApiRequest("POST", "/v1/batch", body.toByteArray(), null, Effect.WRITE, Duration.ZERO);
+        Effect effect = entries.stream().allMatch(entry -> entry.idempotent) ? Effect.IDEMPOTENT_WRITE : Effect.WRITE;
+        return new ApiRequest("POST", "/v1/batch", body.toByteArray(), null, effect, Duration.ZERO);
     }
 }

@@ -19,10 +19,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Supplier;
@@ -34,8 +30,6 @@ import org.jspecify.annotations.Nullable;
 final class GatewayPool implements AutoCloseable {
     private static final Duration AVOIDANCE_PERIOD = Duration.ofSeconds(5);
     private static final Duration SLOW_FAILURE = Duration.ofSeconds(1);
-    /** Lets the JDK's own timeout expire first, which tells whether a connection was made. */
-    private static final Duration BODY_TIMEOUT_MARGIN = Duration.ofMillis(100);
 
     private static final Set<String> UNAVAILABLE_CODES = Set.of("unavailable", "version_not_searchable");
     private static final String UNKNOWN_ENDPOINT = "unknown_endpoint";
@@ -132,24 +126,26 @@ final class GatewayPool implements AutoCloseable {
     /** Delivers {@code request} at most once. Gateways that accept no connection are skipped. */
     <T> Attempt<T> sendOnce(ApiRequest request, Class<T> responseType, Backoff backoff) {
         List<Integer> indexes = orderGateways(backoff);
-        Duration timeout = requestTimeout.plus(request.serverWait());
         for (int attemptCount = 1; ; attemptCount++) {
             int index = indexes.get(attemptCount - 1);
             String url = gatewayUrls.get(index);
+            Duration timeout = backoff.computeAttemptTimeout(request, requestTimeout, gatewayUrls.size());
             long startNanos = System.nanoTime();
             try {
-                HttpResponse<byte[]> response = exchangeWithin(buildRequest(url, request, timeout), timeout);
+                HttpResponse<ResponseBody> response =
+                        httpClient.send(buildRequest(url, request, timeout), _ -> new ResponseBody());
+                byte[] body = response.body().readBytes(startNanos + timeout.toNanos());
                 long elapsedNanos = System.nanoTime() - startNanos;
                 boolean failed = response.statusCode() >= 500;
                 if (failed) {
-                    backoff.recordFailure(index, gatewayUrls.size(), elapsedNanos, false);
+                    backoff.recordFailure(index, false);
                 }
                 // A gateway that is cut off fails slowly, and one that is stopping closes its connections.
                 if ((failed && elapsedNanos >= SLOW_FAILURE.toNanos())
                         || response.headers().allValues("Connection").contains("close")) {
                     avoidGateway(index);
                 }
-                return decodeResponse(url, request, response, responseType);
+                return decodeResponse(url, request, response, body, responseType);
             } catch (ConnectException | HttpConnectTimeoutException | SSLHandshakeException e) {
                 avoidGateway(index);
                 if (attemptCount == gatewayUrls.size()) {
@@ -159,8 +155,7 @@ final class GatewayPool implements AutoCloseable {
                 }
             } catch (IOException e) {
                 avoidGateway(index);
-                backoff.recordFailure(
-                        index, gatewayUrls.size(), System.nanoTime() - startNanos, e instanceof HttpTimeoutException);
+                backoff.recordFailure(index, e instanceof HttpTimeoutException);
                 return Attempt.ofFailure(describeLostResponse(request, "no valid response from " + url + ": " + e), e);
             } catch (InterruptedException e) {
                 Thread.currentThread().interrupt();
@@ -172,21 +167,6 @@ final class GatewayPool implements AutoCloseable {
     @Override
     public void close() {
         httpClient.shutdownNow();
-    }
-
-    /** {@code HttpRequest.timeout} ends when the headers arrive, so it does not cover a body that stalls. */
-    private HttpResponse<byte[]> exchangeWithin(HttpRequest request, Duration timeout)
-            throws IOException, InterruptedException {
-        Future<HttpResponse<byte[]>> response = httpClient.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
-        try {
-            return response.get(timeout.plus(BODY_TIMEOUT_MARGIN).toMillis(), TimeUnit.MILLISECONDS);
-        } catch (TimeoutException _) {
-            throw new HttpTimeoutException("the response was incomplete after " + timeout.toMillis() + " ms");
-        } catch (ExecutionException e) {
-            throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
-        } finally {
-            response.cancel(true);
-        }
     }
 
     /** Returns all indexes, starting with the next in turn. Gateways that failed this request, or recently, come last. */
@@ -224,11 +204,12 @@ final class GatewayPool implements AutoCloseable {
     }
 
     private <T> Attempt<T> decodeResponse(
-            String url, ApiRequest request, HttpResponse<byte[]> response, Class<T> responseType) throws IOException {
+            String url, ApiRequest request, HttpResponse<?> response, byte[] body, Class<T> responseType)
+            throws IOException {
         int status = response.statusCode();
         if (status / 100 == 2) {
-            byte[] body = status == 204 ? new byte[] {'{', '}'} : response.body();
-            return new Attempt<>(responseReader.readValue(body, responseType), null, Duration.ZERO, null);
+            byte[] json = status == 204 ? new byte[] {'{', '}'} : body;
+            return new Attempt<>(responseReader.readValue(json, responseType), null, Duration.ZERO, null);
         }
         Duration retryAfter = response.headers()
                 .firstValue("Retry-After")
@@ -236,7 +217,7 @@ final class GatewayPool implements AutoCloseable {
                 .map(value -> Duration.ofSeconds(Long.parseLong(value)))
                 .orElse(Duration.ZERO);
         if (response.headers().firstValue("Content-Type").orElse("").startsWith("application/problem+json")) {
-            Problem problem = parseGatewayProblem(status, response.body());
+            Problem problem = parseGatewayProblem(status, body);
             if (problem != null) {
                 return new Attempt<>(null, problem, retryAfter, null);
             }

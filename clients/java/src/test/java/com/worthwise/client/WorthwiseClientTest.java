@@ -25,6 +25,8 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -312,7 +314,7 @@ final class WorthwiseClientTest {
         assertThat(client.getDocument("w", "d")).isEmpty();
     }
 
-    /** As with the defaults, the first attempt takes the whole retry timeout. */
+    /** As with the defaults, the request timeout would take the whole retry timeout. */
     @ParameterizedTest
     @ValueSource(strings = {"headers", "body", "503"})
     @Timeout(60)
@@ -331,7 +333,9 @@ final class WorthwiseClientTest {
             }
         });
         stalled.start();
-        replies.add(ACK);
+        replies.addAll(List.of(ACK, ACK));
+        // Loads the classes of the HTTP client outside the retry timeout.
+        client.writeDocument(PUT);
         try (WorthwiseClient failingOver = createBuilder(
                         stalled.getAddress().getPort(), server.getAddress().getPort())
                 .setRequestTimeout(Duration.ofSeconds(5))
@@ -341,6 +345,51 @@ final class WorthwiseClientTest {
                     .isEqualTo(7);
         } finally {
             stalled.stop(0);
+        }
+    }
+
+    @Test
+    void beginsNoRetryAfterTheRetryTimeout() {
+        replies.addAll(List.of(STALL, ACK));
+        int port = server.getAddress().getPort();
+        try (WorthwiseClient expiring = createBuilder(port, port)
+                .setRequestTimeout(Duration.ofSeconds(2))
+                .setRetryTimeout(Duration.ofSeconds(1))
+                .build()) {
+            assertThatThrownBy(() -> expiring.writeDocument(PUT.withSourceVersion(1)))
+                    .isInstanceOf(WorthwiseException.class);
+        }
+        assertThat(requests).isEmpty();
+    }
+
+    @Test
+    void batchWithSourceVersionsIsResentAfterATimeout() {
+        replies.addAll(List.of(STALL, createBatchAck(1)));
+        try (WorthwiseClient resending = createBuilder(server.getAddress().getPort())
+                .setRequestTimeout(Duration.ofSeconds(10))
+                .setRetryTimeout(Duration.ofSeconds(10))
+                .build()) {
+            assertThat(resending.writeBatch(List.of(PUT.withSourceVersion(1)))).allMatch(BatchResult::isAcknowledged);
+        }
+    }
+
+    @Test
+    void receivesAResponseWhileTheCommonPoolIsBusy() {
+        int taskCount = ForkJoinPool.getCommonPoolParallelism();
+        Semaphore started = new Semaphore(0);
+        Semaphore finished = new Semaphore(0);
+        for (int index = 0; index < taskCount; index++) {
+            ForkJoinPool.commonPool().execute(() -> {
+                started.release();
+                finished.acquireUninterruptibly();
+            });
+        }
+        try {
+            started.acquireUninterruptibly(taskCount);
+            replies.add(ACK);
+            assertThat(client.writeDocument(PUT).version()).isEqualTo(7);
+        } finally {
+            finished.release(taskCount);
         }
     }
 

@@ -29,11 +29,12 @@ public abstract class ClientCommand extends PrintingCommand {
             description = "PEM certificates to trust. Default: WORTHWISE_CA_FILE.")
     private @Nullable Path caFile;
 
+    /** The default leaves time for a retry after the 503 of a gateway that is cut off, which takes 10 s. */
     @Option(
             names = "--retry-timeout",
             paramLabel = "DURATION",
-            description = "How long to retry a request. Default: 10s.")
-    private Duration retryTimeout = Duration.ofSeconds(10);
+            description = "How long to retry a request. Default: 15s.")
+    private Duration retryTimeout = Duration.ofSeconds(15);
 
     /** Returns the exit code. */
     protected abstract int runWithClient(WorthwiseClient client) throws IOException, InterruptedException;
