@@ -163,6 +163,8 @@ final class LogModel {
                 && (document.live == null || document.live.getVersion() != operation.getIfVersion())) {
             return createResult(Outcome.VERSION_MISMATCH, getLiveVersion(operation.getKey())).toBuilder()
                     .setCommittedVersion(workspace.latestVersion)
+                    .setRetainsReaders(
+                            document.live == null && !listReaders(document).equals(List.of("*")))
                     .build();
         }
         if (operation.hasPatch() && document.live == null) {
@@ -237,7 +239,6 @@ final class LogModel {
         PutDocument put = document.writesByField.get("text").getPut();
         WriteOperation title = document.writesByField.get("title");
         WriteOperation attributes = document.writesByField.get("attributes");
-        WriteOperation readers = document.writesByField.get("readers");
         return createChange(Change.Kind.DOCUMENT, operation)
                 .setPageText(put.getPageText())
                 .setHeader(DocumentHeader.newBuilder()
@@ -248,14 +249,18 @@ final class LogModel {
                                         : title.getPut().getHeader().getTitle())
                         .addAllAttributes(attributes.getPatch().getAttributes().getAttributesList())
                         .addAllAttributes(attributes.getPut().getHeader().getAttributesList()))
-                .addAllReaders(
-                        readers == null
-                                ? List.of("*")
-                                : (readers.hasPatch()
-                                                ? readers.getPatch().getReaders()
-                                                : readers.getPut().getReaders())
-                                        .getValuesList())
+                .addAllReaders(listReaders(document))
                 .build();
+    }
+
+    private static List<String> listReaders(Document document) {
+        WriteOperation readers = document.writesByField.get("readers");
+        return readers == null
+                ? List.of("*")
+                : (readers.hasPatch()
+                                ? readers.getPatch().getReaders()
+                                : readers.getPut().getReaders())
+                        .getValuesList();
     }
 
     private Change.Builder createChange(Change.Kind kind, WriteOperation operation) {

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param unchanged true for a restore that found the document as its record has it
  * @param liveVersion with {@code version_mismatch}: the version of the document, or 0 if it is absent
  * @param committedVersion with {@code version_mismatch}: the latest version of the workspace
+ * @param retainsReaders with {@code version_mismatch}: the document is deleted, and has other readers than the default
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record BatchResult(
@@ -21,7 +22,8 @@ public record BatchResult(
         @Nullable Long deletedVersion,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unchanged,
         @Nullable Long liveVersion,
-        @Nullable Long committedVersion) {
+        @Nullable Long committedVersion,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean retainsReaders) {
     public BatchResult(
             int status,
             long version,
@@ -30,7 +32,7 @@ public record BatchResult(
             boolean retryable,
             @Nullable Long deletedVersion,
             boolean unchanged) {
-        this(status, version, code, detail, retryable, deletedVersion, unchanged, null, null);
+        this(status, version, code, detail, retryable, deletedVersion, unchanged, null, null, false);
     }
 
     public static BatchResult ofProblem(Problem problem) {

@@ -62,7 +62,8 @@ sealed interface WriteOutcome {
                                 : "the version is " + result.getVersion());
         return operation.hasPutWorkspace() || operation.hasDeleteWorkspace()
                 ? new ApiException(ErrorCode.VERSION_MISMATCH, detail)
-                : ApiException.ofDocumentMismatch(detail, result.getVersion(), result.getCommittedVersion());
+                : ApiException.ofDocumentMismatch(
+                        detail, result.getVersion(), result.getCommittedVersion(), result.getRetainsReaders());
     }
 
     private static WriteOutcome createFailure(ErrorCode code, String detail) {

@@ -60,10 +60,14 @@ public final class ApiException extends RuntimeException {
                 json -> json.writeNumberField("deleted_version", deletedVersion));
     }
 
-    public static ApiException ofDocumentMismatch(String detail, long liveVersion, long committedVersion) {
+    public static ApiException ofDocumentMismatch(
+            String detail, long liveVersion, long committedVersion, boolean retainsReaders) {
         return new ApiException(ErrorCode.VERSION_MISMATCH, detail, false, json -> {
             json.writeNumberField("live_version", liveVersion);
             json.writeNumberField("committed_version", committedVersion);
+            if (retainsReaders) {
+                json.writeBooleanField("retains_readers", true);
+            }
         });
     }
 

@@ -241,6 +241,9 @@ final class WriteTransaction {
             return earlyResult.getOutcome() == Outcome.VERSION_MISMATCH
                     ? earlyResult.toBuilder()
                             .setCommittedVersion(workspace.getLatestVersion())
+                            .setRetainsReaders(!previous.hasHeader()
+                                    && previous.hasReaders()
+                                    && !previous.getReaders().equals(DEFAULT_READERS))
                             .build()
                     : earlyResult;
         }

@@ -94,6 +94,44 @@ final class ImportFilesTest {
     }
 
     @Test
+    void recordsInAnyLayoutNeverBecomeAPublicPage() throws IOException {
+        List<String> layouts = List.of(
+                " " + RECORD,
+                "1 | " + RECORD,
+                RECORD.replace(", ", ",\n  "),
+                RECORD.replace("\"", "\"\""),
+                RECORD.replace("\"", "\\\""),
+                RECORD.replace('"', '\''),
+                "~~~~~~\n" + RECORD);
+        for (int index = 0; index < layouts.size(); index++) {
+            for (String extension : List.of(".txt", ".md")) {
+                Files.writeString(directory.resolve(index + extension), "Export\n" + layouts.get(index));
+            }
+        }
+        Files.writeString(directory.resolve("ruled.txt"), "~~~~\n" + RECORD + "~~~~\n");
+        Files.writeString(directory.resolve("manual.md"), "Write `" + RECORD.strip() + "` on each line.");
+
+        assertThat(importPath(directory).exitCode()).isEqualTo(1);
+        assertThat(listDocumentIds()).containsExactly("manual.md");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"NFC, NFD", "NFD, NFC"})
+    void deletedPageKeepsItsReadersInAnotherNormalForm(Form storedForm, Form importedForm) throws IOException {
+        String storedId = Normalizer.normalize("café.md", storedForm);
+        String importedId = Normalizer.normalize(storedId, importedForm);
+        client.putDocument(workspaceId, storedId, DocumentWrite.ofText("old").withReaders(List.of("hr")));
+        client.deleteDocument(workspaceId, storedId);
+        client.deleteDocument(workspaceId, importedId);
+
+        importArchive(Map.of(importedId, "new".getBytes(UTF_8))).requireOutput();
+
+        assertThat(listDocumentIds()).containsExactly(storedId);
+        assertThat(client.getDocument(workspaceId, storedId).orElseThrow().readers())
+                .containsExactly("hr");
+    }
+
+    @Test
     void pageThatIsStoredInTwoNormalFormsIsReported() throws IOException {
         String decomposedId = Normalizer.normalize("café.md", Form.NFD);
         client.putDocument(workspaceId, "café.md", DocumentWrite.ofText("old"));

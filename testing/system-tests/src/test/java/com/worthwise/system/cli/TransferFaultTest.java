@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Import and export while requests are lost or delayed, and while other clients write. */
 @ExtendWith(ClusterExtension.class)
@@ -176,6 +177,103 @@ final class TransferFaultTest {
         assertThat(client.listDocuments(workspaceId, 10, null).documents())
                 .extracting(DocumentPage.Entry::documentId)
                 .containsExactly("page");
+    }
+
+    @Test
+    void repeatedImportSkipsTheLinesThatTheBackupCancels() throws IOException {
+        String lines = createCancelledLines();
+        importLines(lines, FORWARD_ALL).requireOutput();
+
+        assertThat(importLines(lines, FORWARD_ALL).requireOutput()).contains("0 applied");
+        assertThat(client.getDocument(workspaceId, "old")).isEmpty();
+
+        client.putDocument(workspaceId, "later", DocumentWrite.ofText("kept"));
+        importLines(lines, FORWARD_ALL, "--overwrite");
+        assertThat(client.getDocument(workspaceId, "later")).isPresent();
+    }
+
+    @Test
+    @ExpectedToFail("a pipe is read once, so a line is applied before the line that cancels it arrives")
+    void repeatedImportFromAPipeSkipsTheLinesThatTheBackupCancels() throws Exception {
+        importLines(createCancelledLines(), FORWARD_ALL).requireOutput();
+        repeatImportFromPipe();
+
+        assertThat(client.getDocument(workspaceId, "old")).isEmpty();
+    }
+
+    @Test
+    void cancellingLineFromAPipeIsReportedAndDeletesNoLaterPage() throws Exception {
+        importLines(createCancelledLines(), FORWARD_ALL).requireOutput();
+        client.putDocument(workspaceId, "later", DocumentWrite.ofText("kept"));
+
+        assertThat(repeatImportFromPipe().errors()).contains("from a file, not a pipe");
+        assertThat(client.getDocument(workspaceId, "later")).isPresent();
+    }
+
+    @Test
+    void reopeningThatACopyMissedIsReported() throws IOException {
+        deleteAndReopen(sourceId);
+        putPage(sourceId, "deleted");
+        importLines(exportSource(() -> {}), FORWARD_ALL).requireOutput();
+        do {
+            deleteAndReopen(sourceId);
+        } while (readDeletedVersion(sourceId) == readDeletedVersion(workspaceId));
+
+        CommandResult result = importLines(exportSource(() -> {}), FORWARD_ALL, "--overwrite");
+
+        assertThat(result.exitCode()).isEqualTo(1);
+        assertThat(result.errors()).contains("has 1 document here that the input lacks");
+    }
+
+    @Test
+    void backupOfAReopenedWorkspaceImportsIntoItsOrigin() throws IOException {
+        deleteAndReopen(sourceId);
+        Path backup = Files.writeString(
+                directory.resolve("backup.jsonl"), exportSource(() -> {}).replace(workspaceId, sourceId));
+        putPage(sourceId, "later");
+
+        CommandResult.runOnCluster(cluster, "import", "--overwrite", backup.toString())
+                .requireOutput();
+
+        assertThat(client.getDocument(sourceId, "page")).isPresent();
+    }
+
+    @Test
+    @ExpectedToFail(
+            "a restored deletion gets a new version, which can be that of an older deletion in the exported cluster")
+    void restoredDeletionHasNoVersionThatAnOlderDeletionCouldHave() throws IOException {
+        long exportedVersion = 1L << 52;
+        importLines(
+                        "{'workspace_id': '%s', 'deleted': false, 'reopened': true, 'deleted_version': %s}"
+                                .formatted(workspaceId, exportedVersion),
+                        FORWARD_ALL)
+                .requireOutput();
+
+        assertThat(readDeletedVersion(workspaceId)).isGreaterThanOrEqualTo(exportedVersion);
+    }
+
+    private CommandResult repeatImportFromPipe() throws IOException, InterruptedException {
+        String pipe = directory.resolve("pipe").toString();
+        assertThat(new ProcessBuilder("mkfifo", pipe).start().waitFor()).isZero();
+        Process writer =
+                new ProcessBuilder("cp", directory.resolve("input.jsonl").toString(), pipe).start();
+        try {
+            return CommandResult.runOnCluster(cluster, "import", "--overwrite", "--workspace", workspaceId, pipe);
+        } finally {
+            writer.destroy();
+        }
+    }
+
+    private long readDeletedVersion(String id) {
+        return client.listIntactRecords(id, 1, null).deletedVersion();
+    }
+
+    private String createCancelledLines() {
+        return """
+                {'document_id': 'old', 'text': 'deleted'}
+                {'workspace_id': '%s', 'deleted': true, 'reopened': true}
+                {'workspace_id': '%s', 'deleted': false, 'reopened': true}
+                """.formatted(workspaceId, workspaceId) + PAGE_LINE;
     }
 
     /** Keeps the first request that contains {@code marker} undelivered, runs {@code action}, and answers 502. */

@@ -35,7 +35,8 @@ public final class ExportCommand extends ClientCommand {
     record WorkspaceLine(
             String workspaceId,
             boolean deleted,
-            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean reopened) {}
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean reopened,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) long deletedVersion) {}
 
     @Override
     protected int runWithClient(WorthwiseClient client) {
@@ -58,12 +59,14 @@ public final class ExportCommand extends ClientCommand {
     /** Prints the records, and returns the line of the workspace itself if it needs one. */
     private Optional<WorkspaceLine> exportWorkspace(WorthwiseClient client, String id) {
         try {
-            return printRecords(client, id) > 0 ? Optional.empty() : Optional.of(new WorkspaceLine(id, false, false));
+            return printRecords(client, id) > 0
+                    ? Optional.empty()
+                    : Optional.of(new WorkspaceLine(id, false, false, 0));
         } catch (WorthwiseException e) {
             if (e.getStatus() != 410) {
                 throw e;
             }
-            return Optional.of(new WorkspaceLine(id, true, false));
+            return Optional.of(new WorkspaceLine(id, true, false, 0));
         }
     }
 
@@ -73,7 +76,7 @@ public final class ExportCommand extends ClientCommand {
         long deletedVersion = listing.deletedVersion();
         long lineCount = 0;
         if (allWorkspaces && deletedVersion != 0) {
-            printLine(new WorkspaceLine(id, false, true));
+            printLine(new WorkspaceLine(id, false, true, deletedVersion));
             lineCount++;
         }
         while (listing.deletedVersion() == deletedVersion) {
@@ -89,7 +92,7 @@ public final class ExportCommand extends ClientCommand {
             throw new CommandException(
                     "workspace \"" + id + "\" was deleted and reopened during the export; export it again");
         }
-        printLine(new WorkspaceLine(id, true, false));
+        printLine(new WorkspaceLine(id, true, true, 0));
         return lineCount + 1 + printRecords(client, id);
     }
 

@@ -64,13 +64,12 @@ public final class ImportCommand extends ClientCommand {
         ImportReport report;
         try (ProgressBar progress = new ProgressBar(getErrors())) {
             report = new ImportReport(progress, source.measureInput());
-            try (Uploader uploader = new Uploader(
-                    new RecordWriter(client, report, overwrite, workspaceId != null, getRetryTimeout()),
-                    concurrency,
-                    report)) {
+            RecordWriter writer = new RecordWriter(client, report, overwrite, workspaceId != null, getRetryTimeout());
+            try (Uploader uploader = new Uploader(writer, concurrency, report)) {
                 source.readRecords(uploader::submitRecord, report);
                 uploader.waitUntilWritten();
             }
+            writer.finishImport();
             if (waitUntilSearchable) {
                 for (Map.Entry<String, Long> imported :
                         report.getVersionsByWorkspaceId().entrySet()) {

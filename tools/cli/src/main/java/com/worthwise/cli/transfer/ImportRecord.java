@@ -13,12 +13,18 @@ sealed interface ImportRecord {
 
     String workspaceId();
 
-    /** A document or its tombstone. A live document with one of {@code equivalentIds} is the same page, and keeps its ID. */
+    /** A document or its tombstone. A stored document with one of {@code equivalentIds} is the same page, and keeps its ID. */
     record OfDocument(
             String location, long inputSize, String workspaceId, DocumentRecord document, List<String> equivalentIds)
             implements ImportRecord {}
 
-    /** The state of a workspace itself. A {@code reopened} one is live, and refuses writes from before its deletion. */
-    record OfWorkspace(String location, long inputSize, String workspaceId, boolean deleted, boolean reopened)
+    /**
+     * The state of a workspace itself. A {@code reopened} one is live, and refuses writes from before its deletion.
+     * With {@code deleted} too, it is a deletion during the export, which a later line reopens.
+     *
+     * @param deletedVersion the version of that deletion in the exported cluster, or 0 if it is unknown
+     */
+    record OfWorkspace(
+            String location, long inputSize, String workspaceId, boolean deleted, boolean reopened, long deletedVersion)
             implements ImportRecord {}
 }

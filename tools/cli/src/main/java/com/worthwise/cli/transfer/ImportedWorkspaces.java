@@ -1,5 +1,6 @@
 package com.worthwise.cli.transfer;
 
+import com.worthwise.cli.terminal.TerminalText;
 import com.worthwise.client.WorthwiseClient;
 import com.worthwise.client.WorthwiseException;
 import com.worthwise.client.model.Problem;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /** Tracks the versions of the workspaces of one import, and creates, deletes and reopens them. Thread-safe. */
@@ -23,6 +25,11 @@ final class ImportedWorkspaces {
     private final Set<String> createdIds = ConcurrentHashMap.newKeySet();
     /** The version of the deletion at which this import reopened each workspace. */
     private final Map<String, Long> reopenedVersions = new HashMap<>();
+    /** Lines of live workspaces whose stored deletion may be an earlier one than the line's. */
+    private final Map<String, UncheckedReopening> uncheckedReopenings = new ConcurrentHashMap<>();
+
+    /** {@code documentCount} counts the live documents that follow {@code record} in the input. */
+    private record UncheckedReopening(ImportRecord.OfWorkspace record, AtomicLong documentCount) {}
 
     ImportedWorkspaces(WorthwiseClient client, ImportReport report, boolean overwrite, Duration retryTimeout) {
         this.client = client;
@@ -57,7 +64,7 @@ final class ImportedWorkspaces {
         return reopenedVersions.getOrDefault(workspaceId, 0L) == deletedVersion;
     }
 
-    /** Gives {@code record} an outcome in the report, or throws {@link WorthwiseException}. */
+    /** Gives {@code record} an outcome in the report, at the latest in {@link #checkReopenings}, or throws {@link WorthwiseException}. */
     void writeWorkspace(ImportRecord.OfWorkspace record) throws InterruptedException {
         String workspaceId = record.workspaceId();
         Optional<Workspace> stored;
@@ -94,24 +101,73 @@ final class ImportedWorkspaces {
     private void writeLiveWorkspace(ImportRecord.OfWorkspace record, long committedVersion)
             throws InterruptedException {
         String workspaceId = record.workspaceId();
-        if (record.deleted() && mayChangeState(workspaceId)) {
+        if (record.deleted() && record.reopened() && !createdIds.contains(workspaceId)) {
+            report.recordRefusal(
+                    record,
+                    "workspace \"" + workspaceId
+                            + "\" was deleted and reopened during the export, and its lines before this one have restored deleted documents;"
+                            + " delete it, and import with --overwrite from a file, not a pipe");
+        } else if (record.deleted() && mayChangeState(workspaceId)) {
             recordSuccess(
                     record,
                     deleteWorkspace(workspaceId, overwrite ? committedVersion : getVersion(workspaceId), overwrite),
                     false);
         } else if (record.deleted()) {
             report.recordRefusal(record, "workspace \"" + workspaceId + "\" is live; --overwrite deletes it");
-        } else if (record.reopened()
-                && callWithRetries(() -> client.listIntactRecords(workspaceId, 1, null))
-                                .deletedVersion()
-                        == 0) {
+        } else if (record.reopened()) {
+            compareDeletions(record, committedVersion);
+        } else {
+            report.recordSuccess(record, committedVersion, true);
+        }
+    }
+
+    private void compareDeletions(ImportRecord.OfWorkspace record, long committedVersion) throws InterruptedException {
+        String workspaceId = record.workspaceId();
+        long deletedVersion = callWithRetries(() -> client.listIntactRecords(workspaceId, 1, null))
+                .deletedVersion();
+        if (deletedVersion == 0) {
             report.recordRefusal(
                     record,
                     "workspace \"" + workspaceId
                             + "\" was deleted and reopened before the export, but never here, so it accepts"
                             + " writes from before that deletion; delete it, and import with --overwrite");
-        } else {
+        } else if (deletedVersion == record.deletedVersion() || uncheckedReopenings.containsKey(workspaceId)) {
             report.recordSuccess(record, committedVersion, true);
+        } else {
+            uncheckedReopenings.put(workspaceId, new UncheckedReopening(record, new AtomicLong()));
+        }
+    }
+
+    void countDocument(ImportRecord.OfDocument record) {
+        UncheckedReopening reopening = uncheckedReopenings.get(record.workspaceId());
+        if (reopening != null && !record.document().deleted()) {
+            reopening.documentCount().incrementAndGet();
+        }
+    }
+
+    /** Refuses each unchecked line whose workspace has more documents than the input, once those are written. */
+    void checkReopenings() throws InterruptedException {
+        for (UncheckedReopening reopening : uncheckedReopenings.values()) {
+            ImportRecord.OfWorkspace record = reopening.record();
+            try {
+                Workspace stored = callWithRetries(() -> client.getWorkspace(record.workspaceId()))
+                        .orElseThrow();
+                long extraCount =
+                        stored.documentCount() - reopening.documentCount().get();
+                if (extraCount > 0) {
+                    report.recordRefusal(
+                            record,
+                            "workspace \"" + record.workspaceId()
+                                    + "\" was deleted and reopened before the export, and has "
+                                    + TerminalText.formatCount(extraCount, "document")
+                                    + " here that the input lacks and that may predate that deletion;"
+                                    + " to remove them, delete it, and import with --overwrite");
+                } else {
+                    report.recordSuccess(record, stored.freshness().committedVersion(), true);
+                }
+            } catch (WorthwiseException e) {
+                report.recordFailure(record.location(), String.valueOf(e.getMessage()));
+            }
         }
     }
 

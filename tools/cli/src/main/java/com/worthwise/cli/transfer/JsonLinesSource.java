@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** A JSON Lines file of documents, tombstones and workspace states. The path {@code -} is standard input. */
 final class JsonLinesSource implements ImportSource {
     private static final int MAX_LINE_LENGTH = 32 << 20;
+    private static final int MAX_WORKSPACE_LINE_LENGTH = 4096;
     private static final List<String> FIELD_NAMES = List.of(
             "document_id",
             "text",
@@ -29,8 +31,10 @@ final class JsonLinesSource implements ImportSource {
             "workspace_id",
             "deleted",
             "field_sources");
-    private static final Set<Set<String>> WORKSPACE_LINE_FIELD_NAMES =
-            Set.of(Set.of("workspace_id", "deleted"), Set.of("workspace_id", "deleted", "reopened"));
+    private static final Set<Set<String>> WORKSPACE_LINE_FIELD_NAMES = Set.of(
+            Set.of("workspace_id", "deleted"),
+            Set.of("workspace_id", "deleted", "reopened"),
+            Set.of("workspace_id", "deleted", "reopened", "deleted_version"));
 
     private final Path file;
     private final Charset encoding;
@@ -51,6 +55,7 @@ final class JsonLinesSource implements ImportSource {
 
     @Override
     public void readRecords(Consumer<ImportRecord> uploader, ImportReport report) throws IOException {
+        CancelledLines cancelledLines = findCancelledLines();
         try (InputStream input = isStandardInput() ? System.in : Files.newInputStream(file)) {
             LineReader lines = new LineReader(TextInput.openReader(input, encoding), MAX_LINE_LENGTH + 1);
             boolean firstRecord = true;
@@ -76,11 +81,45 @@ final class JsonLinesSource implements ImportSource {
                 }
                 firstRecord = false;
                 try {
-                    uploader.accept(parseLine(location, line));
+                    ImportRecord record = parseLine(location, line);
+                    if (!cancelledLines.isCancelled(record.workspaceId(), lineNumber)) {
+                        uploader.accept(record);
+                    }
                 } catch (IllegalArgumentException e) {
                     report.recordFailure(location, String.valueOf(e.getMessage()));
                 }
             }
+        }
+    }
+
+    /** Finds none in a pipe, which can be read only once. */
+    private CancelledLines findCancelledLines() throws IOException {
+        CancelledLines cancelledLines = new CancelledLines();
+        if (isStandardInput() || !Files.isRegularFile(file)) {
+            return cancelledLines;
+        }
+        try (InputStream input = Files.newInputStream(file)) {
+            LineReader lines = new LineReader(TextInput.openReader(input, encoding), MAX_WORKSPACE_LINE_LENGTH);
+            long lineNumber = 0;
+            for (String line = lines.readLine(); line != null; line = lines.readLine()) {
+                lineNumber++;
+                if (line.contains("\"deleted\"")
+                        && !line.contains("\"document_id\"")
+                        && tryParseLine(line) instanceof ImportRecord.OfWorkspace record) {
+                    cancelledLines.addWorkspaceLine(record, lineNumber);
+                }
+            }
+        }
+        hasSeenWorkspaceId = false;
+        return cancelledLines;
+    }
+
+    /** Returns null for an invalid line, which the second pass reports. */
+    private @Nullable ImportRecord tryParseLine(String line) {
+        try {
+            return parseLine("", line);
+        } catch (IllegalArgumentException | CommandException _) {
+            return null;
         }
     }
 
@@ -109,7 +148,12 @@ final class JsonLinesSource implements ImportSource {
         boolean deleted = parseFlag(object, "deleted");
         if (workspaceLine) {
             return new ImportRecord.OfWorkspace(
-                    location, line.length() + 1L, targetId, deleted, parseFlag(object, "reopened"));
+                    location,
+                    line.length() + 1L,
+                    targetId,
+                    deleted,
+                    parseFlag(object, "reopened"),
+                    Objects.requireNonNullElse(parseVersion(object, "deleted_version"), 0L));
         }
         DocumentRecord document = new DocumentRecord(
                 null,
@@ -119,7 +163,7 @@ final class JsonLinesSource implements ImportSource {
                 findString(object, "title"),
                 parseReaders(object),
                 findObject(object, "attributes"),
-                parseSourceVersion(object),
+                parseVersion(object, "source_version"),
                 parseFieldSources(object));
         return new ImportRecord.OfDocument(location, line.length() + 1L, targetId, document, List.of());
     }
@@ -192,8 +236,8 @@ final class JsonLinesSource implements ImportSource {
         };
     }
 
-    private static @Nullable Long parseSourceVersion(Map<String, Object> object) {
-        Object value = object.get("source_version");
+    private static @Nullable Long parseVersion(Map<String, Object> object, String name) {
+        Object value = object.get(name);
         if (value == null) {
             return null;
         }
@@ -201,6 +245,6 @@ final class JsonLinesSource implements ImportSource {
         if (value instanceof Number number && value.toString().matches("\\d{1,16}(\\.0+)?")) {
             return number.longValue();
         }
-        throw new IllegalArgumentException("field \"source_version\" must be an integer from 0 to 2^53 - 1");
+        throw new IllegalArgumentException("field \"" + name + "\" must be an integer from 0 to 2^53 - 1");
     }
 }

@@ -61,7 +61,7 @@ final class PageFiles {
             String location, String path, long sizeBytes, IOSupplier<InputStream> content, ImportReport report) {
         try (InputStream input = content.get()) {
             String text = TextInput.readPage(input, encoding);
-            RecordFiles.requireNoRecords(text);
+            RecordFiles.requireNoRecords(path, text);
             requireUniquePath(location, path, text);
             DocumentWrite fields = DocumentWrite.ofText(text)
                     .withTitle(PageTitles.findTitle(text, path.substring(path.lastIndexOf('/') + 1)));

@@ -2,6 +2,9 @@ package com.worthwise.cli.transfer;
 
 import java.io.IOException;
 import java.io.Reader;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -16,9 +19,12 @@ final class RecordFiles {
     private static final Pattern BLANK_LINE = Pattern.compile(SPACE);
     private static final Pattern OBJECT_START = Pattern.compile(SPACE + "\\{" + SPACE + "\"");
     private static final Pattern JSON_START = Pattern.compile(SPACE + "\\[?" + OBJECT_START.pattern());
-    private static final Pattern ID_FIELD = Pattern.compile("\"document_id\"\\s*:", Pattern.CASE_INSENSITIVE);
-    private static final Pattern READERS_FIELD = Pattern.compile("\"readers\"\\s*:", Pattern.CASE_INSENSITIVE);
-    private static final Pattern CODE_FENCE = Pattern.compile("\\s*(```|~~~)");
+    private static final Pattern ID_FIELD = compileFieldPattern("document_id");
+    private static final Pattern READERS_FIELD = compileFieldPattern("readers");
+    private static final Pattern CODE_FENCE = Pattern.compile("[\\s>]*+(`{3,}+|~{3,}+)([^`]*+)");
+    /** It starts with a field name, whose unescaped quote cannot be inside a string of a record. */
+    private static final Pattern JSON_CODE_SPAN = Pattern.compile("`[\\[{ ]*+\"\\w[^`]*+`");
+
     private static final Pattern JSON_LINES_NAME =
             Pattern.compile("\\.(jsonl|ndjson)\\.txt$", Pattern.CASE_INSENSITIVE);
 
@@ -39,8 +45,11 @@ final class RecordFiles {
                 || (line != null && OBJECT_START.matcher(line).lookingAt());
     }
 
-    /** Throws {@link IllegalArgumentException} if {@code text} holds records, other than as an example in a code block. */
-    static void requireNoRecords(String text) {
+    /**
+     * Throws {@link IllegalArgumentException} if {@code text} holds records, other than as an example in Markdown code. Their
+     * field names identify them, whatever their layout and whatever surrounds them.
+     */
+    static void requireNoRecords(String path, String text) {
         if (!ID_FIELD.matcher(text).find()) {
             return;
         }
@@ -48,19 +57,40 @@ final class RecordFiles {
             throw new IllegalArgumentException(
                     "the file holds JSON records, which as one page would lose their readers; import it alone, with one record on each line");
         }
-        boolean inCodeBlock = false;
-        int lineNumber = 0;
-        for (String line : text.lines().toList()) {
-            lineNumber++;
-            inCodeBlock ^= CODE_FENCE.matcher(line).lookingAt();
-            if (!inCodeBlock
-                    && line.startsWith("{")
-                    && ID_FIELD.matcher(line).find()
-                    && READERS_FIELD.matcher(line).find()) {
-                throw new IllegalArgumentException("line " + lineNumber
-                        + " is a JSON record, which as part of a page would lose its readers;"
-                        + " import the records from a file of their own, or put an example in a code block");
+        String prose = path.toLowerCase(Locale.ROOT).endsWith(".txt") ? text : removeCode(text);
+        Matcher readers = READERS_FIELD.matcher(prose);
+        if (readers.find() && ID_FIELD.matcher(prose).find()) {
+            throw new IllegalArgumentException(
+                    "line " + prose.substring(0, readers.start() + 1).lines().count()
+                            + " is a JSON record, which as part of a page would lose its readers;"
+                            + " import the records from a file of their own, or put an example in a code block of a .md file");
+        }
+    }
+
+    /** Matches {@code name} as a key. Its closing quote may be escaped, as in CSV, a JSON string or HTML. */
+    private static Pattern compileFieldPattern(String name) {
+        return Pattern.compile(
+                name.replace("_", "\\\\?_") + "(?:[\\\\\"'\\p{Pf}]++|&quot;|&#34;)" + SPACE + ":",
+                Pattern.CASE_INSENSITIVE);
+    }
+
+    /** Keeps the line numbers. A fence that is never closed, such as the underline of a heading, starts no code block. */
+    private static String removeCode(String markdown) {
+        String[] lines = markdown.lines().toArray(String[]::new);
+        String openingFence = null;
+        int openingIndex = 0;
+        for (int index = 0; index < lines.length; index++) {
+            Matcher fence = CODE_FENCE.matcher(lines[index]);
+            if (!fence.matches()) {
+                lines[index] = JSON_CODE_SPAN.matcher(lines[index]).replaceAll("");
+            } else if (openingFence == null) {
+                openingFence = fence.group(1);
+                openingIndex = index;
+            } else if (fence.group(1).startsWith(openingFence) && fence.group(2).isBlank()) {
+                Arrays.fill(lines, openingIndex, index, "");
+                openingFence = null;
             }
         }
+        return String.join("\n", lines);
     }
 }

@@ -81,7 +81,10 @@ final class RecordWriter {
         List<PendingRecord> documents = new ArrayList<>();
         for (ImportRecord record : records) {
             switch (record) {
-                case ImportRecord.OfDocument document -> documents.add(new PendingRecord(document));
+                case ImportRecord.OfDocument document -> {
+                    workspaces.countDocument(document);
+                    documents.add(new PendingRecord(document));
+                }
                 case ImportRecord.OfWorkspace workspace -> {
                     try {
                         workspaces.writeWorkspace(workspace);
@@ -94,6 +97,11 @@ final class RecordWriter {
             }
         }
         writeDocuments(documents);
+    }
+
+    /** Call this when every record of the input has an outcome. */
+    void finishImport() throws InterruptedException {
+        workspaces.checkReopenings();
     }
 
     private void writeDocuments(List<PendingRecord> records) throws InterruptedException {
@@ -159,6 +167,7 @@ final class RecordWriter {
     private void applyProbes(
             PendingRecord entry, List<WriteOperation> probes, Map<WriteOperation, BatchResult> resultsByProbe) {
         List<String> liveIds = new ArrayList<>();
+        List<String> restrictedIds = new ArrayList<>();
         for (WriteOperation probe : probes) {
             BatchResult result = Objects.requireNonNull(resultsByProbe.get(probe));
             Long committedVersion = result.committedVersion();
@@ -173,6 +182,8 @@ final class RecordWriter {
             workspaces.recordVersion(probe.workspaceId(), committedVersion);
             if (Objects.requireNonNullElse(result.liveVersion(), 0L) != 0) {
                 liveIds.add(probe.documentId());
+            } else if (result.retainsReaders()) {
+                restrictedIds.add(probe.documentId());
             }
         }
         entry.probed = true;
@@ -182,6 +193,8 @@ final class RecordWriter {
                     entry.record.location(),
                     "a second document has this name in another Unicode normal form, and is not updated; delete \"" + id
                             + "\""));
+        } else if (!entry.record.equivalentIds().isEmpty() && !restrictedIds.isEmpty()) {
+            entry.document = entry.document.withDocumentId(restrictedIds.getFirst());
         }
     }
 
