@@ -12,6 +12,9 @@ connections depended on the file descriptors alone, and was unbounded before the
 closed. An ordinary request never touches that pool, so a flood of large heads cannot refuse it. A limit on the number of headers would have
 been simpler, but would have refused heads that the API accepts. The number of connections now also depends on the heap.
 
+That first fix passed the original case, but an independent tester of the gateway (a model) ended a node with 1,500 heads at once. Netty frees a closed
+connection only after it has read all other ready sockets, so the refused heads piled up. A refusal now clears the parsed headers itself.
+
 **Cost.** A node accepts one HTTP connection for each 96 KiB of heap, which is 5,461 with 512 MiB.
 
 **Test.** `RequestHeadMemoryTest`. The two limits on connection counts have no test of their own.

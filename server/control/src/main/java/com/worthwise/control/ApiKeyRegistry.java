@@ -39,6 +39,8 @@ final class ApiKeyRegistry {
                 || record.getDrained()
                 || !record.getNode().getRolesList().equals(node.getRolesList())) {
             unregisteredNodesByAddress.put(node.getAddress(), new Heartbeat(node, context.getNowMillis()));
+        } else {
+            unregisteredNodesByAddress.remove(node.getAddress());
         }
         unregisteredNodesByAddress
                 .values()

@@ -28,6 +28,7 @@ final class AdmissionPool {
 
     private final String name;
     private final FairPool requests;
+    private final long guaranteedBytes;
     private final CompletableFuture<@Nullable Void> drained = new CompletableFuture<>();
     private final LongAdder reservedBytes = new LongAdder();
     private volatile boolean closed;
@@ -38,6 +39,12 @@ final class AdmissionPool {
     private record KeyOwner(String keyId) {}
 
     AdmissionPool(String name, int maxRequestCount, GatewayMetrics metrics) {
+        this(name, maxRequestCount, 0, metrics);
+    }
+
+    /** A request gets less than {@code guaranteedBytes} of memory whatever the others hold. */
+    AdmissionPool(String name, int maxRequestCount, long guaranteedBytes, GatewayMetrics metrics) {
+        this.guaranteedBytes = guaranteedBytes;
         this.name = name;
         requests = new FairPool(maxRequestCount);
         metrics.registerInFlightGauges(name, this::getRequestCount, reservedBytes::sum);
@@ -53,7 +60,7 @@ final class AdmissionPool {
         Object owner = permissions.workspaceIds().size() == 1
                 ? permissions.workspaceIds().iterator().next()
                 : new KeyOwner(permissions.keyId());
-        requireMemory(memory.tryAssignTenant(new Tenant(name, owner), owner));
+        requireMemory(memory.tryAssignTenant(new Tenant(name, owner), owner) || memory.getAmount() < guaranteedBytes);
     }
 
     /** Throws a refusal, or returns a permit that the caller must release. A batch has no {@code workspaceId} yet. */
@@ -130,7 +137,11 @@ final class AdmissionPool {
 
         @Override
         public synchronized void reserveBytes(long byteCount) {
-            requireMemory(!released && memory.tryGrow(byteCount));
+            if (guaranteedBytes > 0 && !released && memory.getAmount() + byteCount < guaranteedBytes) {
+                memory.setAmount(memory.getAmount() + byteCount);
+            } else {
+                requireMemory(!released && memory.tryGrow(byteCount));
+            }
             countBytes(byteCount);
         }
 

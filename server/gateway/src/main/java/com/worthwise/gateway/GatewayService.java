@@ -168,6 +168,9 @@ public final class GatewayService implements RoleService, HttpHandler {
             String workspaceId = apiRequest.findParameter("workspace_id");
             if (workspaceId != null) {
                 permissions.requireWorkspace(workspaceId);
+            } else if (route.scope() != ApiKey.Scope.WRITE) {
+                // A batch that has arrived gets its workspace once it is parsed.
+                route.pool().assignKey(memory, permissions);
             }
             return runHandler(route, apiRequest, permissions, route.pool().admitRequest(workspaceId, memory));
         } catch (ApiException e) {

@@ -30,6 +30,7 @@ final class RouteTable {
     private static final String WORKSPACE = "/v1/workspaces/{workspace_id}";
     private static final String DOCUMENT = WORKSPACE + "/documents/{document_id}";
     private static final int MAX_ADMIN_REQUEST_COUNT = 256;
+    private static final int GUARANTEED_ADMIN_BYTES = 16 << 10;
 
     /** With fewer requests in flight, the machine is slow for another reason, and refusals would not help. */
     private static final int MIN_SHEDDING_REQUEST_COUNT = 64;
@@ -55,7 +56,7 @@ final class RouteTable {
         putPool = new AdmissionPool("put", maxWriteCount, metrics);
         updatePool = new AdmissionPool("update", maxWriteCount, metrics);
         readPool = new AdmissionPool("read", settings.get(GatewaySettings.MAX_CONCURRENT_READS), metrics);
-        adminPool = new AdmissionPool("admin", MAX_ADMIN_REQUEST_COUNT, metrics);
+        adminPool = new AdmissionPool("admin", MAX_ADMIN_REQUEST_COUNT, GUARANTEED_ADMIN_BYTES, metrics);
 
         addWriteRoutes(new LogWriter(
                 context,

@@ -74,7 +74,8 @@ final class KeyDistributor {
                 : "the gateways " + gatewayNames
                         + " have not confirmed it, and may accept the key until they reach the controller";
         result.completeExceptionally(ApiException.ofUnknownOutcome(
-                "the revocation is stored, but " + cause + "; repeat it when they are up, or stopped and drained",
+                "the revocation is stored, but " + cause
+                        + "; repeat it when they are up, or stopped and removed by drain or recover --lost-node",
                 true));
     }
 

@@ -92,6 +92,13 @@ final class HeadMemory extends ChannelInboundHandlerAdapter {
         unfinishedHeaders = null;
     }
 
+    /** Frees the headers that the codec of a closed connection has collected. */
+    void discardHeaders() {
+        if (unfinishedHeaders != null) {
+            unfinishedHeaders.clear();
+        }
+    }
+
     /** Returns false if the pool cannot hold the codec's state and {@code waitingHeadBytes}. */
     boolean tryUpdateCharge(long waitingHeadBytes) {
         long headerCount = unfinishedHeaders == null ? 0 : unfinishedHeaders.size();

@@ -75,6 +75,13 @@ final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject>
             keepAlive = HttpUtil.isKeepAlive(head);
         }
 
+        void releaseMemory() {
+            // The codec refers to the head until the end of the body.
+            head.headers().clear();
+            body = new BodyBuffer(0);
+            memory.close();
+        }
+
         HttpRequest createRequest(byte[] content) {
             return new HttpRequest(head.method().name(), uri, head.headers(), content, memory);
         }
@@ -142,12 +149,7 @@ final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject>
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         trackBody(LastHttpContent.EMPTY_LAST_CONTENT);
-        if (receivingExchange != null) {
-            receivingExchange.memory.close();
-            receivingExchange = null;
-        }
-        queuedExchanges.forEach(exchange -> exchange.memory.close());
-        queuedExchanges.clear();
+        discardExchanges();
     }
 
     @Override
@@ -185,9 +187,22 @@ final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject>
                     refusal,
                     HttpVersion.HTTP_1_1,
                     false,
-                    server.getMemoryPool().openLease());
+                    server.getMemoryPool().openLease(),
+                    server.getHeadPool());
         }
+        // Netty removes the handlers only after it has read every other socket that is ready.
+        headMemory.discardHeaders();
+        discardExchanges();
         context.close();
+    }
+
+    private void discardExchanges() {
+        if (receivingExchange != null) {
+            receivingExchange.releaseMemory();
+            receivingExchange = null;
+        }
+        queuedExchanges.forEach(Exchange::releaseMemory);
+        queuedExchanges.clear();
     }
 
     private void trackBody(HttpObject message) {
@@ -275,8 +290,7 @@ final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject>
     private void finishRequest(ChannelHandlerContext context, Exchange exchange, @Nullable HttpResponse refusal) {
         if (refusal != null) {
             exchange.refusal = refusal;
-            exchange.body = new BodyBuffer(0);
-            exchange.memory.close();
+            exchange.releaseMemory();
             decompressor.skipRemainingBody();
         }
         receivingExchange = null;
@@ -330,7 +344,8 @@ final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject>
                                     failure == null ? response : HttpRefusals.FAILED,
                                     version,
                                     staysOpen,
-                                    memory);
+                                    memory,
+                                    server.getHeadPool());
                             if (staysOpen) {
                                 responding = false;
                                 serveNextRequest(context);

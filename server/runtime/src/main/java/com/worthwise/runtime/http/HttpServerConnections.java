@@ -27,7 +27,7 @@ public final class HttpServerConnections {
     private static final int IDLE_TIMEOUT_SECONDS = 120;
     private static final Duration MAX_DRAIN_TIME = Duration.ofSeconds(10);
     private static final int MAX_HEAD_BYTES = 32 << 10;
-    /** Unusually large heads share a pool of this fraction of the handler's, so that they take nothing from requests with a key. */
+    /** Unusually large heads, and unread responses to requests without a key, share a pool of this fraction of the handler's, so that they take nothing from requests with a key. */
     private static final int HEAD_POOL_DIVISOR = 4;
 
     private final HttpHandler handler;
@@ -108,6 +108,10 @@ public final class HttpServerConnections {
 
     HttpHandler getHandler() {
         return handler;
+    }
+
+    FairPool getHeadPool() {
+        return headPool;
     }
 
     FairPool getMemoryPool() {

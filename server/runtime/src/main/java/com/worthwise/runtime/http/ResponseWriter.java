@@ -24,13 +24,15 @@ final class ResponseWriter {
 
     private ResponseWriter() {}
 
-    /** Closes {@code memory} when the write has ended, and unless {@code keepAlive} the connection too. */
+    /** Closes {@code memory} when the write has ended, and unless {@code keepAlive} the connection too.
+     * If the handler has assigned it no tenant, the body must fit into {@code unadmittedPool}. */
     static void writeResponse(
             ChannelHandlerContext context,
             HttpResponse response,
             HttpVersion requestVersion,
             boolean keepAlive,
-            FairPool.Lease memory) {
+            FairPool.Lease memory,
+            FairPool unadmittedPool) {
         byte[] body = response.body();
         HttpResponseStatus status = HttpResponseStatus.valueOf(response.status());
         DefaultHttpResponse message = body.length <= PART_BYTES
@@ -56,10 +58,16 @@ final class ResponseWriter {
         if (write.isDone()) {
             memory.close();
         } else {
-            memory.setAmount(body.length);
+            FairPool.Lease unadmittedMemory = unadmittedPool.openLease();
+            if (memory.hasTenant()) {
+                memory.setAmount(body.length);
+            } else if (!unadmittedMemory.tryGrow(body.length)) {
+                context.close();
+            }
             TransferDeadline deadline = new TransferDeadline(context.executor(), sentBytes, context::close);
             write.addListener(_ -> {
                 deadline.cancel();
+                unadmittedMemory.close();
                 memory.close();
             });
         }

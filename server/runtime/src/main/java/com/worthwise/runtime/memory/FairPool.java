@@ -11,10 +11,12 @@ import org.jspecify.annotations.Nullable;
  * remains for a newcomer. The last eighth is for small tenants alone. One lease at a time may exceed the limit, if the
  * others leave half of the pool unused, so that every valid request can succeed.
  *
- * <p>The tenants of one owner share that limit, except for small ones.
+ * <p>The tenants of one owner may together hold twice the unused capacity, and each a sixteenth of the pool in any case.
  */
 public final class FairPool {
     private static final int UNUSED_CAPACITY_FACTOR = 3;
+    private static final int OWNER_UNUSED_CAPACITY_FACTOR = 2;
+    private static final int OWNER_EXEMPT_DIVISOR = 16;
     private static final int RESERVE_DIVISOR = 8;
     private static final int SMALL_TENANT_DIVISOR = 128;
     private static final int UNASSIGNED_LEASE_DIVISOR = 8;
@@ -87,6 +89,13 @@ public final class FairPool {
         public long getAmount() {
             synchronized (FairPool.this) {
                 return amount;
+            }
+        }
+
+        /** Returns true once {@link #tryAssignTenant} has named a tenant. */
+        public boolean hasTenant() {
+            synchronized (FairPool.this) {
+                return account.tenant != null && !account.tenant.equals(FairPool.this);
             }
         }
 
@@ -168,8 +177,10 @@ public final class FairPool {
             long unusedAmount = capacity - usedAmount - delta;
             if (tenantAmount > capacity / SMALL_TENANT_DIVISOR) {
                 return unusedAmount >= capacity / RESERVE_DIVISOR
-                        && (account.owner == null ? tenantAmount : account.owner.amount + delta)
-                                <= UNUSED_CAPACITY_FACTOR * unusedAmount;
+                        && tenantAmount <= UNUSED_CAPACITY_FACTOR * unusedAmount
+                        && (account.owner == null
+                                || tenantAmount <= capacity / OWNER_EXEMPT_DIVISOR
+                                || account.owner.amount + delta <= OWNER_UNUSED_CAPACITY_FACTOR * unusedAmount);
             }
             long excessAmount = oversizedLease == null ? 0 : Math.max(0, oversizedLease.amount - capacity / 4);
             return tenantAmount <= UNUSED_CAPACITY_FACTOR * (unusedAmount + excessAmount);

@@ -34,6 +34,7 @@ final class HttpConformanceTest implements HttpHandler {
 
     @Override
     public CompletableFuture<HttpResponse> handleRequest(HttpRequest request) {
+        request.memory().tryAssignTenant("workspace");
         return CompletableFuture.completedFuture(
                 HttpResponse.ofText(200, "<" + request.uri() + " " + new String(request.body(), ISO_8859_1) + ">"));
     }

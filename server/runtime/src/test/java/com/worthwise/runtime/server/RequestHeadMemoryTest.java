@@ -10,7 +10,13 @@ import com.worthwise.runtime.http.HttpServerConnections;
 import com.worthwise.runtime.memory.FairPool;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMessage;
+import io.netty.handler.codec.http.HttpServerCodec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -20,6 +26,7 @@ import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What connections hold before the handler sees their requests is bounded. The handler never answers {@code /wait}. */
 final class RequestHeadMemoryTest implements HttpHandler {
@@ -27,6 +34,8 @@ final class RequestHeadMemoryTest implements HttpHandler {
     private static final int CONNECTION_COUNT = 300;
     private static final String SHORT_HEADERS = "a:\r\n".repeat(8000);
 
+    private final FairPool memory = new FairPool(POOL_BYTES);
+    private final List<HttpHeaders> parsedHeaders = new ArrayList<>();
     private final HttpServerConnections server = new HttpServerConnections(this, null);
     private final List<EmbeddedChannel> channels = new ArrayList<>();
 
@@ -34,12 +43,12 @@ final class RequestHeadMemoryTest implements HttpHandler {
     public CompletableFuture<HttpResponse> handleRequest(HttpRequest request) {
         return request.uri().equals("/wait")
                 ? new CompletableFuture<>()
-                : CompletableFuture.completedFuture(HttpResponse.ofText(200, "done"));
+                : CompletableFuture.completedFuture(HttpResponse.ofText(200, "done".repeat(10_000)));
     }
 
     @Override
     public FairPool getMemoryPool() {
-        return new FairPool(POOL_BYTES);
+        return memory;
     }
 
     @AfterEach
@@ -73,6 +82,33 @@ final class RequestHeadMemoryTest implements HttpHandler {
         assertThat(countAcceptedConnections(input)).isEqualTo(openCount);
     }
 
+    /** Netty keeps a closed connection's codec until it has read all other sockets, and a refused head until its body ends. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2 * MAX_BODY_BYTES})
+    void refusalFreesTheParsedHeaders(int contentLength) {
+        countAcceptedConnections(
+                "POST / HTTP/1.1\r\ncontent-length: " + contentLength + "\r\n" + SHORT_HEADERS + "\r\n");
+
+        assertThat(parsedHeaders).hasSize(CONNECTION_COUNT);
+        assertThat(parsedHeaders.stream().mapToLong(HttpHeaders::size).sum()).isLessThan(POOL_BYTES / 4 / 100);
+    }
+
+    @Test
+    void unreadResponsesWithoutATenantTakeNothingFromTheHandlersPool() {
+        for (int count = 0; count < CONNECTION_COUNT; count++) {
+            EmbeddedChannel channel = openChannel("");
+            channel.pipeline().addFirst(new ChannelOutboundHandlerAdapter() {
+                @Override
+                public void flush(ChannelHandlerContext context) {}
+            });
+            sendBytes(channel, "GET / HTTP/1.1\r\n\r\n");
+        }
+
+        assertThat(memory.getUsedAmount()).isZero();
+        assertThat(channels.stream().filter(EmbeddedChannel::isOpen).count() * 40_000)
+                .isBetween(1L, POOL_BYTES / 4L);
+    }
+
     @Test
     void refusalIsRetryable() {
         countAcceptedConnections("GET / HTTP/1.1\r\n" + SHORT_HEADERS);
@@ -101,6 +137,19 @@ final class RequestHeadMemoryTest implements HttpHandler {
         EmbeddedChannel channel = new EmbeddedChannel();
         channels.add(channel);
         server.addServerHandlers(channel.pipeline());
+        channel.pipeline()
+                .addAfter(
+                        channel.pipeline().context(HttpServerCodec.class).name(),
+                        null,
+                        new ChannelInboundHandlerAdapter() {
+                            @Override
+                            public void channelRead(ChannelHandlerContext context, Object message) {
+                                if (message instanceof HttpMessage head) {
+                                    parsedHeaders.add(head.headers());
+                                }
+                                context.fireChannelRead(message);
+                            }
+                        });
         sendBytes(channel, input);
         return channel;
     }

@@ -38,6 +38,36 @@ class SlowTenantSimulationTest {
                 .requireSuccess();
     }
 
+    @Test
+    void pausedPutsLeaveMemoryForTheWorkspacesPatchesAndSearches() {
+        fillShare("PUT", "/v1/workspaces/slow/documents/page");
+
+        assertThat(tryHoldBytes(slowKey, "PATCH", "/v1/workspaces/slow/documents/page", 6 << 20))
+                .isTrue();
+        assertThat(tryHoldBytes(slowKey, "POST", "/v1/workspaces/slow/search", 6 << 20))
+                .isTrue();
+        fillShare("PATCH", "/v1/workspaces/slow/documents/page");
+        fillShare("POST", "/v1/workspaces/slow/search");
+        assertOthersAreServed();
+    }
+
+    @Test
+    void keyIsRevokedWhileManyWorkspacesHoldAllMemory() {
+        String keyId = api.client
+                .sendRequest("GET", "/v1/admin/keys")
+                .requireSuccess()
+                .at("/keys/0/key_id")
+                .asText();
+        for (int index = 0; index < 200; index++) {
+            FairPool.Lease memory = api.getGateway().getMemoryPool().openLease();
+            memory.tryAssignTenant(index);
+            memory.setAmount((128 << 20) / 200);
+        }
+
+        api.workspace.getDocument("page").requireProblem(429, "overloaded");
+        api.client.sendRequest("DELETE", "/v1/admin/keys/" + keyId).requireSuccess();
+    }
+
     private void assertOthersAreServed() {
         api.workspace.putText("page", "apple");
         api.client.sendRequest("GET", api.workspace.getPath() + "/records").requireSuccess();
