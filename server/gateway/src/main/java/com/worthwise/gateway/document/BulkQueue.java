@@ -55,14 +55,16 @@ final class BulkQueue {
 
     /**
      * Ends a request of {@code requestBytes}, and puts its {@code deferred} writes first. Returns true if that has paused
-     * the queue until {@link #resumeSending}.
+     * the queue until {@link #resumeSending}. Accepted {@code overdue} writes keep the initial window, because those behind
+     * them would otherwise expire while the log has capacity for them.
      */
-    boolean finishRequest(long requestBytes, List<PendingWrite> deferred, boolean singleWritesAreSlow) {
+    boolean finishRequest(
+            long requestBytes, List<PendingWrite> deferred, boolean singleWritesAreSlow, boolean overdue) {
         inFlightRequestCount--;
         inFlightBytes -= requestBytes;
         windowBytes = Math.clamp(
                 deferred.isEmpty() && !singleWritesAreSlow ? windowBytes + requestBytes : windowBytes / 2,
-                MIN_WINDOW_BYTES,
+                overdue && deferred.isEmpty() ? INITIAL_WINDOW_BYTES : MIN_WINDOW_BYTES,
                 MAX_WINDOW_BYTES);
         deferred.reversed().forEach(writes::addFirst);
         boolean pausing = !paused && !deferred.isEmpty();

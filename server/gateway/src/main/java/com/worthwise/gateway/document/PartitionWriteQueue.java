@@ -312,7 +312,8 @@ final class PartitionWriteQueue {
 
     private synchronized void finishBulkRequest(List<PendingWrite> writes, List<PendingWrite> deferred) {
         queuedBytes += sumBytes(deferred);
-        if (bulkWrites.finishRequest(sumBytes(writes), deferred, ackLatency.isHigh(getNowMillis()))) {
+        boolean overdue = writes.getFirst().isExpired(getNowMillis() + timeout.toMillis() / 2);
+        if (bulkWrites.finishRequest(sumBytes(writes), deferred, ackLatency.isHigh(getNowMillis()), overdue)) {
             timer.schedule(DeferredPuts.DEFERRAL, this::resumeBulkWrites);
         }
     }

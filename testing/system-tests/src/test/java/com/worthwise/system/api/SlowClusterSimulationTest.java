@@ -10,9 +10,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -100,6 +102,28 @@ class SlowClusterSimulationTest {
         assertThat(statuses).contains(429).containsOnly(200, 429);
         assertThat(IntStream.range(0, statuses.size() / period).map(index -> statuses.get(index * period)))
                 .containsOnly(200);
+    }
+
+    @Test
+    void importDoesNotYieldToSlowSingleWritesUntilItExpires() {
+        delayMessages(message -> message.payload() instanceof WriteResponse ? 400 : 0);
+        String text =
+                new SplittableRandom(1).longs(8000).mapToObj(Long::toHexString).collect(Collectors.joining(" "));
+        List<CompletableFuture<Reply>> batches = new ArrayList<>();
+        for (int batch = 0; batch < 5; batch++) {
+            List<Map<String, Object>> puts = IntStream.range(0, 20)
+                    .mapToObj(_ -> api.workspace.createOperation("put", "page-" + pageCount++, "text", text))
+                    .toList();
+            batches.add(api.client.startRequest("POST", "/v1/batch", Map.of("operations", puts)));
+        }
+
+        assertThat(sendPuts(20, 10, _ -> "acme")).containsOnly(200);
+
+        assertThat(batches)
+                .flatMap(
+                        batch -> api.client.waitForReply(batch).requireSuccess().findValuesAsText("status"))
+                .hasSize(100)
+                .containsOnly("200");
     }
 
     private static boolean isRaftMessage(SimulatedNetwork.Message message) {
