@@ -15,6 +15,9 @@ skip one silent voter as a sealed one does (`NewChildren`).
 The same wait had two more triggers, found while writing the tests: a clean stop in place of the pause, and a crash in the split
 while the third node is down and fenced. For the second, the child's first snapshot now inherits the parent's fences.
 
+A tester of the fix (a model) found a fourth on real processes: a repair removes the paused node from the parent, which is then deleted
+without seeing the split. So the process also remembers each partition's range at its recovery, and a partition that starts inside one is new.
+
 **Test.** `LogSplitFaultTest.childServesAfter…` and `childInheritsTheFenceOfALostNode`. `emptyChildOfAnOldDiskWaitsForEveryVoter`, with the
 mutation `split-new-child`, shows that an old disk gets no such exemption.
 

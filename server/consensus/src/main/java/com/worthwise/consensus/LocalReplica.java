@@ -408,6 +408,11 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
     }
 
     @Override
+    public boolean isApplyingNewEntry() {
+        return getLifecycle().isApplyingNewEntry();
+    }
+
+    @Override
     public void createChildReplica(long childGroupId, List<Replica> members, Consumer<Database> initializer) {
         owner.createChildReplica(
                 childGroupId,

@@ -36,6 +36,9 @@ public interface LocalReplicas<S extends StateMachine> {
      */
     CompletableFuture<@Nullable Void> recoverReplica(long groupId, List<Replica> members);
 
+    /** Records that the group was split off after a command for which {@link RaftGroup#isApplyingNewEntry} was true. */
+    void reportNewChild(long groupId);
+
     /**
      * Creates a replica with a new ID for the leader to add as a learner, or returns an unused one. Fails with
      * REJECTED while the node has a replica that is a member, or that cannot learn of its removal.

@@ -88,6 +88,12 @@ public interface RaftGroup extends RepairSource {
     Membership getAppliedMembership();
 
     /**
+     * Returns true if this node cannot have lost a replica of a child that the command being applied, or a later one, splits
+     * off. Call it only from {@link StateMachine#applyCommand}.
+     */
+    boolean isApplyingNewEntry();
+
+    /**
      * Creates the local replica of a split's child, durably. Call it only from {@link StateMachine#applyCommand}, before
      * the parent writes the split to its own database. It does nothing if {@code members} has none at this node. An
      * existing replica of the child adopts the state only if it has no complete one, so a replay is harmless.

@@ -131,6 +131,11 @@ final class ReplicaSet<S extends StateMachine> implements LocalReplicas<S> {
     }
 
     @Override
+    public void reportNewChild(long groupId) {
+        host.newChildren.addNewGroup(groupId);
+    }
+
+    @Override
     public CompletableFuture<Replica> createLearner(long groupId, List<String> memberAddresses) {
         // A replica that does not know of its removal must not be added again under its old ID.
         return deleteReplicaIfRemoved(groupId, memberAddresses)

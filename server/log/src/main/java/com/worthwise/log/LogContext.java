@@ -1,10 +1,13 @@
 package com.worthwise.log;
 
+import com.google.protobuf.ByteString;
 import com.worthwise.log.state.VersionMap;
 import com.worthwise.log.state.VersionMapLoader;
 import com.worthwise.log.write.LogClock;
 import com.worthwise.log.write.WriteContext;
 import com.worthwise.log.write.WriteMemory;
+import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.Throttle;
 import com.worthwise.runtime.memory.HeapBudget;
@@ -35,6 +38,7 @@ final class LogContext {
     private final Throttle versionMapThrottle;
     private final Set<PartitionReplica> openReplicas = ConcurrentHashMap.newKeySet();
     private final Map<Long, LogClock> childClocksByPartition = new ConcurrentHashMap<>();
+    private final Map<Long, KeyRange> recoveredRangesByPartition = new ConcurrentHashMap<>();
     private final Queue<Runnable> compactions = new ArrayBlockingQueue<>(MAX_QUEUED_COMPACTION_COUNT);
     private final AtomicInteger unfinishedCompactionCount = new AtomicInteger();
 
@@ -104,6 +108,18 @@ final class LogContext {
     Duration reserveVersionMapStep() {
         return versionMapThrottle.chargeUnits(
                 VersionMapLoader.STEP_BYTES, environment.getClock().getMonotonicNanos());
+    }
+
+    /** Records the range that a partition had once its local replica had recovered. It outlasts that replica. */
+    void addRecoveredRange(long partitionId, KeyRange range) {
+        recoveredRangesByPartition.putIfAbsent(partitionId, range);
+    }
+
+    /** Returns true if the partition that starts at {@code startKey} was split off from a recovered range. */
+    boolean isSplitSinceRecovery(ByteString startKey) {
+        return recoveredRangesByPartition.values().stream()
+                .anyMatch(range -> KeyRanges.containsKey(range, startKey)
+                        && !range.getStartKey().equals(startKey));
     }
 
     /** Keeps {@code clock} for the replica that a split is about to open. */

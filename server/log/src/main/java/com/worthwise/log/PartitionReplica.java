@@ -69,6 +69,7 @@ final class PartitionReplica implements StateMachine {
     private volatile @Nullable LeaderWriter writer;
     private volatile long sizeBytes;
     private boolean purgeScheduled;
+    private boolean recoveredRangeRecorded;
     private int commandBytes;
     private @Nullable VersionMapLoader versionMapLoader;
     private boolean repairUnflushed;
@@ -107,6 +108,11 @@ final class PartitionReplica implements StateMachine {
 
     PartitionDescriptor getPartition() {
         return state.getApplied().partition();
+    }
+
+    /** Takes the partition's {@code startKey}, which an empty replica does not know. */
+    boolean isSplitSinceRecovery(ByteString startKey) {
+        return context.isSplitSinceRecovery(startKey);
     }
 
     /** Returns the writer, or throws NOT_LEADER. */
@@ -168,6 +174,10 @@ final class PartitionReplica implements StateMachine {
         LogCommand command = LogTables.parseMessage(LogCommand.parser(), bytes);
         commandBytes = bytes.size();
         Object result = command.hasChange() ? applyChange(index, command) : state.applyWrites(index, command);
+        if (!recoveredRangeRecorded && getPartition().getEpoch() != 0 && group.isApplyingNewEntry()) {
+            recoveredRangeRecorded = true;
+            context.addRecoveredRange(group.getGroupId(), getPartition().getRange());
+        }
         PositionRow position = state.getApplied().position();
         logClock.observePosition(position);
         tail.evictChanges(position.getLogTimeMillis(), context.getFeedCacheBytesPerReplica());

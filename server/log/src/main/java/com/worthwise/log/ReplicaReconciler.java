@@ -84,6 +84,11 @@ final class ReplicaReconciler implements ControllerLink.Participant {
             long partitionId = assignment.getLocation().getPartitionId();
             PartitionReplica existing = replicas.findStateMachine(partitionId);
             if (existing != null && !existing.getGroup().isServing()) {
+                // The local parent can have been removed before it saw the split.
+                if (existing.isSplitSinceRecovery(
+                        assignment.getLocation().getRange().getStartKey())) {
+                    replicas.reportNewChild(partitionId);
+                }
                 replicas.recoverReplica(partitionId, assignment.getMembersList());
             }
             if (existing != null

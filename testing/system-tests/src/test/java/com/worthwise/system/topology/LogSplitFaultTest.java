@@ -15,6 +15,7 @@ import com.worthwise.system.simulation.SimulatedCluster;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -113,6 +114,32 @@ class LogSplitFaultTest {
         cluster.killNode(leaderName);
         cluster.waitFor(Duration.ofSeconds(2));
         cluster.startNode(laggingName);
+
+        split.assertPagesReadable();
+    }
+
+    @Test
+    void childServesAfterARepairHasRemovedThePausedNodeFromTheParent() {
+        startCluster(5, Map.of("repair.delay", "30s"));
+        cluster.pauseNode(laggingName);
+        split.writePages(4);
+        split.splitPartition(SPLIT_WORKSPACE_ID);
+        split.blockCopiesOfChildren();
+        split.operator.waitForValue(
+                "the repair of the parent",
+                SplitCluster.TIMEOUT,
+                () -> Optional.of(split.listPartitions("").getFirst())
+                        .filter(parent -> parent.replicas().stream()
+                                .noneMatch(replica -> replica.node().equals(laggingName))));
+
+        cluster.killNode(leaderName);
+        // The parent learns of its removal before any state from after the split.
+        cluster.getSimulation().getNetwork().setInterceptor((message, deliver) -> {
+            if (!(message.payload() instanceof FetchStateRequest request && request.getGroupId() == 1)) {
+                deliver.accept(message.payload());
+            }
+        });
+        cluster.resumeNode(laggingName);
 
         split.assertPagesReadable();
     }
