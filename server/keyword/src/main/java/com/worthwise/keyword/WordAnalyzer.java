@@ -37,8 +37,10 @@ final class WordAnalyzer extends Analyzer {
 
     private static final Pattern LEGAL_SYMBOL = Pattern.compile("[™℠®©]");
     private static final Pattern EMOJI = Pattern.compile("(?=[\\p{IsExtended_Pictographic}\\x{1F1E6}-\\x{1F1FF}])\\X");
-    /** NFKC turns many of these into letters or digits, which would join the adjacent word. Subscripts do belong to it, as in CO₂. */
-    private static final Pattern SYMBOL = Pattern.compile("[\\p{S}\\p{No}&&[^⁰¹²³⁴-⁹₀-₉]]");
+    /** NFKC turns many of these into letters or digits, which would join the adjacent word. Subscripts do belong to it, as in CO₂,
+     * and so do radicals and squared units, as in 10㎏. */
+    private static final Pattern SYMBOL =
+            Pattern.compile("[\\p{S}\\p{No}&&[^⁰¹²³⁴-⁹₀-₉\\p{IsHan}\\p{InCJK_Compatibility}]]");
     /** A footnote reference or an exponent, which becomes a part of an identifier. */
     private static final Pattern SUPERSCRIPT_NUMBER = Pattern.compile("[⁰¹²³⁴-⁹]+");
     /** The tokenizer keeps an identifier whole only at underscores, and at points between digits. */

@@ -38,6 +38,9 @@ class AnalysisTest {
             m2            | 40 m²
             co2           | CO₂
             20            | 20℃
+            10kg          | 10㎏
+            日本          | \u2F47本
+            人口          | \u2F08\u2F1D
             1.5           | Dose 1.5 mg
             cve202144228  | CVE-2021-44228
             email         | e\u2011mail
