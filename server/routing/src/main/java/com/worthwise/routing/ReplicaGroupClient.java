@@ -132,6 +132,7 @@ public final class ReplicaGroupClient {
 
         private volatile Attempt latestAttempt = new Attempt("", 0);
         private int attemptCount;
+        private @Nullable RpcException lastRefusal;
 
         Call(RpcMethod<Q, R> method, Q request, Mode mode, Duration attemptTimeout, Duration timeout) {
             this.method = method;
@@ -208,6 +209,9 @@ public final class ReplicaGroupClient {
                 result.completeExceptionally(failure);
                 return;
             }
+            if (status == RpcStatus.UNAVAILABLE) {
+                lastRefusal = failure;
+            }
             String namedLeader = getRedirectAddress(failure);
             boolean redirected = !namedLeader.isEmpty();
             String nextAddress = redirected ? namedLeader : getNextMember(address);
@@ -232,7 +236,9 @@ public final class ReplicaGroupClient {
             boolean outOfTime =
                     getRemainingNanos() <= minTimeout.plusMillis(delayMillis).toNanos();
             if (outOfTime || (mode == Mode.LEADER_ONCE && !status.isDefiniteRefusal())) {
-                result.completeExceptionally(failure);
+                // A member that answered has named the cause, and one that is down cannot. Neither applied the request.
+                result.completeExceptionally(
+                        status == RpcStatus.UNREACHABLE && lastRefusal != null ? lastRefusal : failure);
             } else if (roundEnded) {
                 environment.getTimer().schedule(Duration.ofMillis(delayMillis), () -> sendAttempt(nextAddress));
             } else {
