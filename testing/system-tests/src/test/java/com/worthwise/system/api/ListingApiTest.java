@@ -94,7 +94,8 @@ class ListingApiTest {
         for (int index = 0; index < records.size(); index++) {
             JsonNode id = records.get(index).get("document_id");
             if (results.get(index).has("version")) {
-                assertThat(removeSources(after.get(id))).isEqualTo(removeSources(records.get(index)));
+                assertThat(removeSources(after.get(id)))
+                        .isEqualTo(removeErasedFields(removeSources(records.get(index)), after.get(id)));
                 assertThat(after.get(id).path("source_version").asLong(-1))
                         .isEqualTo(before.getOrDefault(id, records.get(index))
                                 .path("source_version")
@@ -182,6 +183,22 @@ class ListingApiTest {
 
     private static Map<JsonNode, JsonNode> indexRecords(List<JsonNode> records) {
         return records.stream().collect(Collectors.toMap(record -> record.get("document_id"), record -> record));
+    }
+
+    /** A tombstone does not keep a field whose source version directly follows that of the delete. */
+    private static JsonNode removeErasedFields(JsonNode expected, JsonNode stored) {
+        return expected.<ObjectNode>deepCopy()
+                .remove(Stream.of("title", "attributes")
+                        .filter(field -> expected.has("deleted")
+                                && getSourceVersion(stored, field) == getSourceVersion(stored, "text") + 1)
+                        .toList());
+    }
+
+    private static long getSourceVersion(JsonNode record, String field) {
+        String source = record.path("field_sources")
+                .path(field)
+                .asText(record.path("source_version").asLong(-1) + ":");
+        return source.contains(":") ? Long.parseLong(source.substring(0, source.indexOf(':'))) : -1;
     }
 
     private static JsonNode removeSources(JsonNode record) {
