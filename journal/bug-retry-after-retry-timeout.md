@@ -1,6 +1,6 @@
 # A retry could begin after the retry timeout
 
-**Found by:** the lead (a model), in the notes of an earlier fix.
+**Found by:** a developer (a model), in a review of an earlier fix.
 
 **How it showed:** With three silent gateways and the defaults, the third attempt would begin after 60 s. The released manual says
 that none begins after 30 s.
