@@ -212,17 +212,18 @@ final class TransferFaultTest {
 
     @Test
     void reopeningThatACopyMissedIsReported() throws IOException {
-        deleteAndReopen(sourceId);
-        putPage(sourceId, "deleted");
-        importLines(exportSource(() -> {}), FORWARD_ALL).requireOutput();
-        do {
-            deleteAndReopen(sourceId);
-        } while (readDeletedVersion(sourceId) == readDeletedVersion(workspaceId));
-
-        CommandResult result = importLines(exportSource(() -> {}), FORWARD_ALL, "--overwrite");
+        CommandResult result = copyBeforeAndAfterAReopening();
 
         assertThat(result.exitCode()).isEqualTo(1);
         assertThat(result.errors()).contains("has 1 document here that the input lacks");
+    }
+
+    @Test
+    @ExpectedToFail("the import cannot tell a page from before the deletion from one that was written after the backup")
+    void overwriteAppliesAReopeningThatACopyMissed() throws IOException {
+        copyBeforeAndAfterAReopening();
+
+        assertThat(client.getDocument(workspaceId, "page")).isEmpty();
     }
 
     @Test
@@ -262,6 +263,16 @@ final class TransferFaultTest {
         } finally {
             writer.destroy();
         }
+    }
+
+    private CommandResult copyBeforeAndAfterAReopening() throws IOException {
+        deleteAndReopen(sourceId);
+        putPage(sourceId, "deleted");
+        importLines(exportSource(() -> {}), FORWARD_ALL).requireOutput();
+        do {
+            deleteAndReopen(sourceId);
+        } while (readDeletedVersion(sourceId) == readDeletedVersion(workspaceId));
+        return importLines(exportSource(() -> {}), FORWARD_ALL, "--overwrite");
     }
 
     private long readDeletedVersion(String id) {
