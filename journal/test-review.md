@@ -89,3 +89,19 @@ the limit 4 s.
 It now keeps the owner behind every requested chunk for 20 s, while it applies one change every 0.1, 1 or 2.5 s, and also requires
 that no timeout is counted. The new `followerWaitsForAnOwnerThatAdvancesAndAnswersSlowly` fails without the fix: 7,548 embedder
 inputs for 3,800 chunks.
+
+## Five weakened tests, revisited
+
+A model ran each test against today's code, and then against a build without the mechanism that it guards.
+
+| Test | Decision | Without the mechanism |
+|---|---|---|
+| `NetworkThreadsTest` | Restored: under 500 tasks of 0.1 ms. 200 runs on a loaded machine had at most 128 | 3,775 tasks with Netty's quantum |
+| `CodeIndexTest`, each residual plane | Restored: the first 30 searches count again | Not run |
+| `CodeIndexTest`, a filter that excludes the topic | Under 36 full codes, not 50; it scores 34. The original 30 is **not restored**: it contradicts the test's recall of 0.95, which comes first. With the original 512 dimensions it scores 35 | Without the wider margins, 29 codes and a recall of 0.943. With one residual plane instead of two, 91 codes |
+| `TextStoreTest` | Exactly 45 rows: the base row and 44 blocks. "Over 50" cannot hold for this text | 1 row if the text is not divided |
+| `PlannerLoadTest`, doubling | The lower bound of 80% applies to the log again. The upper one cannot hold on 8 or 12 nodes: with three partitions each, those with the large workspace have 124% and 143% of the mean. Nodes must now differ by no more than that workspace | Empty log nodes, in all three sizes |
+| `SearchTest`, two large workspaces | Two tests, which both allow no eviction at all in the second half. With 27 MiB, no round is exempt from the bound of 20 evictions, and no plane is loaded again. The earlier inputs (18 MiB, 1,000 candidates, 150 rounds) run again, with the lower bound on plane loads | With a negative replacement margin and no minimum priority, the 18 MiB test has 2,365 evictions in its second half. The other still passes |
+
+With 18 MiB, two old assertions are not restored. Residual planes now take most of the cache by design, so 22 sections are evicted
+before round 75 instead of under 20, and 9,734 vectors come from the cache instead of over 128,000. Both hold in the 27 MiB test.

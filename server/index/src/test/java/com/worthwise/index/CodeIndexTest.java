@@ -163,7 +163,8 @@ class CodeIndexTest {
 
         assertThat(measureRecall(10, () -> generator.createTopical(0, 100), entryId -> entryId <= matchCount))
                 .isGreaterThan(0.95);
-        assertThat(scoredCount / QUERY_COUNT).isLessThan(50);
+        // Narrower margins score 29 full codes, but miss the recall above.
+        assertThat(scoredCount / QUERY_COUNT).isLessThan(36);
     }
 
     @Test
@@ -269,10 +270,6 @@ class CodeIndexTest {
     }
 
     private int countScoredCodes() {
-        // The first searches of a codebook have wider margins.
-        for (int count = 0; count < QUERY_COUNT; count++) {
-            findNearest(generator.createTopical(0, 20), 10, _ -> true);
-        }
         scoredCount = 0;
         assertThat(measureRecall(10, () -> generator.createTopical(0, 20), _ -> true))
                 .isGreaterThan(0.95);

@@ -243,27 +243,41 @@ class SearchTest {
 
     @Test
     void largeWorkspacesDoNotEvictEachOthersFullCodes() {
-        cluster = new VectorCluster(4, Settings.DEFAULTS.with(RuntimeSettings.STORAGE_MEMORY, "27MiB"));
+        TestReplica replica = searchTwoLargeWorkspaces("27MiB", 1500, 220);
+
+        assertThat(replica.getMeter("searches.cached_vectors")).isGreaterThan(2 * 64_000);
+        assertThat(replica.getMeter("cache.evictions")).isLessThan(20);
+        assertThat(replica.getMeter("index.plane_loads")).isZero();
+    }
+
+    @Test
+    void largeWorkspacesDoNotEvictEachOthersResidualPlanes() {
+        TestReplica replica = searchTwoLargeWorkspaces("18MiB", 1000, 150);
+
+        assertThat(replica.getMeter("index.plane_loads")).isBetween(2.0, 4.0);
+    }
+
+    /** Requires that no index is ever evicted, and nothing at all in the second half of the rounds. */
+    private TestReplica searchTwoLargeWorkspaces(String storageMemory, int candidateCount, int roundCount) {
+        cluster = new VectorCluster(4, Settings.DEFAULTS.with(RuntimeSettings.STORAGE_MEMORY, storageMemory));
         List<String> workspaceIds = List.of("v", "w");
         workspaceIds.forEach(workspaceId -> cluster.importDocuments(workspaceId, 8000, 8));
         workspaceIds.forEach(this::loadIndex);
         TestReplica replica = cluster.getReplica(2);
         double initialEvictionCount = 0;
-        for (int round = 0; round < 220; round++) {
-            if (round == 20) {
-                // The residual planes have replaced sections by now.
+        for (int round = 0; round < roundCount; round++) {
+            if (round == roundCount / 2) {
                 initialEvictionCount = replica.getMeter("cache.evictions");
             }
             for (String workspaceId : workspaceIds) {
-                cluster.searchReplica(2, createSearch(workspaceId, "document" + round, 1500));
+                cluster.searchReplica(2, createSearch(workspaceId, "document" + round, candidateCount));
             }
             cluster.runFor(20);
         }
         assertThat(replica.getMeter("searches.read_vectors")).isGreaterThan(2 * 64_000);
-        assertThat(replica.getMeter("searches.cached_vectors")).isGreaterThan(2 * 64_000);
-        assertThat(replica.getMeter("cache.evictions") - initialEvictionCount).isLessThan(20);
-        assertThat(replica.getMeter("index.plane_loads")).isLessThanOrEqualTo(4);
+        assertThat(replica.getMeter("cache.evictions")).isEqualTo(initialEvictionCount);
         assertThat(replica.getMeter("index.evictions")).isZero();
+        return replica;
     }
 
     @Test

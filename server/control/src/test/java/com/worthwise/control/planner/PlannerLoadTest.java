@@ -156,6 +156,12 @@ class PlannerLoadTest {
         // From eight nodes on, the indivisible log partition of the large workspace puts its nodes above the bound.
         (nodeCount == 3 ? PlannerHarness.ROLES : ShardTables.STORE_ROLES)
                 .forEach(role -> assertDataWithin20Percent(simulation, role));
+        DoubleSummaryStatistics logChunkCounts =
+                simulation.summarizeNodes(Role.LOG, range -> (double) simulation.workload.countChunks(range));
+        assertThat(logChunkCounts.getMin() / logChunkCounts.getAverage()).isGreaterThanOrEqualTo(0.8);
+        assertThat(logChunkCounts.getMax() - logChunkCounts.getMin())
+                .as("log nodes differ only by the large workspace")
+                .isLessThan(1.01 * (double) simulation.workload.countChunks(WorkloadModel.LARGE_RANGE));
 
         IntStream.range(nodeCount, 2 * nodeCount).forEach(index -> simulation.harness.drainNode("n" + index));
         simulation.runSeconds(600);

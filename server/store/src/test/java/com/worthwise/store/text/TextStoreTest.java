@@ -121,7 +121,8 @@ class TextStoreTest {
                 .isNull();
         database.write(batch);
 
-        assertThat(countTextRows()).isEqualTo(rowCount).isGreaterThan(40);
+        // The base row, and one row for each of the 44 blocks.
+        assertThat(countTextRows()).isEqualTo(rowCount).isEqualTo(45);
         assertThat(database.getValue(TextStore.DOCUMENTS, key)).isEqualTo(documentRow);
         assertReadable(LONG_TEXT);
     }
