@@ -27,24 +27,35 @@ public final class DiskSpace {
     /** The space for the output of one rewrite. Close it once that is written or deleted. */
     public final class Reservation implements AutoCloseable {
         private final long sizeBytes;
+        private long unwrittenBytes;
         private final long keptBytes;
         private final String purpose;
 
         private Reservation(long sizeBytes, long keptBytes, String purpose) {
             this.sizeBytes = sizeBytes;
+            unwrittenBytes = sizeBytes;
             this.keptBytes = keptBytes;
             this.purpose = purpose;
         }
 
-        /** Throws NO_SPACE if other writes, or an output above its estimate, have used the space. */
-        public void checkSpace() {
+        /**
+         * Releases {@code writtenBytes}, the output so far, which the free space already reflects. Throws NO_SPACE if other writes,
+         * or an output above its estimate, have used the space.
+         */
+        public void checkSpace(long writtenBytes) {
+            setUnwrittenBytes(Math.max(0, sizeBytes - writtenBytes));
             requireBytes(0, keptBytes, purpose);
         }
 
         @Override
         public void close() {
+            setUnwrittenBytes(0);
+        }
+
+        private void setUnwrittenBytes(long newUnwrittenBytes) {
             synchronized (DiskSpace.this) {
-                reservedBytes -= sizeBytes;
+                reservedBytes += newUnwrittenBytes - unwrittenBytes;
+                unwrittenBytes = newUnwrittenBytes;
             }
         }
     }

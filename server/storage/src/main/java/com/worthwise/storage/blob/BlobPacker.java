@@ -47,7 +47,7 @@ final class BlobPacker {
                     unsyncedBytes += length;
                     if (unsyncedBytes >= BlobLog.MAX_UNSYNCED_BYTES) {
                         unsyncedBytes = 0;
-                        space.checkSpace();
+                        space.checkSpace(target.getSizeBytes());
                         directory.context.syncFile(target);
                     }
                 });

@@ -105,7 +105,7 @@ final class SegmentStore {
                             new MergingCursor(inputs),
                             oldest,
                             vectorCount -> vectorCount - netCount,
-                            space::checkSpace));
+                            () -> space.checkSpace(file.diskFile.getSizeBytes())));
         } catch (DiskException e) {
             context.disk.deletePath(SegmentFile.getDirectory(path) + "/" + fileId);
             throw e;
