@@ -53,7 +53,7 @@ final class FeedFollower implements FeedFetch.Listener {
     private boolean behindSource = true;
     private int failureCount;
     private int timeoutCount;
-    private boolean lackingSpace;
+    private volatile boolean lackingSpace;
     private long nextSpaceCheckMillis = Long.MIN_VALUE;
     private long lastInSyncMillis;
     private long lastResponseMillis;
@@ -69,6 +69,8 @@ final class FeedFollower implements FeedFetch.Listener {
         boolean hasReadWaitingForFeed();
 
         boolean hasCaughtUp();
+
+        boolean hasErasureWaitingForFeed();
     }
 
     FeedFollower(
@@ -116,6 +118,11 @@ final class FeedFollower implements FeedFetch.Listener {
         if (fetch != null) {
             fetch.close();
         }
+    }
+
+    /** Thread-safe. */
+    boolean isLackingSpace() {
+        return lackingSpace;
     }
 
     long getAppliedChangeCount() {
@@ -225,7 +232,8 @@ final class FeedFollower implements FeedFetch.Listener {
 
     /**
      * A replica that filled its disk could not flush, and would stop serving. So it falls behind instead, which makes the log refuse
-     * puts. One that must catch up before it serves may use more of the disk.
+     * puts. One that must catch up before it serves may use more of the disk. So may one that an erasure waits for, because
+     * a later change can be the deletion that frees the disk.
      */
     private boolean lacksSpaceFor(FetchChangesResponse response) {
         if (response.getChangesList().stream().noneMatch(change -> change.getKind() == Change.Kind.DOCUMENT)) {
@@ -235,7 +243,8 @@ final class FeedFollower implements FeedFetch.Listener {
                 || response.getSerializedSize() > MAX_UNCHECKED_BATCH_BYTES) {
             nextSpaceCheckMillis = context.getNowMillis() + SPACE_CHECK_INTERVAL_MILLIS;
             DiskSpace space = context.environment().getDisk().getSpace();
-            long requiredBytes = space.getMinimumBytes() / (listener.hasCaughtUp() ? 1 : 4);
+            int servingDivisor = listener.hasErasureWaitingForFeed() ? 2 : 1;
+            long requiredBytes = space.getMinimumBytes() / (listener.hasCaughtUp() ? servingDivisor : 4);
             long freeBytes = space.getFreeBytesAfterFlush();
             if (freeBytes < requiredBytes && !lackingSpace) {
                 LOGGER.warn(

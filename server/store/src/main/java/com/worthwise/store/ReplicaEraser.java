@@ -14,6 +14,7 @@ import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Erases one store replica, once it has applied what its partition had committed: first the store, then the database. */
 final class ReplicaEraser implements ErasureTarget {
@@ -24,6 +25,7 @@ final class ReplicaEraser implements ErasureTarget {
 
     private final StoreReplica replica;
     private final PendingResults results = new PendingResults();
+    private final AtomicInteger waitingErasureCount = new AtomicInteger();
 
     ReplicaEraser(StoreReplica replica) {
         this.replica = replica;
@@ -69,6 +71,10 @@ final class ReplicaEraser implements ErasureTarget {
                 }));
     }
 
+    boolean isWaitingForFeed() {
+        return waitingErasureCount.get() > 0;
+    }
+
     /** Fails the running erasures, whose event loop has closed. */
     void close() {
         results.failAll(new RpcException(RpcStatus.UNAVAILABLE, "the replica is closed"));
@@ -79,17 +85,23 @@ final class ReplicaEraser implements ErasureTarget {
             // The versions of the parent of a split say nothing about the child.
             return CompletableFuture.completedFuture(false);
         }
+        waitingErasureCount.incrementAndGet();
         replica.skipLinger();
         return Futures.pollCondition(
-                replica.getLoop(),
-                POLL_INTERVAL,
-                CATCH_UP_TIMEOUT,
-                () -> replica.getState() == State.RETIRED
-                        || replica.getFreshness().getVersion() >= leader.getAppliedVersion());
+                        replica.getLoop(),
+                        POLL_INTERVAL,
+                        CATCH_UP_TIMEOUT,
+                        () -> replica.getState() == State.RETIRED
+                                || replica.getFreshness().getVersion() >= leader.getAppliedVersion())
+                .whenComplete((_, _) -> waitingErasureCount.decrementAndGet());
     }
 
     private CompletableFuture<Boolean> eraseStore(boolean applied) {
         Store store = replica.getStore();
+        if (!applied && replica.isFeedLackingSpace()) {
+            throw new DiskException(
+                    DiskException.Kind.NO_SPACE, "not enough free disk space to apply the pending changes", null);
+        }
         if (!applied || store == null || replica.getState() == State.RETIRED) {
             throw ReadScheduler.createUnavailableFailure(replica);
         }

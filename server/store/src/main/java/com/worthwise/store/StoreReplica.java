@@ -478,6 +478,16 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
         return cutOverFlushFinished ? State.READY_FOR_CUT_OVER : State.CATCHING_UP;
     }
 
+    @Override
+    public boolean hasErasureWaitingForFeed() {
+        return eraser.isWaitingForFeed();
+    }
+
+    boolean isFeedLackingSpace() {
+        FeedFollower follower = feed;
+        return follower != null && follower.isLackingSpace();
+    }
+
     boolean hasSpaceForFlush() {
         return context.environment().getDisk().getSpace().hasSpaceForFlush();
     }

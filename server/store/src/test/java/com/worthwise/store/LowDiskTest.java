@@ -11,7 +11,9 @@ import com.worthwise.simulator.SimulatedDisk;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LowDiskTest {
     private static final List<ByteString> KEYS = StoreCluster.createKeys(StoreCluster.WORKSPACE, 500);
@@ -64,6 +66,43 @@ class LowDiskTest {
 
         assertThat(cluster.getCounter(1, "disk.failures")).isZero();
         assertThat(cluster.readChunks(1, KEYS.getLast(), "text")).containsExactly("text");
+    }
+
+    @Test
+    void erasureReachesADeletionBehindPuts() {
+        CompletableFuture<?> erasure = eraseAfterWorkspaceDeletion(38_000);
+
+        assertThat(erasure).isCompleted();
+        assertThat(cluster.readChunks(1, KEYS.getLast(), "later text")).containsExactly("later text");
+    }
+
+    @Test
+    void erasureThatCannotReachADeletionNamesTheDisk() {
+        assertThat(eraseAfterWorkspaceDeletion(15_000).exceptionNow())
+                .hasMessageContaining("not enough free disk space to apply");
+    }
+
+    @Test
+    @ExpectedToFail("The feed is ordered, and the puts before the deletion need half of the minimum of free space")
+    void erasureReachesADeletionBelowHalfOfTheMinimum() {
+        assertThat(eraseAfterWorkspaceDeletion(15_000)).isCompleted();
+    }
+
+    private CompletableFuture<?> eraseAfterWorkspaceDeletion(long freeBytes) {
+        cluster.log.putDocument(KEYS.getFirst(), "early text");
+        cluster.waitUntilInSync();
+        SimulatedDisk disk = fillDisk();
+        disk.setTotalBytes(disk.getUsedBytes() + freeBytes);
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+        cluster.log.putDocument(KEYS.get(1), "text");
+        cluster.log.deleteWorkspace(StoreCluster.WORKSPACE);
+        cluster.log.putDocument(KEYS.getLast(), "later text");
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+
+        CompletableFuture<?> erasure =
+                cluster.getService(1).listErasureTargets().getFirst().eraseRemovedContent();
+        cluster.simulation.runFor(Duration.ofSeconds(40));
+        return erasure;
     }
 
     private SimulatedDisk fillDisk() {
