@@ -32,19 +32,19 @@ public final class EmbeddingException extends RuntimeException {
 
     private final Kind kind;
     private final @Nullable Duration retryDelay;
-    private final boolean throttling;
+    private final boolean rateLimited;
 
     public EmbeddingException(Kind kind, String message) {
         this(kind, message, null);
     }
 
     public EmbeddingException(Kind kind, String message, @Nullable Duration retryDelay) {
-        this(kind, message, retryDelay, retryDelay != null);
+        this(kind, message, retryDelay, false);
     }
 
-    EmbeddingException(Kind kind, String message, @Nullable Duration retryDelay, boolean throttling) {
+    EmbeddingException(Kind kind, String message, @Nullable Duration retryDelay, boolean rateLimited) {
         super(message, null, false, false);
-        this.throttling = throttling;
+        this.rateLimited = rateLimited;
         this.kind = kind;
         this.retryDelay = retryDelay;
     }
@@ -55,7 +55,12 @@ public final class EmbeddingException extends RuntimeException {
 
     /** Returns true if the server asked for fewer calls. It may accept short inputs meanwhile, so that blames no input. */
     public boolean isThrottling() {
-        return throttling;
+        return rateLimited || retryDelay != null;
+    }
+
+    /** Returns true for status 429, whose limit all nodes are likely to share. */
+    public boolean isRateLimited() {
+        return rateLimited;
     }
 
     /** Returns the delay that the server requested, or null if it requested none. */

@@ -13,6 +13,8 @@ import com.worthwise.runtime.Clock;
 public final class RefusalCheck {
     private static final ByteString PROBE_PREFIX = ByteString.copyFromUtf8("availability probe ");
 
+    private static final String PADDING_WORD = " the";
+
     private static final int AMBIGUOUS_ROUND_COUNT = 4;
 
     /** An outage that ends before the first probe passes one round. */
@@ -26,6 +28,13 @@ public final class RefusalCheck {
     public static ByteString createProbeText(Clock clock) {
         return PROBE_PREFIX.concat(
                 ByteString.copyFromUtf8(Long.toUnsignedString(clock.getMonotonicNanos(), Character.MAX_RADIX)));
+    }
+
+    /** Pads the probe to at least {@code minSizeBytes}. */
+    public static ByteString createProbeText(Clock clock, int minSizeBytes) {
+        ByteString text = createProbeText(clock);
+        int wordCount = Math.ceilDiv(Math.max(0, minSizeBytes - text.size()), PADDING_WORD.length());
+        return text.concat(ByteString.copyFromUtf8(PADDING_WORD.repeat(wordCount)));
     }
 
     public static boolean isProbeText(ByteString text) {

@@ -89,6 +89,18 @@ public final class FairQueue<T> {
         return element;
     }
 
+    /** Skips the turns of {@code workspaceKeys} until another workspace is next. Returns false if no other has an element. */
+    public boolean skipWorkspaces(Collection<ByteString> workspaceKeys) {
+        for (int count = queues.size(); count > 0; count--) {
+            Map.Entry<ByteString, SequencedSet<T>> entry = Objects.requireNonNull(queues.firstEntry());
+            if (!workspaceKeys.contains(entry.getKey())) {
+                return true;
+            }
+            queues.putLast(entry.getKey(), entry.getValue());
+        }
+        return false;
+    }
+
     /** Moves up to {@code maxCount} elements of the workspace whose turn it is to {@code target}. */
     public void takeTurn(int maxCount, List<T> target) {
         SequencedSet<T> queue = queues.values().iterator().next();

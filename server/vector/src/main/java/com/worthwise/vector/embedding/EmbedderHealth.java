@@ -17,6 +17,7 @@ final class EmbedderHealth {
     private boolean probeRequested;
     private boolean probeInFlight;
     private long failingSinceMillis = NEVER;
+    private long throttledSinceMillis = NEVER;
     private volatile boolean unavailable;
 
     /** Returns true from a failed probe until a call succeeds. Only probes should be sent meanwhile. */
@@ -51,7 +52,16 @@ final class EmbedderHealth {
         setUnavailable(nowMillis - failingSinceMillis >= UNAVAILABLE_AFTER_MILLIS);
     }
 
+    /** Starts the probes only if no call succeeds for long, because they would use the capacity of a server that throttles. */
+    void recordThrottling(long nowMillis) {
+        throttledSinceMillis = Math.min(throttledSinceMillis, nowMillis);
+        if (nowMillis - throttledSinceMillis >= UNAVAILABLE_AFTER_MILLIS) {
+            failingSinceMillis = Math.min(failingSinceMillis, throttledSinceMillis);
+        }
+    }
+
     void recordSuccess() {
+        throttledSinceMillis = NEVER;
         failingSinceMillis = NEVER;
         setUnavailable(false);
     }

@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -72,8 +73,9 @@ public final class EmbeddingScheduler {
     private int callCount;
 
     /** The calls in flight whose tasks have failed ambiguously. They can hang, so they never hold the only slot. */
-    private int suspectCallCount;
+    private final List<Call> suspectCalls = new ArrayList<>();
 
+    private @Nullable Call reservedCall;
     private long batchBytesLimit;
     private int consecutiveFailureCount;
     private long lastBackoffStartMillis = Long.MIN_VALUE;
@@ -131,7 +133,9 @@ public final class EmbeddingScheduler {
         for (Call next = prepareCall(); next != null; next = prepareCall()) {
             Call call = next;
             List<ByteString> texts = call.probe
-                    ? List.of(RefusalCheck.createProbeText(clock))
+                    ? List.of(RefusalCheck.createProbeText(
+                            clock,
+                            call.tasks.isEmpty() ? 0 : call.tasks.getFirst().getPaddedProbeBytes()))
                     : call.tasks.stream().map(EmbeddingTask::getNextInput).toList();
             embedder.embedTexts(texts)
                     .whenComplete((vectors, failure) -> workers.execute(() -> finishCall(
@@ -149,8 +153,17 @@ public final class EmbeddingScheduler {
     }
 
     private synchronized @Nullable Call prepareCall() {
-        int limit = Math.min(maxCallCount, concurrencyLimit.getLimit() + Math.min(1, suspectCallCount));
-        if (callCount >= limit || (!health.isProbeDue() && (queue.isEmpty() || health.isFailing()))) {
+        int maxSharedCount = maxCallCount > 2 && !suspectCalls.isEmpty() ? maxCallCount - 1 : maxCallCount;
+        int limit = Math.min(maxSharedCount, concurrencyLimit.getLimit() + Math.min(1, suspectCalls.size()));
+        // One more slot is reserved for workspaces without a suspect call, because one page can have many inputs that
+        // hang.
+        boolean reservedSlot =
+                callCount >= limit && callCount < maxCallCount && reservedCall == null && !suspectCalls.isEmpty();
+        if (callCount >= limit && !reservedSlot) {
+            return null;
+        }
+        if (!health.isProbeDue()
+                && (queue.isEmpty() || health.isFailing() || (reservedSlot && !skipSuspectWorkspaces()))) {
             return null;
         }
         long nowMillis = clock.getMonotonicMillis();
@@ -170,10 +183,24 @@ public final class EmbeddingScheduler {
         if (full) {
             lingerUntilMillis = nowMillis + LINGER_MILLIS;
         }
-        List<EmbeddingTask> batch = takeBatch();
+        List<EmbeddingTask> batch = takeBatch(reservedSlot);
         boolean suspect = batch.stream().anyMatch(task -> task.ambiguousFailureCount > 0 || task.chunk.isRetry());
-        suspectCallCount += suspect ? 1 : 0;
-        return new Call(batch, nowMillis, ++callCount, batch.getFirst().isProbing(), suspect);
+        Call call = new Call(batch, nowMillis, ++callCount, batch.getFirst().isProbing(), suspect);
+        if (suspect) {
+            suspectCalls.add(call);
+        }
+        if (reservedSlot) {
+            reservedCall = call;
+        }
+        return call;
+    }
+
+    /** Returns false if every workspace in the queue has a suspect call in flight. */
+    private boolean skipSuspectWorkspaces() {
+        return queue.skipWorkspaces(suspectCalls.stream()
+                .flatMap(call -> call.tasks.stream())
+                .map(EmbeddingTask::getWorkspaceKey)
+                .collect(Collectors.toSet()));
     }
 
     private void wakeUp() {
@@ -183,11 +210,11 @@ public final class EmbeddingScheduler {
         startCalls();
     }
 
-    private List<EmbeddingTask> takeBatch() {
+    private List<EmbeddingTask> takeBatch(boolean oneWorkspace) {
         EmbeddingTask first = queue.takeNext();
         first.inFlight = true;
-        boolean isolated = first.isolationSize > 0;
-        int maxSize = isolated ? first.isolationSize : embedder.getMaxBatchInputs();
+        boolean isolated = first.isolationSize > 0 || oneWorkspace;
+        int maxSize = first.isolationSize > 0 ? first.isolationSize : embedder.getMaxBatchInputs();
         List<EmbeddingTask> batch = new ArrayList<>(List.of(first));
         long batchBytes = first.getNextInput().size();
         while (batch.size() < maxSize && !queue.isEmpty()) {
@@ -233,7 +260,10 @@ public final class EmbeddingScheduler {
 
     private void releaseSlot(Call call) {
         callCount--;
-        suspectCallCount -= call.suspect ? 1 : 0;
+        suspectCalls.remove(call);
+        if (call.equals(reservedCall)) {
+            reservedCall = null;
+        }
         if (call.tasks.isEmpty()) {
             health.finishProbe();
         }
@@ -273,6 +303,11 @@ public final class EmbeddingScheduler {
         if (call.tasks.isEmpty() || (ambiguous && call.probe)) {
             return recordProbeFailure(call, exception, nowMillis);
         }
+        if (call.probe && kind == EmbeddingException.Kind.INPUT) {
+            health.recordProbeFailure(nowMillis);
+        } else if (exception.isThrottling() && !exception.isRateLimited()) {
+            health.recordThrottling(nowMillis);
+        }
         boolean inputSuspected =
                 kind.dependsOnInput() || (ambiguous && (call.suspect || kind == EmbeddingException.Kind.CONFIGURATION));
         countFailure(call, kind, nowMillis);
@@ -310,7 +345,7 @@ public final class EmbeddingScheduler {
     }
 
     private List<EmbeddingTask> recordProbeFailure(Call call, EmbeddingException exception, long nowMillis) {
-        if (!exception.isThrottling()) {
+        if (!exception.isRateLimited()) {
             health.recordProbeFailure(nowMillis);
         }
         consecutiveFailureCount++;
@@ -319,7 +354,13 @@ public final class EmbeddingScheduler {
             return call.tasks;
         }
         EmbeddingTask task = call.tasks.getFirst();
+        boolean padded = task.getPaddedProbeBytes() > 0;
         task.recordRefusal(exception.getKind());
+        if (padded) {
+            // The short probe before it succeeded, so the server is overloaded and the input did not crash it.
+            deferTask(task, RETRY_POLICY.getDelay(task.ambiguousFailureCount));
+            return List.of();
+        }
         // The delays differ, so that a harmless input is not always sent together with one that takes the server down.
         Duration delay = SUSPECT_RETRY_POLICY.getDelay(task.probeFailureCount);
         long jitterMillis = Math.floorMod(HashCommon.mix(task.chunk.getHash().low() + nowMillis), delay.toMillis());

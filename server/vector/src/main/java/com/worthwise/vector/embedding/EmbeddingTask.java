@@ -21,6 +21,8 @@ final class EmbeddingTask {
         void returnTasks(List<EmbeddingTask> tasks);
     }
 
+    private static final int MAX_UNPADDED_PROBE_BYTES = 32;
+
     final Client client;
     final PendingChunk chunk;
 
@@ -47,6 +49,15 @@ final class EmbeddingTask {
     private final RefusalCheck refusalCheck = new RefusalCheck();
     private ChunkInput input = new ChunkInput(ByteString.EMPTY);
 
+    /**
+     * True if the input last failed as it does under overload, when a server may still accept short texts. Such a failure never
+     * divides the input, and only probes of the input's size confirm it. A short probe precedes those, to detect a crash.
+     */
+    private boolean overloadPossible;
+
+    private boolean paddedProbeDue;
+    private boolean paddedProbeRefused;
+
     EmbeddingTask(Client client, PendingChunk chunk, ChunkText source, boolean refined) {
         this.refined = refined;
         this.client = client;
@@ -68,6 +79,11 @@ final class EmbeddingTask {
         return refusalCheck.isProbeDue();
     }
 
+    /** Returns the size to pad the due probe to, or 0 for a short probe. */
+    int getPaddedProbeBytes() {
+        return paddedProbeDue ? getNextInput().size() : 0;
+    }
+
     boolean isFinished() {
         return code != null || rejected || withdrawn;
     }
@@ -80,10 +96,17 @@ final class EmbeddingTask {
     /** Records the {@code vector} of {@link #getNextInput}. */
     void recordVector(float[] vector, AdaptiveEncoder encoder) {
         if (isProbing()) {
+            if (overloadPossible
+                    && !paddedProbeDue
+                    && !paddedProbeRefused
+                    && getNextInput().size() > MAX_UNPADDED_PROBE_BYTES) {
+                paddedProbeDue = true;
+                return;
+            }
             refusalCheck.recordProbeSuccess();
             if (refusalCheck.isRefusalConfirmed()) {
                 refusalCheck.resetOutcomes();
-                rejected = !input.divideNextPart();
+                rejected = overloadPossible || !input.divideNextPart();
             }
             return;
         }
@@ -100,9 +123,14 @@ final class EmbeddingTask {
     void recordRefusal(EmbeddingException.Kind kind) {
         boolean refusedBefore = chunk.isRetry() || input.isDivided();
         if (isProbing()) {
-            probeFailureCount++;
+            probeFailureCount += paddedProbeDue ? 0 : 1;
+            paddedProbeRefused |= paddedProbeDue && kind.dependsOnInput();
             resetInput();
-        } else if (refusedBefore && input.divideNextPart()) {
+            return;
+        }
+        overloadPossible = !kind.dependsOnInput();
+        paddedProbeDue = false;
+        if (refusedBefore && !overloadPossible && input.divideNextPart()) {
             refusalCheck.resetOutcomes();
         } else if (chunk.isRetry()) {
             rejected = true;
