@@ -22,9 +22,11 @@ their own rate, they filled the workspace's memory.
 |---|---|---|---|---|---|
 | Before | 24 to 74 | 1,852 | 31,425 | 5,400 | Clean |
 | With this fix and those of [waiting writes](bug-writes-refused-instead-of-waiting.md) | 82 to 81 | 1,800 | 0 | 270 | Clean |
+| Also with the larger window for overdue imports | 58 to 44 | 1,716 | 3,217 | 117 | Clean |
 
 The scenario still fails there. The 270 were refused in the first minute, before the first round of splits, while the cold
-processes saturated the cores.
+processes saturated the cores. So were 3,042 of the 3,217, in a run that answered under half as many writes in its first minute; the other 175
+were logged during imports. Most came from `PutThrottle`. We did not separate the noise of the machine from the effect of that window.
 
 **Cost.** An import by concurrent single puts of 14 to 128 KB is no longer paced from its start. The congestion windows limit it after
 about 3 s, so it can delay the other workspaces of its shard until then.
