@@ -25,6 +25,9 @@ final class DamagedState {
     /** Null if not even a part of it can be opened. */
     private final @Nullable Database database;
 
+    /** The read error that prevented opening the database, whose rows can therefore still be intact. */
+    private volatile @Nullable DiskException readError;
+
     final List<StateMachine.Split> splits;
 
     DamagedState(Disk disk, long groupId, StateMachineFactory<?> factory) {
@@ -48,6 +51,10 @@ final class DamagedState {
 
     /** Answers a query of a {@link RepairSource}, or throws UNAVAILABLE. The result is empty if nothing is readable. */
     Optional<ByteString> readRepairRows(ByteString query) {
+        DiskException failure = readError;
+        if (failure != null) {
+            throw createUnavailableException(failure);
+        }
         try {
             return database == null ? Optional.empty() : Optional.of(factory.readRepairRows(database, query));
         } catch (DiskException e) {
@@ -75,7 +82,7 @@ final class DamagedState {
         }
     }
 
-    private static @Nullable Database openDatabase(Disk disk, String path, List<Table> tables) {
+    private @Nullable Database openDatabase(Disk disk, String path, List<Table> tables) {
         try {
             return disk.openDamagedDatabase(path, tables);
         } catch (DiskException e) {
@@ -86,6 +93,7 @@ final class DamagedState {
                     "cannot open the damaged database {}, which is kept until it is replaced: {}",
                     path,
                     e.getMessage());
+            readError = e.isReadError() ? e : null;
             return null;
         }
     }

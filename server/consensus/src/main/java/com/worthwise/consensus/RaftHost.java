@@ -63,7 +63,10 @@ public final class RaftHost {
             contentsByLogId.put(getRecord(groupId).getLogId(), new LogContent(retainedBytes));
         }
         long checkpointBytes = environment.getSettings().get(ConsensusSettings.WAL_CHECKPOINT_BYTES);
-        WriteAheadLog wal = new WriteAheadLog(environment, checkpointBytes, metrics.walSyncs, record -> {
+        boolean hasPeers = files.listLiveGroupIds().stream()
+                .map(this::getRecord)
+                .anyMatch(record -> record.getInitialMembersCount() > 1 || record.getSeedAddressesCount() > 1);
+        WriteAheadLog wal = new WriteAheadLog(environment, checkpointBytes, hasPeers, metrics.walSyncs, record -> {
             LogContent content = contentsByLogId.get(record.getLogId());
             if (content != null) {
                 content.applyRecord(record);

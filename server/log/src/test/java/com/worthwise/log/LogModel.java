@@ -196,8 +196,11 @@ final class LogModel {
                         ? operation.getPatch().getReaders()
                         : operation.getPut().getReaders())
                 .getValuesList();
+        // An unversioned write before the first versioned one has undone nothing.
+        boolean readersOverwritten = !document.getSource("readers").equals(Source.NONE)
+                && !document.writesByField.get("readers").hasSourceVersion();
         if (listFields(operation).contains("readers")
-                && document.getSource("readers").sourceVersion() == operation.getSourceVersion()
+                && (readersOverwritten || document.getSource("readers").sourceVersion() == operation.getSourceVersion())
                 && !readers.equals(current.getReadersList())) {
             return false;
         }

@@ -102,6 +102,21 @@ final class SourceOrderTest {
     }
 
     @Test
+    void repeatOfAnUndoneRestrictionIsStaleBelowAnotherFieldsSourceVersion() {
+        ByteString key = Operations.createKey(0, "page");
+        WriteOperation.Builder restriction = addSourceVersion(Operations.createPut(key, "text"), 1).toBuilder();
+        restriction.getPutBuilder().setReaders(createReaders("hr"));
+        replica.write(restriction.build());
+        replica.write(addSourceVersion(Operations.createPatch(key, "title"), 2));
+        replica.write(WriteOperation.newBuilder()
+                .setKey(key)
+                .setPatch(PatchDocument.newBuilder().setReaders(createReaders("*")))
+                .build());
+
+        assertThat(replica.write(restriction.build()).getOutcome()).isEqualTo(Outcome.STALE_SOURCE_VERSION);
+    }
+
+    @Test
     void repeatOfADeleteOrRestrictionThatARestoreUndidIsStale() {
         ByteString key = Operations.createKey(0, "page");
         WriteOperation.Builder restriction = Operations.createPut(key, "text").toBuilder();

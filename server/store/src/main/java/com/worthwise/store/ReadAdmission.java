@@ -1,5 +1,6 @@
 package com.worthwise.store;
 
+import com.google.protobuf.ByteString;
 import com.worthwise.protocol.message.ReadTarget;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -15,6 +16,11 @@ public interface ReadAdmission {
 
     /** Runs {@code read} for a peer, on a store in any state: catching up, serving, or retired and still open. */
     <S extends Store, R> CompletableFuture<R> submitPeerRead(Class<S> storeClass, long replicaId, Function<S, R> read);
+
+    /** Returns true if the replica holds {@code key} and reflects every change through {@code version}. */
+    default boolean hasAppliedVersion(long replicaId, ByteString key, long version) {
+        return false;
+    }
 
     /** Returns true if the node lacks the replica, or has only begun to copy it from a peer. */
     default boolean isReplicaAbsent(long replicaId) {

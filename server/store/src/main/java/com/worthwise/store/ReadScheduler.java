@@ -120,6 +120,18 @@ final class ReadScheduler implements ReadAdmission {
                         status.getReplicaId() == replicaId && status.getState() != StoreReplicaStatus.State.COPYING);
     }
 
+    @Override
+    public boolean hasAppliedVersion(long replicaId, ByteString key, long version) {
+        try {
+            StoreReplica replica = registry.getReplica(replicaId);
+            return replica.getState() != State.RETIRED
+                    && KeyRanges.containsKey(replica.getRange(), key)
+                    && replica.getFreshness().getVersion() >= version;
+        } catch (RpcException _) {
+            return false;
+        }
+    }
+
     /** Completes {@code result} with the outcome of {@code read}, and reports a disk failure to {@code replica}. */
     static <R> void completeWithRead(StoreReplica replica, Supplier<R> read, CompletableFuture<R> result) {
         try {

@@ -306,7 +306,7 @@ final class ReplicaRegistry implements StoreReplica.Listener {
                 replicaId,
                 failure.getKind(),
                 failure.getMessage());
-        if (failure.getKind() == DiskException.Kind.CORRUPT
+        if ((failure.getKind() == DiskException.Kind.CORRUPT && !failure.isReadError())
                 || (FILE_ERROR.matcher(String.valueOf(failure.getMessage())).find()
                         && fileErrorCountsByReplicaId.merge(replicaId, 1, Integer::sum) >= MAX_FILE_ERROR_COUNT)) {
             try {

@@ -180,7 +180,11 @@ final class SegmentDirectory {
 
     private SegmentFile openSegment(long number) {
         return new SegmentFile(
-                disk.openFile(formatPath(SEGMENT_DIRECTORY, number)), number, manifest.computeSalt(number), buffer);
+                disk.openFile(formatPath(SEGMENT_DIRECTORY, number)),
+                number,
+                manifest.computeSalt(number),
+                buffer,
+                manifest.hasPeers);
     }
 
     private static String formatPath(String directory, long number) {

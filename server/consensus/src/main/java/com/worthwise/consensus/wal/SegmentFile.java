@@ -46,6 +46,7 @@ final class SegmentFile implements AutoCloseable {
     private static final byte[] ZERO_BLOCK = new byte[4096];
 
     private final DiskFile file;
+    private final boolean hasPeers;
     private final long number;
     private final ByteBuffer buffer;
     private final CRC32C checksum = new CRC32C();
@@ -56,7 +57,8 @@ final class SegmentFile implements AutoCloseable {
      * @param salt is written to a new header, and stands in for a damaged one
      * @param buffer collects frames between writes. It must be empty, and is empty again after {@link #sync}
      */
-    SegmentFile(DiskFile file, long number, int salt, ByteBuffer buffer) {
+    SegmentFile(DiskFile file, long number, int salt, ByteBuffer buffer, boolean hasPeers) {
+        this.hasPeers = hasPeers;
         this.salt = salt;
         this.file = file;
         this.number = number;
@@ -159,7 +161,7 @@ final class SegmentFile implements AutoCloseable {
         ByteBuffer window =
                 ByteBuffer.allocate(SCAN_BUFFER_BYTES + FRAME_PREFIX_BYTES).order(ByteOrder.LITTLE_ENDIAN);
         for (long windowOffset = fileOffset + 1; windowOffset < fileBytes; windowOffset += SCAN_BUFFER_BYTES) {
-            int lastIndex = WalReads.readOrZeroFill(file, windowOffset, window.clear()) - FRAME_PREFIX_BYTES;
+            int lastIndex = WalReads.readOrZeroFill(file, hasPeers, windowOffset, window.clear()) - FRAME_PREFIX_BYTES;
             for (int index = 0; index <= lastIndex; index++) {
                 if (window.get(index + FRAME_HEADER_BYTES) == LOG_ID_TAG
                         && scan.isKnownLog(window.getLong(index + FRAME_HEADER_BYTES + 1))
@@ -177,13 +179,13 @@ final class SegmentFile implements AutoCloseable {
         long maxLength = fileBytes - offset - FRAME_HEADER_BYTES;
         ByteBuffer header = ByteBuffer.allocate(FRAME_HEADER_BYTES);
         if (maxLength < 0
-                || WalReads.readOrZeroFill(file, offset, header) < FRAME_HEADER_BYTES
+                || WalReads.readOrZeroFill(file, hasPeers, offset, header) < FRAME_HEADER_BYTES
                 || header.getInt(0) < 0
                 || header.getInt(0) > maxLength) {
             return null;
         }
         byte[] payload = new byte[header.getInt(0)];
-        WalReads.readOrZeroFill(file, offset + FRAME_HEADER_BYTES, ByteBuffer.wrap(payload));
+        WalReads.readOrZeroFill(file, hasPeers, offset + FRAME_HEADER_BYTES, ByteBuffer.wrap(payload));
         return header.getInt(Integer.BYTES) == computeFrameChecksum(ByteBuffer.wrap(payload)) ? payload : null;
     }
 
@@ -195,7 +197,7 @@ final class SegmentFile implements AutoCloseable {
     private boolean readHeader() {
         ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
         int checkedBytes = HEADER_BYTES - Integer.BYTES;
-        if (WalReads.readOrZeroFill(file, 0, header) < HEADER_BYTES
+        if (WalReads.readOrZeroFill(file, hasPeers, 0, header) < HEADER_BYTES
                 || header.getInt(checkedBytes) != computeChecksum(header.slice(0, checkedBytes))
                 || header.flip().getInt() != MAGIC) {
             return false;

@@ -42,7 +42,11 @@ final class WalManifest {
     private long endSegment;
     private long endOffset;
 
-    WalManifest(Disk disk, RandomGenerator random) {
+    /** False if no other node can have a copy of this WAL's entries. */
+    final boolean hasPeers;
+
+    WalManifest(Disk disk, RandomGenerator random, boolean hasPeers) {
+        this.hasPeers = hasPeers;
         files = List.of(disk.openFile(DIRECTORY + "/0"), disk.openFile(DIRECTORY + "/1"));
         ByteBuffer newest = null;
         for (int index = 0; index < files.size(); index++) {
@@ -134,9 +138,9 @@ final class WalManifest {
     }
 
     /** Returns the bytes from the sequence number on, or null unless the file is intact. */
-    private static @Nullable ByteBuffer readContent(DiskFile file) {
+    private @Nullable ByteBuffer readContent(DiskFile file) {
         ByteBuffer bytes = ByteBuffer.allocate(Math.toIntExact(file.getSizeBytes()));
-        if (WalReads.readOrZeroFill(file, 0, bytes) < HEADER_BYTES) {
+        if (WalReads.readOrZeroFill(file, hasPeers, 0, bytes) < HEADER_BYTES) {
             return null;
         }
         long length = HEADER_BYTES + POSITION_BYTES * Integer.toUnsignedLong(bytes.getInt(Integer.BYTES));

@@ -13,12 +13,15 @@ final class WalReads {
 
     private WalReads() {}
 
-    /** Like {@link DiskFile#read}, with zeros for each block that cannot be read in two attempts. */
-    static int readOrZeroFill(DiskFile file, long offset, ByteBuffer target) {
+    /** Like {@link DiskFile#read}, with zeros for each block that cannot be read in two attempts, if {@code hasPeers}. */
+    static int readOrZeroFill(DiskFile file, boolean hasPeers, long offset, ByteBuffer target) {
         int startPosition = target.position();
         try {
             return file.read(offset, target);
         } catch (DiskException e) {
+            if (!hasPeers) {
+                throw e;
+            }
             requireCorrupt(e);
             LOGGER.error("cannot read the WAL at offset={}: {}", offset, e.getMessage());
         }

@@ -81,7 +81,11 @@ public final class WalSalvage {
 
     private SegmentFile openFile(String path, long logId) {
         return new SegmentFile(
-                disk.openFile(path), logId, manifest.computeSalt(logId), ByteBuffer.allocate(BUFFER_BYTES));
+                disk.openFile(path),
+                logId,
+                manifest.computeSalt(logId),
+                ByteBuffer.allocate(BUFFER_BYTES),
+                manifest.hasPeers);
     }
 
     private static String formatPath(long logId) {

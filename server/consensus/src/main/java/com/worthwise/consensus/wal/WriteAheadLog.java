@@ -80,14 +80,19 @@ public final class WriteAheadLog {
      * {@link #startReclaiming}.
      *
      * @param checkpointBytes how much is written before {@link #needsCheckpoint} asks a log to move its pin
+     * @param hasPeers if false, a read error is thrown, since no other node can replace the unreadable records
      */
     public WriteAheadLog(
-            NodeEnvironment environment, long checkpointBytes, Timer syncTimer, Consumer<WalRecord> replayConsumer) {
+            NodeEnvironment environment,
+            long checkpointBytes,
+            boolean hasPeers,
+            Timer syncTimer,
+            Consumer<WalRecord> replayConsumer) {
         this.environment = environment;
         this.maxSegmentBytes = checkpointBytes / SEGMENTS_PER_CHECKPOINT;
         this.segmentBytes = maxSegmentBytes;
         this.syncTimer = syncTimer;
-        this.manifest = new WalManifest(environment.getDisk(), environment.createRandom());
+        this.manifest = new WalManifest(environment.getDisk(), environment.createRandom(), hasPeers);
         this.salvage = new WalSalvage(environment.getDisk(), manifest);
         this.directory = new SegmentDirectory(environment.getDisk(), manifest, SEGMENTS_PER_CHECKPOINT);
         this.intactAtStart = directory.replaySegments(replayConsumer, salvage);

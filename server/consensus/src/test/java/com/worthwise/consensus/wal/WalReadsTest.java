@@ -1,6 +1,7 @@
 package com.worthwise.consensus.wal;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.consensus.message.Entry;
@@ -21,7 +22,7 @@ final class WalReadsTest {
     void unreadableBlockCostsOnlyItsRecords() {
         DiskFile file =
                 new Simulation(1).startNode("a:1", Settings.DEFAULTS).getDisk().openFile("segment");
-        SegmentFile written = new SegmentFile(file, 1, 1, ByteBuffer.allocate(8192));
+        SegmentFile written = new SegmentFile(file, 1, 1, ByteBuffer.allocate(8192), true);
         written.writeHeader();
         for (int index = 1; index <= 10; index++) {
             written.appendRecord(WalRecord.newBuilder()
@@ -33,13 +34,23 @@ final class WalReadsTest {
         SalvageScan scan = new SalvageScan();
         SalvagedLog log = scan.addLog(LOG_ID);
 
-        try (SegmentFile segment = new SegmentFile(failSecondBlock(file), 1, 1, ByteBuffer.allocate(0))) {
+        try (SegmentFile segment = new SegmentFile(failSecondBlock(file), 1, 1, ByteBuffer.allocate(0), true)) {
             assertThat(segment.salvageAllRecords(scan)).isTrue();
         }
 
         assertThat(log.listEntriesAfter(LogPosition.getDefaultInstance()))
                 .extracting(Entry::getIndex)
                 .containsExactly(1L, 2L, 7L, 8L, 9L, 10L);
+    }
+
+    @Test
+    void readErrorIsThrownOnANodeWithoutPeers() {
+        DiskFile file =
+                new Simulation(1).startNode("a:1", Settings.DEFAULTS).getDisk().openFile("segment");
+        file.write(0, ByteBuffer.allocate(8192));
+
+        assertThatThrownBy(() -> WalReads.readOrZeroFill(failSecondBlock(file), false, 0, ByteBuffer.allocate(8192)))
+                .hasMessage("Input/output error");
     }
 
     private static DiskFile failSecondBlock(DiskFile file) {

@@ -168,7 +168,8 @@ final class WriteAheadLogTest {
 
     private WriteAheadLog createWal() {
         replayedRecords.clear();
-        return new WriteAheadLog(node, CHECKPOINT_BYTES, node.getMeterRegistry().timer("syncs"), replayedRecords::add);
+        return new WriteAheadLog(
+                node, CHECKPOINT_BYTES, true, node.getMeterRegistry().timer("syncs"), replayedRecords::add);
     }
 
     private static List<WalRecord> createRecords(long firstIndex, long lastIndex) {

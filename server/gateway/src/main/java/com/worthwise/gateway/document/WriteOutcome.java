@@ -27,6 +27,12 @@ sealed interface WriteOutcome {
                 createFailure(
                         ErrorCode.SOURCE_VERSION_CONFLICT,
                         describeSourceVersion(operation) + " was used by a different operation");
+            case SOURCE_VERSIONS_LOST ->
+                createFailure(
+                        ErrorCode.DOCUMENT_DAMAGED,
+                        describeSourceVersion(operation)
+                                + " cannot be ordered, because a disk fault destroyed the document's source versions:"
+                                + " put it again, with its readers and source_version");
             case WORKSPACE_DELETED -> new Failed(ApiException.ofDeletedWorkspace(result.getVersion()));
             case WORKSPACE_REOPENED ->
                 new Failed(ApiException.ofReopenedWorkspace(operation.getIfDeletedVersion(), result.getVersion()));

@@ -100,6 +100,12 @@ public final class CopyRepair {
             }
             TextRepair.logLoss(document.getKey(), version);
         }
+        if (row.getSourcesLost()) {
+            LOGGER.error(
+                    "a document was restored without its source versions; put it again, with its readers: workspaceId={} documentId={}",
+                    Keys.getWorkspaceId(document.getKey()),
+                    Keys.getDocumentId(document.getKey()));
+        }
         CopyBatch.Document repaired = CopyReader.createDocument(document.getKey(), row, text, incomplete);
         batch.addDocuments(repaired);
         addedBytes += repaired.getSerializedSize();

@@ -8,9 +8,11 @@ import com.worthwise.log.message.RepairRows;
 import com.worthwise.log.message.WorkspaceRow;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.TextDeltas;
 import com.worthwise.protocol.message.Replica;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.runtime.disk.Database;
+import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import java.util.Comparator;
@@ -32,7 +34,7 @@ public final class MemberCopies {
         copies = answers.answers().stream()
                 .map(answer -> LogTables.parseMessage(RepairRows.parser(), answer.rows()))
                 .toList();
-        complete = answers.complete();
+        complete = answers.complete() && copies.stream().noneMatch(RepairRows::getReadFailed);
         memberBehind = IntStream.range(0, copies.size())
                 .anyMatch(index -> answers.answers().get(index).advancing() && !hasApplied(copies.get(index)));
     }
@@ -54,25 +56,60 @@ public final class MemberCopies {
         RepairRows.Builder rows = RepairRows.newBuilder();
         try (Database.Snapshot snapshot = database.createSnapshot()) {
             PartitionReader reader = new PartitionReader(snapshot);
-            LogTables.readIfIntact(
-                    () -> StateCopy.isUnfinished(snapshot) ? rows : rows.setPosition(reader.readPosition()));
+            tryRead(rows, () -> {
+                if (!StateCopy.isUnfinished(snapshot)) {
+                    rows.setPosition(reader.readPosition());
+                }
+            });
             if (LogTables.isWorkspaceKey(key)) {
-                LogTables.readIfIntact(() -> rows.setWorkspace(reader.readWorkspace(key)));
+                tryRead(rows, () -> rows.setWorkspace(reader.readWorkspace(key)));
             } else {
-                LogTables.readIfIntact(() -> rows.setDocument(
-                        LogTables.decodeDocument(snapshot.getValue(LogTables.ROWS, key.toByteArray()))));
-                LogTables.readIfIntact(() -> rows.setVersionIndexed(
-                        snapshot.getValue(LogTables.CHANGES, LogTables.encodeLong(query.getVersion())) != null));
-                LogTables.readIfIntact(() -> rows.addAllTextReplicas(reader.readPartition().getShardsList().stream()
-                        .filter(shard -> shard.getStore() == Role.TEXT && KeyRanges.containsKey(shard.getRange(), key))
-                        .flatMap(shard -> shard.getReplicasList().stream())
-                        .toList()));
-                StoredText text = reader.readIntactText(key, true, true);
-                Optional.ofNullable(text.page()).ifPresent(rows::setPageText);
-                Optional.ofNullable(text.literals()).ifPresent(rows::setLiterals);
+                tryRead(
+                        rows,
+                        () -> rows.setDocument(
+                                LogTables.decodeDocument(snapshot.getValue(LogTables.ROWS, key.toByteArray()))));
+                tryRead(
+                        rows,
+                        () -> rows.setVersionIndexed(
+                                snapshot.getValue(LogTables.CHANGES, LogTables.encodeLong(query.getVersion()))
+                                        != null));
+                tryRead(
+                        rows,
+                        () -> rows.addAllTextReplicas(reader.readPartition().getShardsList().stream()
+                                .filter(shard ->
+                                        shard.getStore() == Role.TEXT && KeyRanges.containsKey(shard.getRange(), key))
+                                .flatMap(shard -> shard.getReplicasList().stream())
+                                .toList()));
+                tryRead(rows, () -> readText(snapshot, key.toByteArray()).ifPresent(rows::setPageText));
+                tryRead(
+                        rows,
+                        () -> readText(snapshot, TextDeltas.createRowKey(key.toByteArray()))
+                                .ifPresent(rows::setLiterals));
             }
         }
         return rows.build().toByteString();
+    }
+
+    private static Optional<ByteString> readText(Database.Snapshot snapshot, byte[] key) {
+        return Optional.ofNullable(snapshot.getValue(LogTables.TEXTS, key)).map(ByteString::copyFrom);
+    }
+
+    /** Runs {@code read}, ignores CORRUPT, and records a read error in {@code rows}. */
+    private static void tryRead(RepairRows.Builder rows, Runnable read) {
+        try {
+            read.run();
+        } catch (DiskException e) {
+            if (e.isReadError()) {
+                rows.setReadFailed(true);
+            } else if (e.getKind() != DiskException.Kind.CORRUPT) {
+                throw e;
+            }
+        }
+    }
+
+    /** Returns true if every member answered without a read error. */
+    boolean isComplete() {
+        return complete;
     }
 
     /** Returns true if every member answered and none is yet to apply the version, so that what they lack is lost. */
@@ -87,7 +124,9 @@ public final class MemberCopies {
                 "workspaceId=" + Keys.getWorkspaceId(key)
                         + (LogTables.isWorkspaceKey(key) ? "" : " documentId=" + Keys.getDocumentId(key))
                         + " is damaged, and no replica has supplied version=" + version
-                        + " yet: start its log and text nodes, or replace or delete it");
+                        + (copies.stream().anyMatch(RepairRows::getReadFailed)
+                                ? " yet: the disk of a log node returns read errors for it"
+                                : " yet: start its log and text nodes, or replace or delete it"));
     }
 
     /** Returns the text store replicas of the document, as the most recent member knows them. */

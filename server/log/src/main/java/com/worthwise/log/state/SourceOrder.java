@@ -66,7 +66,7 @@ final class SourceOrder {
                 ? operation.getPatch().getReaders()
                 : operation.getPut().getReaders();
         if (setsField(operation, Field.READERS)
-                && getSourceVersion(row, Field.READERS) == operation.getSourceVersion()
+                && (row.getReadersUnversioned() || getSourceVersion(row, Field.READERS) == operation.getSourceVersion())
                 && !readers.equals(row.getReaders())) {
             return true;
         }
@@ -135,6 +135,12 @@ final class SourceOrder {
                         .build()
                 : getSource(previous, findNewestField(previous));
         setSources(row, field -> fields.contains(field) ? source : getSource(previous, field));
+        if (fields.contains(Field.READERS) && setsField(operation, Field.READERS)) {
+            row.setReadersUnversioned(!operation.hasSourceVersion() && !source.getUnset());
+            row.setSourcesLost(previous.getSourcesLost()
+                    && !operation.hasRestore()
+                    && (operation.hasPatch() || !operation.hasSourceVersion()));
+        }
     }
 
     static long getSourceVersion(DocumentRow row, Field field) {

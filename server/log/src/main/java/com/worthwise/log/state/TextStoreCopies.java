@@ -35,13 +35,18 @@ public final class TextStoreCopies implements RepairSource {
         RepairQuery query = LogTables.parseMessage(RepairQuery.parser(), queryBytes);
         return members.queryMembers(queryBytes).thenCompose(answers -> {
             MemberCopies copies = new MemberCopies(answers, query.getVersion());
-            return LogTables.isWorkspaceKey(query.getKey()) || copies.hasCompleteDocument()
+            boolean rowMissing = copies.findDocument().isEmpty();
+            // Only a member has the row's source versions, so a store does not replace one that may still supply it.
+            return LogTables.isWorkspaceKey(query.getKey())
+                            || (rowMissing && !copies.isComplete())
+                            || copies.hasCompleteDocument()
                     ? CompletableFuture.completedFuture(answers)
-                    : addStoreAnswers(answers, copies.listTextReplicas(), query.getKey());
+                    : addStoreAnswers(answers, copies.listTextReplicas(), query, rowMissing);
         });
     }
 
-    private CompletableFuture<Answers> addStoreAnswers(Answers memberAnswers, List<Replica> replicas, ByteString key) {
+    private CompletableFuture<Answers> addStoreAnswers(
+            Answers memberAnswers, List<Replica> replicas, RepairQuery query, boolean rowMissing) {
         List<CompletableFuture<Optional<Change>>> calls = replicas.stream()
                 .map(replica -> transport
                         .call(
@@ -49,7 +54,8 @@ public final class TextStoreCopies implements RepairSource {
                                 StoreMethods.GET_STORED_DOCUMENT,
                                 GetStoredDocumentRequest.newBuilder()
                                         .setReplicaId(replica.getReplicaId())
-                                        .setDocumentKey(key)
+                                        .setDocumentKey(query.getKey())
+                                        .setVersion(query.getVersion())
                                         .build(),
                                 CALL_TIMEOUT)
                         .handle((document, _) -> Optional.ofNullable(document)))
@@ -62,7 +68,16 @@ public final class TextStoreCopies implements RepairSource {
                                                 .flatMap(Optional::stream)
                                                 .map(TextStoreCopies::createAnswer))
                                 .toList(),
-                        memberAnswers.complete() && documents.stream().allMatch(Optional::isPresent)));
+                        memberAnswers.complete()
+                                && (documents.stream().allMatch(Optional::isPresent)
+                                        || (rowMissing && containsTombstone(documents)))));
+    }
+
+    /** No store keeps the row of a deleted document, so the silent ones cannot have it either. */
+    private static boolean containsTombstone(List<Optional<Change>> documents) {
+        return documents.stream()
+                .flatMap(Optional::stream)
+                .anyMatch(document -> document.getKind() == Change.Kind.DOCUMENT_TOMBSTONE);
     }
 
     /** A store keeps no source versions and no log time, so the row has none. */
@@ -73,6 +88,7 @@ public final class TextStoreCopies implements RepairSource {
                 .setTextVersion(document.getTextVersion())
                 .setHeader(document.getHeader())
                 .setReaders(StringList.newBuilder().addAllValues(document.getReadersList()))
+                .setSourcesLost(true)
                 .setLost(!document.hasHeader());
         if (document.hasPageText()) {
             rows.setPageText(document.getPageText());

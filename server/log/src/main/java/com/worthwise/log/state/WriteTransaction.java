@@ -324,6 +324,9 @@ final class WriteTransaction {
         if (operation.hasPatch() && liveVersion == 0) {
             return createResult(Outcome.NOT_FOUND, 0);
         }
+        if (operation.hasPatch() && operation.hasSourceVersion() && previous.getSourcesLost()) {
+            return createResult(Outcome.SOURCE_VERSIONS_LOST, 0);
+        }
         // No field would record the source version of an empty patch, so each retry would get a new version.
         return operation.hasSourceVersion() && fields.isEmpty() ? createResult(Outcome.APPLIED, liveVersion) : null;
     }

@@ -26,6 +26,18 @@ public final class DiskException extends RuntimeException {
         this.kind = kind;
     }
 
+    /** Converts the {@code IO_ERROR} of a read to {@code CORRUPT}, so that another copy replaces the data. */
+    public static DiskException createReadError(DiskException cause) {
+        return new DiskException(Kind.CORRUPT, String.valueOf(cause.getMessage()), cause);
+    }
+
+    /** Returns true if this is {@code CORRUPT} only because a read failed. The data can be intact, so it must not count as lost. */
+    public boolean isReadError() {
+        return kind == Kind.CORRUPT
+                && getCause() instanceof DiskException cause
+                && (cause.kind == Kind.IO_ERROR || cause.isReadError());
+    }
+
     public boolean isSpaceRefusal() {
         return kind == Kind.NO_SPACE;
     }

@@ -196,7 +196,7 @@ final class BlobDirectory {
                 try {
                     files.add(new BlobFile(volume, filePath));
                 } catch (DiskException e) {
-                    if (!damaged || e.getKind() != DiskException.Kind.CORRUPT) {
+                    if (!damaged || e.getKind() != DiskException.Kind.CORRUPT || e.isReadError()) {
                         throw e;
                     }
                 }

@@ -90,9 +90,7 @@ final class LocalFile implements DiskFile {
         } catch (IOException e) {
             DiskException failure = LocalVolume.createFailure("read", path, e);
             // Like a bad checksum, a bad sector costs only this file's data.
-            throw failure.getKind() == DiskException.Kind.IO_ERROR
-                    ? new DiskException(DiskException.Kind.CORRUPT, String.valueOf(failure.getMessage()), e)
-                    : failure;
+            throw failure.getKind() == DiskException.Kind.IO_ERROR ? DiskException.createReadError(failure) : failure;
         }
     }
 

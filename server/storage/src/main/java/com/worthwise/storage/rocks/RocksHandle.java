@@ -64,12 +64,15 @@ final class RocksHandle {
                 ? Status.Code.Undefined
                 : failure.getStatus().getCode();
         String message = String.valueOf(failure.getMessage());
+        if (message.contains("While pread")) {
+            return DiskException.createReadError(
+                    new DiskException(DiskException.Kind.IO_ERROR, "database " + directory + ": " + message, failure));
+        }
         boolean corrupt = code == Status.Code.Corruption
                 || code == Status.Code.NotFound
                 || message.contains("No such file or directory")
-                // A manifest that has lost a table, and a bad sector in a table file.
-                || message.contains("Column family not found")
-                || message.contains("While pread");
+                // A manifest that has lost a table.
+                || message.contains("Column family not found");
         return new DiskException(
                 corrupt ? DiskException.Kind.CORRUPT : DiskException.Kind.IO_ERROR,
                 "database " + directory + ": " + message,

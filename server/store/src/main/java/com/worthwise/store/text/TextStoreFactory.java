@@ -7,6 +7,7 @@ import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.ChunkReference;
 import com.worthwise.protocol.message.Freshness;
 import com.worthwise.protocol.message.GetChunkTextsResponse;
+import com.worthwise.protocol.message.GetStoredDocumentRequest;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.runtime.NodeEnvironment;
@@ -70,10 +71,7 @@ public final class TextStoreFactory implements StoreFactory {
                 StoreMethods.GET_STORED_DOCUMENT,
                 request -> admission.isReplicaAbsent(request.getReplicaId())
                         ? CompletableFuture.completedFuture(Change.getDefaultInstance())
-                        : admission.submitPeerRead(
-                                SearchableTextStore.class,
-                                request.getReplicaId(),
-                                store -> store.getRows().readDocument(request.getDocumentKey())));
+                        : readStoredDocument(admission, request));
         transport.registerHandler(
                 StoreMethods.SEARCH_KEYWORDS,
                 request -> admission.submitRead(
@@ -111,5 +109,19 @@ public final class TextStoreFactory implements StoreFactory {
                     .addAllTexts(store.getRows().readChunks(chunks))
                     .build();
         }
+    }
+
+    private static CompletableFuture<Change> readStoredDocument(
+            ReadAdmission admission, GetStoredDocumentRequest request) {
+        boolean applied =
+                admission.hasAppliedVersion(request.getReplicaId(), request.getDocumentKey(), request.getVersion());
+        return admission.submitPeerRead(SearchableTextStore.class, request.getReplicaId(), store -> {
+            Change document = store.getRows().readDocument(request.getDocumentKey());
+            return applied && document.getVersion() == 0
+                    ? Change.newBuilder()
+                            .setKind(Change.Kind.DOCUMENT_TOMBSTONE)
+                            .build()
+                    : document;
+        });
     }
 }
