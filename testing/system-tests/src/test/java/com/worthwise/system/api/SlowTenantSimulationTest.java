@@ -6,8 +6,11 @@ import com.worthwise.runtime.http.HttpRequest;
 import com.worthwise.runtime.memory.FairPool;
 import com.worthwise.system.simulation.SimulatedCluster;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Holds a gateway's memory as the HTTP server does for paused transfers: it screens the head, and then grows the lease. */
 class SlowTenantSimulationTest {
@@ -66,6 +69,27 @@ class SlowTenantSimulationTest {
 
         api.workspace.getDocument("page").requireProblem(429, "overloaded");
         api.client.sendRequest("DELETE", "/v1/admin/keys/" + keyId).requireSuccess();
+    }
+
+    @Test
+    @ExpectedToFail("each workspace of a key is a tenant of its own")
+    void pausedPutsInManyWorkspacesOfOneKeyKeepNobodyElseOut() {
+        List<String> workspaceIds =
+                IntStream.range(0, 400).mapToObj(index -> "slow" + index).toList();
+        String key = api.client
+                .sendRequest(
+                        "POST", "/v1/admin/keys", Map.of("scopes", List.of("write"), "workspace_ids", workspaceIds))
+                .requireStatus(201)
+                .path("key")
+                .asText();
+        int byteCount = 1 << 20;
+        for (String workspaceId : workspaceIds) {
+            if (!tryHoldBytes(key, "PUT", "/v1/workspaces/" + workspaceId + "/documents/page", byteCount)) {
+                byteCount /= 2;
+            }
+        }
+
+        assertOthersAreServed();
     }
 
     private void assertOthersAreServed() {

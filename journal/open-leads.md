@@ -1,0 +1,50 @@
+# Open leads
+
+Independent testers and the authors of the fixes (all models) noted these while reading the code. None has been reproduced or refuted. Bugs that have
+been shown are in the [README](../README.md#known-issues). [deletion-audit.md](deletion-audit.md) ends with two more.
+
+## Log and controller
+
+- Damage to the last WAL write, within a second before a power loss and on every disk that has it, still looks like a torn write.
+- After `recover` past a lost entry, small edits of later texts are dropped, and a lost workspace deletion does not refuse later writes. If the lost
+  entry is a split, the parent may keep the range beside a live child.
+- `SalvagedWrites.restrictReaders` may empty the readers after an intact batch that replaces them and then edits the page.
+- `ReplicaLifecycle` stores the best member's last position as lost. If its only holder is killed before the fsync, the group may wait for an entry that was never committed.
+- EIO on every member's WAL during their starts cuts each WAL, and the group then waits for `recover`.
+- A row is damaged on every log replica, a text node is lost, and no running text replica has applied that version: the partition waits until
+  a node responds at the lost address.
+- The repeat of a restriction that was undone before the upgrade can still get 200.
+- A partition without any complete replica stays at 503. If an earlier release split it off, it can also block copies of its parent.
+- A child that is created during a graceful stop gets no seal, and so waits for a lost node that is not fenced.
+- An only seed that restarts between `recover --controller` and its next heartbeat waits until its growth file is deleted. The shipped systemd unit
+  cannot write that file.
+- A controller database without a record is not deleted, and a drain has no stall timeout.
+- An election can forget the last second of a silent shard's backlog, and a report of a replica that is far behind replaces the inherited one.
+- The controller drops old operation records, so a node that missed a compaction may not learn of it.
+- A revocation just after a controller election does not know a drained gateway that still runs.
+
+## Stores, search and embedder
+
+- An embedder that sheds load with status 500 can still make a chunk be embedded in parts. A 429 for one node only causes no handover.
+- RocksDB compactions that stay postponed for space can stall writes. A nearly full disk also postpones the rebuild of keyword postings, and a rewrite
+  for erasure, even past `erasure.max_delay`.
+- About twelve moves of one replica, each within 30 minutes of the last, could exceed `erasure.max_delay`.
+- The last replica of a shard is deleted after three I/O errors, even if the log's copy of a text is damaged too.
+- An exception that repeats in `ReplicaLoop` reopens the replica every 2 s, and never rebuilds it.
+- `RowExporter` sends a document in one message, which 19,000 chunks at 3,072 dimensions could take above 64 MiB.
+- Under faults, a history check of `e4d6857` noted `lag_ms` over 5 s too high 33 times and 1,305 chunks that were embedded again. Nobody has compared
+  those with the documented exceptions.
+
+## Clients and gateway
+
+- The clients' batch size never grows again after a timeout, and a batch retry ignores the `Retry-After` of an operation's own 429.
+- A key without the scope `read` cannot import the lines of reopened workspaces.
+- A request that the HTTP layer refuses, such as with 415, has no audit line. Idle connections without a key can take every connection of a node.
+- One workspace's deferred writes pause its partition's whole bulk queue.
+
+## Fixes that no independent tester has attacked on real processes
+
+- `recover` without a reachable replica or after a missed split, the election during a voter's removal, followers' low disks, and `add-node` after
+  the seeds were replaced.
+- The undone edit, equal short hashes, long readers in postings, the text split during a build, and the console.
+- The handling of overload, and the second fixes of request heads, admission, `import`, the embedder's probes and the repair of damaged rows.
