@@ -28,6 +28,13 @@ release. It asks whether the old test was wrong, and whether the new one is as s
 |---|---|
 | `UpgradeTest` | The embedder's inputs equal the backlog again. Three more fixtures |
 | `SkippedVoterTest` | The epoch equals 2 again |
+| `NetworkThreadsTest` | 50 ms of tasks again, instead of 67 ms |
+| `TextStoreTest` | Exactly 45 rows, instead of over 40 |
+| `CodeIndexTest` | The first 30 searches count again. Under 36 full codes instead of 50, which is still wider than the first bound of 30 |
+| `PlannerLoadTest` | Bounds the log's balance on 8 and 12 nodes again. The upper bound is still wider than the first one of 120% |
+| `SearchTest` | No round is exempt, and the case of 18 MiB is back. That case still lacks its first bounds on all evictions and on cached vectors |
+
+[test-review.md](test-review.md#five-weakened-tests-revisited) has the reasons for the last three. Those bounds limit cost, not answers.
 
 ## Equivalent
 
