@@ -12,6 +12,8 @@ release. It asks whether the old test was wrong, and whether the new one is as s
 | Promise check, `checkSourceVersions` | Accepts `stale_source_version` at an equal source version if the stored content differs | The old check was wrong for the repeat of a superseded write. The new one also accepts that code for a different operation that never applied, where the manual requires `source_version_conflict` | Require that an attempt of the same write got 200 or an unknown outcome |
 | `BulkClassificationTest` | Its sizes follow the threshold from 32 to 256 KiB. 100 concurrent puts of 64 KiB are no longer bulk | The old case asserted [a bug's cause](bug-edits-paced-as-an-import.md), and each branch is still covered. But no test shows that an import of such puts leaves other workspaces alone | A simulation of that import, which bounds another workspace's lag |
 
+Both remedies were applied. The new simulation, `OverloadSimulationTest.importOfSinglePutsDoesNotDelayAnotherWorkspace`, fails, and is a known issue.
+
 ## The old test was wrong, and the new one is as strict
 
 | Test | Change | Why |

@@ -99,6 +99,8 @@ const VIOLATIONS: Record<CheckName, Record<string, Edit>> = {
     "an accepted lower value": (record) =>
       assign<Exchange>(record.feedStale, { status: 200, body: { version: 45 }, problem: undefined }),
     "a refused higher value": (record) => assign(record.feedStale.request, { source_version: 3 }),
+    "a stale code for a conflict": (record) =>
+      assign(record.feedStale.request, { op: "put", title: "other", text: "other", source_version: 2 }),
     "a conflict for a retry": (record) => setStatus(record.feedRetry, 409, "source_version_conflict"),
   },
   "batch-order": {

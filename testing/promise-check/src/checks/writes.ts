@@ -75,10 +75,14 @@ export function checkSourceVersions(history: History, report: Report): void {
       report.assertThat(isCurrent, exchange, `${name} got 200 although ${stored} was stored`);
     } else if (status === 409) {
       // A write without a source version can have undone the operation that this one repeats.
-      const isUndone = document
-        .getStatesDuring(exchange)
-        .filter((state) => state.sourceVersions.includes(sent))
-        .some(({ isLive, texts }) => (isLive ? texts.some((text) => text !== operation.text) : operation.op === "put"));
+      const isUndone =
+        write.startMs < exchange.endMs &&
+        document
+          .getStatesDuring(exchange)
+          .filter((state) => state.sourceVersions.includes(sent))
+          .some(({ isLive, texts }) =>
+            isLive ? texts.some((text) => text !== operation.text) : operation.op === "put",
+          );
       const isJustified =
         problem?.code === "stale_source_version"
           ? isUndone || stored.some((value) => value !== null && value > sent)

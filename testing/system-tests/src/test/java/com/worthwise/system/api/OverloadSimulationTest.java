@@ -14,12 +14,14 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Offers three times what one stage can do. The network delays each message by the time of its work. */
 class OverloadSimulationTest {
@@ -86,12 +88,28 @@ class OverloadSimulationTest {
     @ParameterizedTest
     @ValueSource(strings = {"text", "vector-1", "vector-2"})
     void importOfLargePagesDoesNotDelayAnotherWorkspace(String slowNamePrefix) {
+        assertImportDelaysNobody(slowNamePrefix, this::startImport);
+    }
+
+    @Test
+    @ExpectedToFail("puts of this size are not paced as an import")
+    void importOfSinglePutsDoesNotDelayAnotherWorkspace() {
+        Map<String, String> page = Map.of("text", createLargeText());
+        assertImportDelaysNobody(
+                "text",
+                () -> IntStream.range(0, 200)
+                        .mapToObj(index ->
+                                api.client.startRequest("PUT", workspace.getDocumentPath("page-" + index), page))
+                        .toList());
+    }
+
+    private void assertImportDelaysNobody(String slowNamePrefix, Supplier<List<CompletableFuture<Reply>>> importer) {
         TestWorkspace other = new TestWorkspace(api.client, "other");
         other.putText("page", "apple");
         api.simulation.runFor(Duration.ofSeconds(2));
         limitFeed(slowNamePrefix, batch -> batch.getSerializedSize() * BYTE_NANOS);
 
-        List<CompletableFuture<Reply>> batches = startImport();
+        List<CompletableFuture<Reply>> batches = importer.get();
         for (int round = 0; round < 4; round++) {
             api.simulation.runFor(Duration.ofMillis(500));
             long startMillis = api.getNowMillis();
@@ -177,10 +195,14 @@ class OverloadSimulationTest {
     }
 
     /** Sends about 16 MB at once, which does not compress. */
-    private List<CompletableFuture<Reply>> startImport() {
+    private static String createLargeText() {
         byte[] content = new byte[80_000];
         new SplittableRandom(1).nextBytes(content);
-        String text = Base64.getEncoder().encodeToString(content);
+        return Base64.getEncoder().encodeToString(content);
+    }
+
+    private List<CompletableFuture<Reply>> startImport() {
+        String text = createLargeText();
         return Stream.generate(() -> startBatch(20, text)).limit(10).toList();
     }
 
