@@ -12,11 +12,13 @@ Latin letters. The tokenizer divides tokens at 255 characters. NFKC turned ™ a
 **Fix.** `IdentifierFilter` and `AccentFilter` take over those steps, and symbols and emoji are separated before NFKC. The usual rule, a
 split before every upper-case letter that a lower-case one follows, was rejected: `IPv6` would find "I", and `NVMe` "me". Accents are
 removed after the stop words, or `thé` would be dropped as "the". The parts of a decimal still match, as those of a version must.
+The first version concatenated no pair of numbers, so `5551234` stopped finding `555-1234`. Pairs of at least three and four digits, and
+thousands after an apostrophe, are concatenated again.
 
 **Test.** `AnalysisTest`, and `KeywordAvailabilitySimulationTest.postingsOfAnEarlierFormatAreBuiltAgainWithoutASearch`.
 
 **Cost.** `KEYWORD_POSTINGS` has version 2. At its first start, a replica deletes older postings and builds them again, and keyword searches
-of large workspaces are `partial` meanwhile. `5551234` no longer finds `555-1234`.
+of large workspaces are `partial` meanwhile.
 
 **Relevance.** `RelevanceTest` ran once on `e4d6857` and once with this fix and that of [the fusion](bug-hybrid-drops-tied-matches.md), on
 Debian's `linux-doc-6.1` 6.1.197. The nDCG@10 of the mode `keyword` was the same for all five kinds of query, with a mean of 0.9027. That of

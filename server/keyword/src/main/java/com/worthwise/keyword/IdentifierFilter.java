@@ -37,6 +37,9 @@ final class IdentifierFilter extends TokenFilter {
     private static final Pattern NUMBER_PAIR =
             Pattern.compile("[\\p{L}\\p{N}\\p{M}]*\\p{Nd}[^\\p{L}\\p{N}\\p{M}\\p{Cf}]\\p{Nd}[\\p{L}\\p{N}\\p{M}]*");
 
+    /** One number in two groups, as in 555-1234 or 1'000. */
+    private static final Pattern GROUPED_NUMBER = Pattern.compile("\\p{Nd}{3}_\\p{Nd}{4}|['’]\\p{Nd}{3}");
+
     private static final Pattern DELIMITER_EXCEPT_DECIMAL_POINT =
             Pattern.compile("(?!(?<=\\p{Nd})\\.\\p{Nd})" + DELIMITER);
 
@@ -84,7 +87,9 @@ final class IdentifierFilter extends TokenFilter {
     private void splitIdentifier(String identifier) {
         Collections.addAll(pendingTerms, PART_BOUNDARY.split(identifier, -1));
         pendingTerms.removeIf(String::isEmpty);
-        String concatenation = NUMBER_PAIR.matcher(identifier).matches()
+        boolean twoNumbers = NUMBER_PAIR.matcher(identifier).matches()
+                && !GROUPED_NUMBER.matcher(identifier).find();
+        String concatenation = twoNumbers
                 ? identifier
                 : DELIMITER_EXCEPT_DECIMAL_POINT.matcher(identifier).replaceAll("");
         if (!concatenation.isEmpty() && !pendingTerms.contains(concatenation)) {

@@ -42,6 +42,11 @@ class AnalysisTest {
             日本          | \u2F47本
             人口          | \u2F08\u2F1D
             1.5           | Dose 1.5 mg
+            5551234       | Call 555-1234
+            555-1234      | Call 5551234
+            1000          | CHF 1'000
+            1000.50       | CHF 1’000.50
+            1000          | CHF 1’000
             cve202144228  | CVE-2021-44228
             email         | e\u2011mail
             budget        | bud\u00ADget
@@ -70,6 +75,9 @@ class AnalysisTest {
             15mg     | Dose 1-5mg
             15       | １．５
             2500     | Price 25.00
+            1234567  | Price 12345.67
+            100200   | Pages 100-200
+            510      | Height 5'10
             v123     | v1.2.3
             102      | 10²
             11       | 1½
