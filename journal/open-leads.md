@@ -41,7 +41,6 @@ been shown are in the [README](../README.md#known-issues). [deletion-audit.md](d
 - `GET /v1/admin/keys` failed once on a saturated machine, right after 140 large keys were created and revoked. Its status was not recorded.
 - A key without the scope `read` cannot import the lines of reopened workspaces.
 - A request that the HTTP layer refuses, such as with 415, has no audit line. Idle connections without a key can take every connection of a node.
-- One workspace's deferred writes pause its partition's whole bulk queue.
 
 ## Fixes that no independent tester has attacked on real processes
 

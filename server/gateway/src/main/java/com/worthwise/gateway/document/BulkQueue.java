@@ -1,8 +1,11 @@
 package com.worthwise.gateway.document;
 
+import com.google.protobuf.ByteString;
 import com.worthwise.protocol.Keys;
 import com.worthwise.routing.FairQueue;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,12 +19,14 @@ final class BulkQueue {
     private static final long MIN_WINDOW_BYTES = 128 << 10;
     private static final long INITIAL_WINDOW_BYTES = 1 << 20;
     private static final long MAX_WINDOW_BYTES = 8 << 20;
+    /** With more, the whole queue pauses, or the leader would refuse an import into many workspaces write by write. */
+    private static final int MAX_PAUSED_WORKSPACE_COUNT = 8;
 
     private final FairQueue<PendingWrite> writes = new FairQueue<>(write -> Keys.getWorkspaceKey(write.getKey()));
+    private final Set<ByteString> pausedWorkspaceKeys = new HashSet<>();
     private long windowBytes = INITIAL_WINDOW_BYTES;
     private long inFlightBytes;
     private int inFlightRequestCount;
-    private boolean paused;
 
     int getSize() {
         return writes.getSize();
@@ -34,10 +39,10 @@ final class BulkQueue {
     /** Removes the next write, which then counts as in flight, or returns null if none may be sent. */
     @Nullable
     PendingWrite pollWrite() {
-        if (paused
-                || writes.isEmpty()
+        if (pausedWorkspaceKeys.size() > MAX_PAUSED_WORKSPACE_COUNT
                 || inFlightRequestCount >= MAX_IN_FLIGHT_REQUEST_COUNT
-                || inFlightBytes >= windowBytes) {
+                || inFlightBytes >= windowBytes
+                || !writes.skipWorkspaces(pausedWorkspaceKeys)) {
             return null;
         }
         PendingWrite write = writes.takeNext();
@@ -54,9 +59,9 @@ final class BulkQueue {
     }
 
     /**
-     * Ends a request of {@code requestBytes}, and puts its {@code deferred} writes first. Returns true if that has paused
-     * the queue until {@link #resumeSending}. Accepted {@code overdue} writes keep the initial window, because those behind
-     * them would otherwise expire while the log has capacity for them.
+     * Ends a request of {@code requestBytes}, and puts its {@code deferred} writes first. Their workspaces pause until
+     * {@link #resumeSending}, which the caller must schedule if the result is true. Accepted {@code overdue} writes keep the
+     * initial window, because those behind them would otherwise expire while the log has capacity for them.
      */
     boolean finishRequest(
             long requestBytes, List<PendingWrite> deferred, boolean singleWritesAreSlow, boolean overdue) {
@@ -67,12 +72,12 @@ final class BulkQueue {
                 overdue && deferred.isEmpty() ? INITIAL_WINDOW_BYTES : MIN_WINDOW_BYTES,
                 MAX_WINDOW_BYTES);
         deferred.reversed().forEach(writes::addFirst);
-        boolean pausing = !paused && !deferred.isEmpty();
-        paused |= pausing;
+        boolean pausing = pausedWorkspaceKeys.isEmpty() && !deferred.isEmpty();
+        deferred.forEach(write -> pausedWorkspaceKeys.add(Keys.getWorkspaceKey(write.getKey())));
         return pausing;
     }
 
     void resumeSending() {
-        paused = false;
+        pausedWorkspaceKeys.clear();
     }
 }

@@ -103,6 +103,40 @@ class OverloadSimulationTest {
                         .toList());
     }
 
+    @Test
+    void deferredImportDoesNotPauseTheBatchOfAnotherWorkspace() {
+        TestWorkspace other = new TestWorkspace(api.client, "other");
+        other.putText("page", "apple");
+        api.simulation.runFor(Duration.ofSeconds(2));
+        limitFeed("text", batch -> batch.getSerializedSize() * BYTE_NANOS);
+        List<CompletableFuture<Reply>> batches = startImport();
+        api.simulation.runFor(Duration.ofMillis(500));
+
+        long startMillis = api.getNowMillis();
+        other.writeOperations(500, index -> other.createOperation("delete", "page-" + index));
+
+        assertThat(api.getNowMillis() - startMillis).isLessThan(1000);
+        batches.forEach(this::assertAcknowledged);
+    }
+
+    @Test
+    void editsOfLargePagesAreNotPacedAsAnImport() {
+        String text = createLargeText();
+        IntStream.range(0, 60).forEach(index -> workspace.putText("page-" + index, text));
+        api.waitUntilSettled();
+        api.simulation.runFor(Duration.ofSeconds(2));
+        api.stallFeed("text");
+
+        long startMillis = api.getNowMillis();
+        List<CompletableFuture<Reply>> edits = IntStream.range(0, 60)
+                .mapToObj(index -> api.client.startRequest(
+                        "PUT", workspace.getDocumentPath("page-" + index), Map.of("text", text + " edit")))
+                .toList();
+
+        assertThat(countAcknowledged(edits)).isEqualTo(edits.size());
+        assertThat(api.getNowMillis() - startMillis).isLessThan(1000);
+    }
+
     private void assertImportDelaysNobody(String slowNamePrefix, Supplier<List<CompletableFuture<Reply>>> importer) {
         TestWorkspace other = new TestWorkspace(api.client, "other");
         other.putText("page", "apple");
