@@ -99,13 +99,14 @@ public final class GatewayService implements RoleService, HttpHandler {
         try {
             String[] path = splitApiPath(head.uri());
             permissions = authenticator.authenticateRequest(head.headers());
+            FairPool.Lease memory = Objects.requireNonNull(head.memory());
+            memory.assignClient(permissions.keyId());
             route = routes.findRoute(head.method(), path);
             if (route == null) {
                 return refuseUnknownRoute(head.method(), path);
             }
             permissions.requireScope(route.scope());
             String workspaceId = route.extractWorkspaceId(path);
-            FairPool.Lease memory = Objects.requireNonNull(head.memory());
             if (workspaceId.equals(AdmissionPool.NO_WORKSPACE)) {
                 route.pool().assignKey(memory, permissions);
             } else {
@@ -159,6 +160,7 @@ public final class GatewayService implements RoleService, HttpHandler {
         try {
             String[] path = splitApiPath(request.uri());
             permissions = authenticator.authenticateRequest(request.headers());
+            memory.assignClient(permissions.keyId());
             route = routes.findRoute(method, path);
             if (route == null) {
                 return CompletableFuture.completedFuture(refuseUnknownRoute(request.method(), path));

@@ -12,11 +12,16 @@ import org.jspecify.annotations.Nullable;
  * others leave half of the pool unused, so that every valid request can succeed.
  *
  * <p>The tenants of one owner may together hold twice the unused capacity, and each a sixteenth of the pool in any case.
+ *
+ * <p>The leases of one client, whatever their tenants, may hold four times the unused capacity, and seven times for a small
+ * tenant. A client with at most a sixteenth of the pool may use half of the last eighth.
  */
 public final class FairPool {
     private static final int UNUSED_CAPACITY_FACTOR = 3;
     private static final int OWNER_UNUSED_CAPACITY_FACTOR = 2;
     private static final int OWNER_EXEMPT_DIVISOR = 16;
+    private static final int CLIENT_UNUSED_CAPACITY_FACTOR = 4;
+    private static final int SMALL_CLIENT_DIVISOR = 16;
     private static final int RESERVE_DIVISOR = 8;
     private static final int SMALL_TENANT_DIVISOR = 128;
     private static final int UNASSIGNED_LEASE_DIVISOR = 8;
@@ -25,6 +30,7 @@ public final class FairPool {
     private final long capacity;
     private final Map<Object, Account> accountsByTenant = new HashMap<>();
     private final Map<Object, Account> accountsByOwner = new HashMap<>();
+    private final Map<Object, Account> accountsByClient = new HashMap<>();
     private long usedAmount;
     /** The sum of the squares of the accounts' amounts. */
     private double squareSum;
@@ -81,6 +87,7 @@ public final class FairPool {
     /** What one request holds. */
     public final class Lease implements AutoCloseable {
         private Account account = new Account(null);
+        private @Nullable Account client;
         private long amount;
         private boolean closed;
 
@@ -96,6 +103,17 @@ public final class FairPool {
         public boolean hasTenant() {
             synchronized (FairPool.this) {
                 return account.tenant != null && !account.tenant.equals(FairPool.this);
+            }
+        }
+
+        /** Also charges the lease to {@code clientId} from now on, unless it has a client already. */
+        public void assignClient(Object clientId) {
+            synchronized (FairPool.this) {
+                if (!closed && client == null) {
+                    client = accountsByClient.computeIfAbsent(clientId, Account::new);
+                    client.leaseCount++;
+                    client.amount += amount;
+                }
             }
         }
 
@@ -156,6 +174,9 @@ public final class FairPool {
             synchronized (FairPool.this) {
                 if (!closed) {
                     changeAmount(account, newAmount - amount);
+                    if (client != null) {
+                        client.amount += newAmount - amount;
+                    }
                     amount = newAmount;
                 }
             }
@@ -167,6 +188,7 @@ public final class FairPool {
                 if (!closed) {
                     closed = true;
                     leaveAccount();
+                    leaveClient();
                     oversizedLease = equals(oversizedLease) ? null : oversizedLease;
                 }
             }
@@ -175,15 +197,19 @@ public final class FairPool {
         private boolean isWithinLimit(long delta) {
             long tenantAmount = account.amount + delta;
             long unusedAmount = capacity - usedAmount - delta;
+            long clientAmount = client == null ? 0 : client.amount + delta;
+            boolean smallClient = client != null && clientAmount <= capacity / SMALL_CLIENT_DIVISOR;
             if (tenantAmount > capacity / SMALL_TENANT_DIVISOR) {
-                return unusedAmount >= capacity / RESERVE_DIVISOR
+                return unusedAmount >= capacity / RESERVE_DIVISOR / (smallClient ? 2 : 1)
+                        && clientAmount <= CLIENT_UNUSED_CAPACITY_FACTOR * unusedAmount
                         && tenantAmount <= UNUSED_CAPACITY_FACTOR * unusedAmount
                         && (account.owner == null
                                 || tenantAmount <= capacity / OWNER_EXEMPT_DIVISOR
                                 || account.owner.amount + delta <= OWNER_UNUSED_CAPACITY_FACTOR * unusedAmount);
             }
             long excessAmount = oversizedLease == null ? 0 : Math.max(0, oversizedLease.amount - capacity / 4);
-            return tenantAmount <= UNUSED_CAPACITY_FACTOR * (unusedAmount + excessAmount);
+            return tenantAmount <= UNUSED_CAPACITY_FACTOR * (unusedAmount + excessAmount)
+                    && clientAmount <= (RESERVE_DIVISOR - 1) * (unusedAmount + excessAmount);
         }
 
         private boolean mayExceedLimit() {
@@ -192,6 +218,15 @@ public final class FairPool {
             }
             return usedAmount - amount <= capacity / 2
                     && (account.owner == null || account.owner.amount - amount <= capacity / 4);
+        }
+
+        private void leaveClient() {
+            if (client != null) {
+                client.amount -= amount;
+                if (--client.leaseCount == 0) {
+                    accountsByClient.remove(client.tenant);
+                }
+            }
         }
 
         private void leaveAccount() {

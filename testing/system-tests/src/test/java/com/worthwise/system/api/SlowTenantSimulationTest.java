@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Holds a gateway's memory as the HTTP server does for paused transfers: it screens the head, and then grows the lease. */
 class SlowTenantSimulationTest {
@@ -72,7 +71,6 @@ class SlowTenantSimulationTest {
     }
 
     @Test
-    @ExpectedToFail("each workspace of a key is a tenant of its own")
     void pausedPutsInManyWorkspacesOfOneKeyKeepNobodyElseOut() {
         List<String> workspaceIds =
                 IntStream.range(0, 400).mapToObj(index -> "slow" + index).toList();
