@@ -8,6 +8,7 @@ import com.worthwise.protocol.message.ShardDescriptor;
 import com.worthwise.protocol.message.StoreReplicaStatus;
 import com.worthwise.runtime.CatchUpProgress;
 import com.worthwise.runtime.Futures;
+import com.worthwise.runtime.rpc.Transport;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -107,7 +108,7 @@ final class OutageRecovery {
         checkRunning = true;
         List<CompletableFuture<StoreReplicaStatus>> calls = replica.getShard().getReplicasList().stream()
                 .filter(peer -> peer.getReplicaId() != replica.getReplicaId())
-                .map(this::requestStatus)
+                .map(peer -> requestStatus(context.environment().getTransport(), peer))
                 .toList();
         Futures.collectResults(calls).thenAcceptAsync(this::recordStatuses, loop);
     }
@@ -120,11 +121,11 @@ final class OutageRecovery {
         return splitting || replica.getShard().getOwnerReplicaId() == replica.getReplicaId();
     }
 
-    private CompletableFuture<StoreReplicaStatus> requestStatus(Replica peer) {
+    /** Completes with an empty status if {@code peer} does not respond. */
+    static CompletableFuture<StoreReplicaStatus> requestStatus(Transport transport, Replica peer) {
         ReplicaRequest request =
                 ReplicaRequest.newBuilder().setReplicaId(peer.getReplicaId()).build();
-        return context.environment()
-                .getTransport()
+        return transport
                 .call(peer.getAddress(), StoreMethods.GET_REPLICA_STATUS, request, PEER_TIMEOUT)
                 .exceptionally(_ -> StoreReplicaStatus.getDefaultInstance());
     }

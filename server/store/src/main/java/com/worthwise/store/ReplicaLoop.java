@@ -10,6 +10,8 @@ import java.util.function.Consumer;
 
 /** The loop of one replica. An exception in a task closes that replica instead of halting the node. */
 final class ReplicaLoop implements EventLoop {
+    private static final String DEFECT_PREFIX = "a task failed unexpectedly: ";
+
     private final EventLoop delegate;
     private final Executor backgroundExecutor;
     private final Consumer<DiskException> onFailure;
@@ -48,6 +50,11 @@ final class ReplicaLoop implements EventLoop {
     public void close() {
         closed = true;
         delegate.close();
+    }
+
+    /** Returns true if {@code failure} reports an unexpected exception of a task. */
+    static boolean isDefect(DiskException failure) {
+        return String.valueOf(failure.getMessage()).startsWith(DEFECT_PREFIX);
     }
 
     boolean isClosed() {
@@ -103,7 +110,7 @@ final class ReplicaLoop implements EventLoop {
         } catch (RuntimeException e) {
             // All replicas of a shard can meet one defect at once, and their nodes also hold other shards and the log.
             environment.reportDefect("replica " + name + " will reopen at its last flush", e);
-            reportFailure(new DiskException(DiskException.Kind.IO_ERROR, "a task failed unexpectedly: " + e, e));
+            reportFailure(new DiskException(DiskException.Kind.IO_ERROR, DEFECT_PREFIX + e, e));
         }
     }
 }

@@ -32,7 +32,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -47,10 +46,6 @@ import org.slf4j.LoggerFactory;
 final class ReplicaRegistry implements StoreReplica.Listener {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaRegistry.class);
     private static final Duration REOPEN_DELAY = Duration.ofSeconds(2);
-    private static final int MAX_FILE_ERROR_COUNT = 3;
-    /** The messages of EIO, EUCLEAN and EBADMSG. A rebuild would not cure a lack of space or of file descriptors. */
-    private static final Pattern FILE_ERROR =
-            Pattern.compile("Input/output error|Structure needs cleaning|Bad message");
 
     private final NodeContext node;
     private final Map<Role, StoreContext> stores;
@@ -59,7 +54,7 @@ final class ReplicaRegistry implements StoreReplica.Listener {
     private final Map<Long, Entry> entries = new ConcurrentSkipListMap<>();
     private final List<Entry> entriesWithoutRole = new CopyOnWriteArrayList<>();
     private final Set<Long> confirmingPartitionIds = new HashSet<>();
-    private final Map<Long, Integer> fileErrorCountsByReplicaId = new HashMap<>();
+    private final Map<Long, RepeatedFailures> failuresByReplicaId = new HashMap<>();
     private volatile boolean assignmentsKnown;
     private volatile boolean confirming;
     private volatile boolean stopping;
@@ -191,7 +186,7 @@ final class ReplicaRegistry implements StoreReplica.Listener {
             try {
                 files.deleteReplica(replicaId);
                 entries.remove(replicaId);
-                fileErrorCountsByReplicaId.remove(replicaId);
+                failuresByReplicaId.remove(replicaId);
                 entriesWithoutRole.removeIf(entry -> entry.manifest().getReplicaId() == replicaId);
                 LOGGER.info("deleted a retired replica: replicaId={}", replicaId);
             } catch (DiskException e) {
@@ -292,27 +287,51 @@ final class ReplicaRegistry implements StoreReplica.Listener {
         }
     }
 
-    /** Reopens a closed replica later: empty if it is corrupt or its files keep failing, and otherwise at its last flush. */
+    /** Reopens a closed replica later: empty if it is corrupt or keeps failing, and otherwise at its last flush. */
     private void recoverReplica(ReplicaManifest manifest, DiskException failure) {
         long replicaId = manifest.getReplicaId();
         if (failure.getKind() == DiskException.Kind.UNSUPPORTED_FORMAT) {
             node.environment().halt("store replica " + replicaId + " has an unsupported format", failure);
         }
         entries.put(replicaId, new Entry(manifest, null));
-        StoreMetrics metrics = getContext(manifest).metrics();
-        metrics.diskFailures.increment();
+        getContext(manifest).metrics().diskFailures.increment();
         LOGGER.error(
                 "closed a replica after a disk failure: replicaId={} kind={} {}",
                 replicaId,
                 failure.getKind(),
                 failure.getMessage());
-        if ((failure.getKind() == DiskException.Kind.CORRUPT && !failure.isReadError())
-                || (FILE_ERROR.matcher(String.valueOf(failure.getMessage())).find()
-                        && fileErrorCountsByReplicaId.merge(replicaId, 1, Integer::sum) >= MAX_FILE_ERROR_COUNT)) {
+        if (failure.getKind() == DiskException.Kind.CORRUPT && !failure.isReadError()) {
+            reopenReplica(manifest, failure, true);
+            return;
+        }
+        RepeatedFailures.Recovery recovery = getFailures(replicaId)
+                .recordFailure(failure, getContext(manifest).getNowMillis());
+        if (recovery == RepeatedFailures.Recovery.REOPEN) {
+            reopenReplica(manifest, failure, false);
+            return;
+        }
+        // The replica stays closed meanwhile, so two replicas cannot each rely on the other.
+        Futures.handleOnLoop(
+                RebuildSources.confirmSource(
+                        node, manifest, loop, recovery == RepeatedFailures.Recovery.REBUILD_FROM_PEER_OR_LOG),
+                loop,
+                confirmed -> reopenReplica(manifest, failure, confirmed),
+                scanFailure -> {
+                    LOGGER.error(
+                            "keeping a failing text replica, because no peer serves and the log cannot supply all its documents: replicaId={} {}",
+                            replicaId,
+                            scanFailure.getMessage());
+                    reopenReplica(manifest, failure, false);
+                });
+    }
+
+    private void reopenReplica(ReplicaManifest manifest, DiskException failure, boolean empty) {
+        long replicaId = manifest.getReplicaId();
+        if (empty) {
             try {
                 files.discardDatabase(replicaId);
-                fileErrorCountsByReplicaId.remove(replicaId);
-                metrics.rebuilds.increment();
+                getFailures(replicaId).recordRebuild();
+                getContext(manifest).metrics().rebuilds.increment();
             } catch (DiskException e) {
                 LOGGER.error("cannot delete a corrupt replica: replicaId={} {}", replicaId, e.getMessage());
                 loop.schedule(REOPEN_DELAY, () -> recoverReplica(manifest, failure));
@@ -320,6 +339,10 @@ final class ReplicaRegistry implements StoreReplica.Listener {
             }
         }
         loop.schedule(REOPEN_DELAY, () -> openReplica(manifest));
+    }
+
+    private RepeatedFailures getFailures(long replicaId) {
+        return failuresByReplicaId.computeIfAbsent(replicaId, _ -> new RepeatedFailures());
     }
 
     private StoreContext getContext(ReplicaManifest manifest) {

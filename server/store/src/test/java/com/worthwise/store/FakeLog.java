@@ -55,6 +55,7 @@ final class FakeLog {
     private final Map<Long, ReportBacklogRequest> backlogReports = new HashMap<>();
     private final List<Long> extraAssignedIds = new ArrayList<>();
     private int fetchCount;
+    private boolean scansFailing;
 
     FakeLog(Simulation simulation, List<ShardDescriptor> shards) {
         this.simulation = simulation;
@@ -145,6 +146,11 @@ final class FakeLog {
         frozenVersions.put(address, partitions.getFirst().getVersion());
     }
 
+    /** Makes scans fail, as they do while the log waits for the repair of a text. */
+    void failScans(boolean failing) {
+        scansFailing = failing;
+    }
+
     void unfreezeMembers() {
         frozenVersions.clear();
     }
@@ -199,8 +205,10 @@ final class FakeLog {
         });
         transport.registerHandler(
                 LogMethods.SCAN_DOCUMENTS,
-                request -> CompletableFuture.completedFuture(
-                        findPartition(request.getPartitionId()).scanDocuments(request)));
+                request -> scansFailing
+                        ? CompletableFuture.failedFuture(new RpcException(RpcStatus.UNAVAILABLE, "a text is damaged"))
+                        : CompletableFuture.completedFuture(
+                                findPartition(request.getPartitionId()).scanDocuments(request)));
         transport.registerHandler(LogMethods.REPORT_BACKLOG, request -> {
             backlogReports.put(request.getReplicaId(), request);
             return CompletableFuture.completedFuture(Empty.getDefaultInstance());
