@@ -66,12 +66,16 @@ public final class LogTables {
     public static <M> M parseMessage(Parser<M> parser, ByteString source) {
         CodedInputStream input = source.newCodedInput();
         input.enableAliasing(true);
+        return parseInput(parser, input, source.size());
+    }
+
+    private static <M> M parseInput(Parser<M> parser, CodedInputStream input, int sizeBytes) {
         try {
             return parser.parseFrom(input);
         } catch (InvalidProtocolBufferException e) {
             throw new DiskException(
                     DiskException.Kind.UNSUPPORTED_FORMAT,
-                    "cannot parse a log row or entry of " + source.size() + " bytes",
+                    "cannot parse a log row or entry of " + sizeBytes + " bytes",
                     e);
         }
     }
@@ -90,11 +94,15 @@ public final class LogTables {
         return decodeDocument(wrapValue(value));
     }
 
-    /** A tombstone of format version 2 can have fields that the result omits. Erasure rewrites it. */
+    /**
+     * The result does not alias {@code value}, because a cached chunk list of a few bytes would retain a row of up to 1 MB. A
+     * tombstone of format version 2 can have fields that the result omits. Erasure rewrites it.
+     */
     public static DocumentRow decodeDocument(ByteString value) {
         return value.isEmpty()
                 ? DocumentRow.getDefaultInstance()
-                : SourceOrder.dropUnusableFields(parseMessage(DocumentRow.parser(), value.substring(Long.BYTES)));
+                : SourceOrder.dropUnusableFields(parseInput(
+                        DocumentRow.parser(), value.substring(Long.BYTES).newCodedInput(), value.size()));
     }
 
     /** Decodes a key of the change index, the log time of its value, or the live version of a document row. */

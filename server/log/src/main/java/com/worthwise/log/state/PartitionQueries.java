@@ -72,10 +72,13 @@ public final class PartitionQueries {
             }
         }
         long remainingBytes = limitResponseBytes(request.getMaxBytes());
+        long scannedBytes = 0;
         try (DatabaseReader.Cursor cursor = openRowCursor(reader, range.getStartKey(), range.getEndKey())) {
             for (int scannedCount = 0; cursor.advance(); scannedCount++) {
                 ByteString key = UnsafeByteOperations.unsafeWrap(cursor.getKey());
-                if (scannedCount == MAX_SCANNED_ROW_COUNT || remainingBytes <= 0) {
+                if (scannedCount == MAX_SCANNED_ROW_COUNT
+                        || remainingBytes <= 0
+                        || scannedBytes >= PartitionReader.MAX_SCANNED_ROW_BYTES) {
                     return response.setNextKey(key).build();
                 }
                 Change change = null;
@@ -83,7 +86,9 @@ public final class PartitionQueries {
                     workspace = LogTables.parseValue(WorkspaceRow.parser(), cursor.getValue());
                     change = workspace.getDeletedVersion() == 0 ? null : Changes.createDeletionChange(key, workspace);
                 } else {
-                    DocumentRow row = LogTables.decodeDocument(cursor.getValue());
+                    byte[] value = cursor.getValue();
+                    scannedBytes += value.length;
+                    DocumentRow row = LogTables.decodeDocument(value);
                     if (row.getVersion() > workspace.getDeletedVersion()) {
                         change = reader.readChange(key, row, request.getIncludeText());
                     }

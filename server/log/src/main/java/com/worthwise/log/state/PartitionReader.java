@@ -20,8 +20,12 @@ import org.jspecify.annotations.Nullable;
 public final class PartitionReader {
     private static final int MAX_SCANNED_INDEX_ENTRY_COUNT = 16_384;
 
+    /** Ends a scan whose results are much smaller than their rows, as a tombstone is without its readers. */
+    static final long MAX_SCANNED_ROW_BYTES = 16 << 20;
+
     private final DatabaseReader database;
     private final Map<ByteString, WorkspaceRow> workspaces = new HashMap<>();
+    private long readRowBytes;
 
     /** Receives entries of the change index. */
     public interface ChangeVisitor {
@@ -49,9 +53,9 @@ public final class PartitionReader {
 
     /** Returns the live document or tombstone, unless a workspace deletion has removed it. */
     public DocumentRow readDocument(ByteString documentKey) {
-        return Changes.hideIfDeleted(
-                LogTables.decodeDocument(database.getValue(LogTables.ROWS, documentKey.toByteArray())),
-                readWorkspace(Keys.getWorkspaceKey(documentKey)));
+        ByteString value = LogTables.wrapValue(database.getValue(LogTables.ROWS, documentKey.toByteArray()));
+        readRowBytes += value.size();
+        return Changes.hideIfDeleted(LogTables.decodeDocument(value), readWorkspace(Keys.getWorkspaceKey(documentKey)));
     }
 
     /** Returns the document or tombstone of {@code row}, with all of its text if {@code includeText} is true. */
@@ -113,7 +117,8 @@ public final class PartitionReader {
                 long version = LogTables.decodeLong(cursor.getKey());
                 byte[] value = cursor.getValue();
                 if (!visitIndexEntry(version, LogTables.decodeChangeKey(value), range, visitor)
-                        || scannedCount == MAX_SCANNED_INDEX_ENTRY_COUNT) {
+                        || scannedCount == MAX_SCANNED_INDEX_ENTRY_COUNT
+                        || readRowBytes >= MAX_SCANNED_ROW_BYTES) {
                     return new ScanEnd(version, LogTables.decodeLong(value));
                 }
             }
