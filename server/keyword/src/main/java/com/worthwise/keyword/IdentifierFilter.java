@@ -2,8 +2,8 @@ package com.worthwise.keyword;
 
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.Collections;
 import java.util.Deque;
+import java.util.List;
 import java.util.regex.Pattern;
 import org.apache.lucene.analysis.TokenFilter;
 import org.apache.lucene.analysis.TokenStream;
@@ -21,17 +21,18 @@ final class IdentifierFilter extends TokenFilter {
     /** Any other pair of letters belongs to the acronym before it, as in URLs, NVMe and IPv6. */
     private static final String CAPITALIZED_WORD = "(?:\\p{Lu}\\p{Ll}{2}|At|By|Id|In|Of|Ok|On|Or|To|Up)";
 
-    private static final Pattern PART_BOUNDARY = Pattern.compile(String.join(
+    private static final Pattern ACRONYM_BOUNDARY = Pattern.compile(String.join(
             "|",
-            DELIMITER + "+",
-            // userName
-            "(?=\\p{Lu})(?<=\\p{Ll}\\p{M}{0,2})",
             // IOException, s3Bucket
             "(?=" + CAPITALIZED_WORD + ")(?<=[\\p{Lu}\\p{Nd}])",
             // base64URL, but not 0x1FAB
             "(?=\\p{Lu}{2})(?<=[\\p{Ll}&&[^x]]\\d{1,3})",
             // The single letter of ETag or IPsec is no part.
             "(?<!\\p{Lu})\\p{Lu}(?=" + CAPITALIZED_WORD + ")"));
+
+    /** Each divides the parts of the previous one. The second is that of userName. */
+    private static final List<Pattern> BOUNDARIES = List.of(
+            Pattern.compile(DELIMITER + "+"), Pattern.compile("(?=\\p{Lu})(?<=\\p{Ll}\\p{M}{0,2})"), ACRONYM_BOUNDARY);
 
     /** A decimal, a range or a power. Its concatenation would be another number. */
     private static final Pattern NUMBER_PAIR =
@@ -84,9 +85,25 @@ final class IdentifierFilter extends TokenFilter {
         return true;
     }
 
+    /** A part that a change of case divides is also kept whole, since a query in another case has no such boundary. */
+    private void addParts(String text, int boundaryIndex) {
+        if (boundaryIndex == BOUNDARIES.size()) {
+            pendingTerms.add(text);
+            return;
+        }
+        String[] parts = BOUNDARIES.get(boundaryIndex).split(text, -1);
+        if (boundaryIndex > 0 && parts.length > 1) {
+            pendingTerms.add(text);
+        }
+        for (String part : parts) {
+            if (!part.isEmpty()) {
+                addParts(part, boundaryIndex + 1);
+            }
+        }
+    }
+
     private void splitIdentifier(String identifier) {
-        Collections.addAll(pendingTerms, PART_BOUNDARY.split(identifier, -1));
-        pendingTerms.removeIf(String::isEmpty);
+        addParts(identifier, 0);
         boolean twoNumbers = NUMBER_PAIR.matcher(identifier).matches()
                 && !GROUPED_NUMBER.matcher(identifier).find();
         String concatenation = twoNumbers

@@ -21,6 +21,12 @@ class AnalysisTest {
             exception     | IOException
             io            | IOException
             ioexception   | IOException
+            ioexception   | java.io.IOException
+            oauth         | OAuth-based
+            OAUTH         | useOAuthToken
+            github        | GitHub-hosted
+            iphone        | iPhone-App
+            httpresponse  | parseHTTPResponse
             response      | parseHTTPResponse
             http          | parseHTTPResponse
             xml           | XMLHttpRequest
