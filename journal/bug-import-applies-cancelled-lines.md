@@ -13,7 +13,7 @@ now marked, and deletes only a workspace that this import created; otherwise it 
 would cover pipes too, but every backup would then need temporary disk for its largest workspaces.
 
 **Test:** `TransferFaultTest.repeatedImportSkipsTheLinesThatTheBackupCancels` and
-`cancellingLineFromAPipeIsReportedAndDeletesNoLaterPage`. Still open: from a pipe into an existing workspace, the cancelled pages
-are written, with exit code 1 (`repeatedImportFromAPipeSkipsTheLinesThatTheBackupCancels`, expected to fail).
+`cancellingLineFromAPipeWithoutTemporarySpaceIsReportedAndDeletesNoLaterPage`. Pipes were fixed later
+(`bug-import-from-pipe-writes-deleted-pages.md`).
 
 **Cost:** A JSON Lines file is read twice. The time was not measured.

@@ -11,11 +11,8 @@ with exit code 0.
 refused with the remedy. The import does not delete them: versions of two clusters have no order, so they may as well have been
 written after the backup. If the two clusters have the same version by coincidence, nothing is reported.
 
-**Test:** `TransferFaultTest.reopeningThatACopyMissedIsReported`. `overwriteAppliesAReopeningThatACopyMissed` is expected to fail.
+**Test:** `TransferFaultTest.reopeningThatACopyMissedIsReported`.
 
-**Also open:** A restored deletion gets a new version. If that equals an older deletion of the exported workspace, a late write that
-names the older one is accepted (by reasoning). The log keeps only the latest deletion, so the import cannot avoid the others. It would
-have to move a partition's versions past the exported one, which would let a tenant's key exhaust them. That was not built.
-`restoredDeletionHasNoVersionThatAnOlderDeletionCouldHave` is expected to fail.
+`bug-overwrite-keeps-pages-of-missed-deletion.md` later replaced this comparison, and its cost.
 
 **Cost:** An old backup that is imported again into a restored cluster with newer pages in such a workspace exits with 1.

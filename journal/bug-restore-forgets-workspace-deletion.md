@@ -12,8 +12,7 @@ the first cluster and 200 from the second, where the deleted page was a hit.
 copy of the request cannot empty the restored workspace. A workspace that is already live and was never deleted is reported and
 left alone.
 
-Versions are new after a restore. A write that names the older of two deletions can therefore still match, if the new deletion
-gets exactly that number. Excluding this would let a client move a partition's versions forward.
+A write that named the older of two deletions could still match: see `bug-restored-deletion-reuses-version.md`.
 
 **Test:** `TransferFaultTest.restoredWorkspaceRemembersItsDeletion` and `reopenedLineNeverEmptiesALiveWorkspace`.
 

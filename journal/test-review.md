@@ -105,3 +105,11 @@ A model ran each test against today's code, and then against a build without the
 
 With 18 MiB, two old assertions are not restored. Residual planes now take most of the cache by design, so 22 sections are evicted
 before round 75 instead of under 20, and 9,734 vectors come from the cache instead of over 128,000. Both hold in the 27 MiB test.
+
+## Import and export after the fixes of pipes and missed deletions
+
+- `TransferFaultTest.cancellingLineFromAPipe…` required the report of a bug that is now fixed. It has the same assertions, for a pipe
+  without a temporary directory.
+- `reopeningThatACopyMissedIsReported` required exit code 1 with `--overwrite`, which now applies the reopening. It runs without that
+  option, and also requires that the page stays.
+- `BackupTest` expects the version and time in the line of a deleted workspace.

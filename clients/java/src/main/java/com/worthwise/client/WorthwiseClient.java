@@ -14,6 +14,7 @@ import com.worthwise.client.model.RestoreOperation;
 import com.worthwise.client.model.SearchRequest;
 import com.worthwise.client.model.SearchResponse;
 import com.worthwise.client.model.Workspace;
+import com.worthwise.client.model.WorkspaceDeletion;
 import com.worthwise.client.model.WorkspaceListing;
 import com.worthwise.client.model.WriteOperation;
 import com.worthwise.client.model.WriteResult;
@@ -169,6 +170,27 @@ public final class WorthwiseClient implements AutoCloseable {
         return gateways.sendRequest(ApiRequest.ofWrite("DELETE", path, null, null, true), WriteResult.class);
     }
 
+    /**
+     * Deletes the workspace, and gives the deletion the identity that it has in a backup. The result has the version for
+     * {@link #reopenWorkspace}. Only a request with {@code ifUnchangedSince} is resent.
+     */
+    public WriteResult restoreDeletion(
+            String workspaceId, WorkspaceDeletion deletion, @Nullable Long ifUnchangedSince) {
+        String path = formatDeletionPath(workspaceId, deletion)
+                + (ifUnchangedSince == null ? "" : "&if_unchanged_since=" + ifUnchangedSince);
+        return gateways.sendRequest(
+                ApiRequest.ofWrite("DELETE", path, null, null, ifUnchangedSince != null), WriteResult.class);
+    }
+
+    /**
+     * Leaves a live workspace alone if it has had {@code deletion} or a later one. Otherwise the request gets 412, or with
+     * {@code overwrite} deletes and reopens a copy in one step.
+     */
+    public WriteResult restoreReopening(String workspaceId, WorkspaceDeletion deletion, boolean overwrite) {
+        String path = formatDeletionPath(workspaceId, deletion) + (overwrite ? "&overwrite=1" : "");
+        return gateways.sendRequest(ApiRequest.ofWrite("PUT", path, null, null, true), WriteResult.class);
+    }
+
     public SearchResponse searchWorkspace(String workspaceId, SearchRequest request) {
         Duration serverWait = Duration.ofMillis(request.timeoutMs() == null ? 0 : Math.max(0, request.timeoutMs()));
         return gateways.sendRequest(
@@ -186,6 +208,11 @@ public final class WorthwiseClient implements AutoCloseable {
     @Override
     public void close() {
         gateways.close();
+    }
+
+    private static String formatDeletionPath(String workspaceId, WorkspaceDeletion deletion) {
+        return formatWorkspacePath(workspaceId) + "?deleted_version=" + deletion.version() + "&deleted_time_ms="
+                + deletion.timeMs();
     }
 
     private <T> T readListing(String path, int limit, @Nullable String cursor, Class<T> type) {

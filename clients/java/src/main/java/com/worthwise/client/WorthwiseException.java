@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 public final class WorthwiseException extends RuntimeException {
     private final transient Problem problem;
 
-    WorthwiseException(Problem problem, @Nullable Throwable cause) {
+    public WorthwiseException(Problem problem, @Nullable Throwable cause) {
         super(problem.detail() + " (" + problem.status() + " " + problem.code() + ")", cause);
         this.problem = problem;
     }

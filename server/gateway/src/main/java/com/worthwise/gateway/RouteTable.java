@@ -58,11 +58,13 @@ final class RouteTable {
         readPool = new AdmissionPool("read", settings.get(GatewaySettings.MAX_CONCURRENT_READS), metrics);
         adminPool = new AdmissionPool("admin", MAX_ADMIN_REQUEST_COUNT, GUARANTEED_ADMIN_BYTES, metrics);
 
-        addWriteRoutes(new LogWriter(
+        addWriteRoutes(
                 context,
-                metrics,
-                settings.get(GatewaySettings.WRITE_LINGER),
-                settings.get(GatewaySettings.WRITE_TIMEOUT)));
+                new LogWriter(
+                        context,
+                        metrics,
+                        settings.get(GatewaySettings.WRITE_LINGER),
+                        settings.get(GatewaySettings.WRITE_TIMEOUT)));
         search = new SearchApi(
                 context,
                 embedder,
@@ -118,8 +120,8 @@ final class RouteTable {
                 .<@Nullable Void>thenApply(_ -> null);
     }
 
-    private void addWriteRoutes(LogWriter writer) {
-        WriteApi api = new WriteApi(writer);
+    private void addWriteRoutes(NodeContext context, LogWriter writer) {
+        WriteApi api = new WriteApi(writer, context.environment().getClock());
         Group puts = new Group(ApiKey.Scope.WRITE, putPool);
         Group updates = new Group(ApiKey.Scope.WRITE, updatePool);
         puts.addRoute(
@@ -139,8 +141,23 @@ final class RouteTable {
                 ApiRequest.IF_MATCH,
                 WriteApi.IF_DELETED_VERSION,
                 "source_version");
-        updates.addRoute("put_workspace", "PUT", WORKSPACE, api::putWorkspace, ApiRequest.IF_MATCH);
-        updates.addRoute("delete_workspace", "DELETE", WORKSPACE, api::deleteWorkspace, WriteApi.IF_UNCHANGED_SINCE);
+        updates.addRoute(
+                "put_workspace",
+                "PUT",
+                WORKSPACE,
+                api::putWorkspace,
+                ApiRequest.IF_MATCH,
+                WriteApi.DELETED_VERSION,
+                WriteApi.DELETED_TIME,
+                WriteApi.OVERWRITE);
+        updates.addRoute(
+                "delete_workspace",
+                "DELETE",
+                WORKSPACE,
+                api::deleteWorkspace,
+                WriteApi.IF_UNCHANGED_SINCE,
+                WriteApi.DELETED_VERSION,
+                WriteApi.DELETED_TIME);
         puts.addRouteWithPermissions(
                 "batch", "POST", "/v1/batch", new BatchApi(writer, metrics, bodyExecutor)::writeBatch);
     }

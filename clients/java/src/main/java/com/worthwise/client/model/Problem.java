@@ -4,15 +4,20 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import org.jspecify.annotations.Nullable;
 
-/** An error of the API. {@code deletedVersion} accompanies status 410. */
+/** An error of the API. {@code deletedVersion} accompanies status 410, and for a read so does {@code deletedTimeMs}. */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record Problem(
         int status,
         String code,
         String detail,
         boolean retryable,
-        @Nullable Long deletedVersion) {
+        @Nullable Long deletedVersion,
+        @Nullable Long deletedTimeMs) {
     public static final String OUTCOME_UNKNOWN = "outcome_unknown";
+
+    public Problem(int status, String code, String detail, boolean retryable, @Nullable Long deletedVersion) {
+        this(status, code, detail, retryable, deletedVersion, null);
+    }
 
     public static Problem ofUnknownOutcome(String detail, boolean retryable) {
         return new Problem(504, OUTCOME_UNKNOWN, detail, retryable, null);

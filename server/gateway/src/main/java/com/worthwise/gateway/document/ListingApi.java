@@ -16,6 +16,7 @@ import com.worthwise.protocol.message.ListDocumentsRequest;
 import com.worthwise.protocol.message.ListDocumentsResponse;
 import com.worthwise.protocol.message.ListWorkspacesRequest;
 import com.worthwise.protocol.message.ListWorkspacesResponse;
+import com.worthwise.protocol.message.WorkspaceState;
 import com.worthwise.routing.NodeContext;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.http.HttpResponse;
@@ -90,8 +91,7 @@ public final class ListingApi {
                                     response.getRecordsList(),
                                     RecordJson::writeRecord,
                                     json -> {
-                                        writeDeletedVersion(
-                                                json, response.getWorkspace().getDeletedVersion());
+                                        writeDeletedVersion(json, response.getWorkspace());
                                         if (skipsDamaged) {
                                             JsonOutput.writeStringsField(
                                                     json,
@@ -258,14 +258,15 @@ public final class ListingApi {
         json.writeNumberField("document_count", entry.getWorkspace().getDocumentCount());
         json.writeNumberField("chunk_count", entry.getWorkspace().getChunkCount());
         if (!entry.getWorkspace().getDeleted()) {
-            writeDeletedVersion(json, entry.getWorkspace().getDeletedVersion());
+            writeDeletedVersion(json, entry.getWorkspace());
         }
     }
 
-    /** Only a reopened workspace has the field. */
-    private static void writeDeletedVersion(JsonGenerator json, long deletedVersion) throws IOException {
-        if (deletedVersion != 0) {
-            json.writeNumberField("deleted_version", deletedVersion);
+    /** Only a reopened workspace has these fields. */
+    private static void writeDeletedVersion(JsonGenerator json, WorkspaceState workspace) throws IOException {
+        if (workspace.getDeletedVersion() != 0) {
+            json.writeNumberField(WriteApi.DELETED_VERSION, workspace.getDeletedVersion());
+            json.writeNumberField(WriteApi.DELETED_TIME, workspace.getDeletedTimeMillis());
         }
     }
 

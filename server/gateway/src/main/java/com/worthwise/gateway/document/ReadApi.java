@@ -142,7 +142,7 @@ public final class ReadApi {
 
     private static void requireNotDeleted(WorkspaceState workspace) {
         if (workspace.getDeleted()) {
-            throw ApiException.ofDeletedWorkspace(workspace.getDeletedVersion());
+            throw ApiException.ofDeletedWorkspace(workspace.getDeletedVersion(), workspace.getDeletedTimeMillis());
         }
     }
 

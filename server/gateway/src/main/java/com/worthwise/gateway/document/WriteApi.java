@@ -1,6 +1,7 @@
 package com.worthwise.gateway.document;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.gateway.http.ApiException;
 import com.worthwise.gateway.http.ApiRequest;
 import com.worthwise.gateway.http.JsonInput;
 import com.worthwise.gateway.http.JsonOutput;
@@ -8,19 +9,27 @@ import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.message.DeleteWorkspace;
 import com.worthwise.protocol.message.PutWorkspace;
 import com.worthwise.protocol.message.WriteOperation;
+import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The requests that write one document or workspace. */
 public final class WriteApi {
     public static final String IF_DELETED_VERSION = "if_deleted_version";
     public static final String IF_UNCHANGED_SINCE = "if_unchanged_since";
+    public static final String DELETED_VERSION = "deleted_version";
+    public static final String DELETED_TIME = "deleted_time_ms";
+    public static final String OVERWRITE = "overwrite";
 
     private final LogWriter writer;
+    private final Clock clock;
 
-    public WriteApi(LogWriter writer) {
+    public WriteApi(LogWriter writer, Clock clock) {
         this.writer = writer;
+        this.clock = clock;
     }
 
     public CompletableFuture<HttpResponse> putDocument(ApiRequest request) {
@@ -51,6 +60,12 @@ public final class WriteApi {
         WriteOperation.Builder operation = WriteOperation.newBuilder()
                 .setKey(request.createWorkspaceKey())
                 .setPutWorkspace(PutWorkspace.getDefaultInstance());
+        DeleteWorkspace deletion = findExportedDeletion(request);
+        if (deletion != null) {
+            operation.setPutWorkspace(PutWorkspace.newBuilder()
+                    .setDeletion(deletion)
+                    .setOverwrite(Objects.equals(request.findIntegerParameter(OVERWRITE, 0, 1), 1L)));
+        }
         Long ifVersion = request.findIfMatchVersion();
         if (ifVersion != null) {
             operation.setIfVersion(ifVersion);
@@ -62,12 +77,33 @@ public final class WriteApi {
         request.requireEmptyBody();
         WriteOperation.Builder operation = WriteOperation.newBuilder()
                 .setKey(request.createWorkspaceKey())
-                .setDeleteWorkspace(DeleteWorkspace.getDefaultInstance());
+                .setDeleteWorkspace(Objects.requireNonNullElse(
+                        findExportedDeletion(request),
+                        DeleteWorkspace.newBuilder()
+                                .setTimeMillis(Math.max(0, clock.getWallClockMillis()))
+                                .build()));
         Long ifUnchangedSince = request.findIntegerParameter(IF_UNCHANGED_SINCE, 0, JsonInput.MAX_VERSION);
         if (ifUnchangedSince != null) {
             operation.setIfVersion(ifUnchangedSince);
         }
         return writeOperation(operation.build());
+    }
+
+    /** Returns the deletion that the request restores from a backup, or null. */
+    private static @Nullable DeleteWorkspace findExportedDeletion(ApiRequest request) {
+        Long version = request.findIntegerParameter(DELETED_VERSION, 0, JsonInput.MAX_VERSION);
+        Long timeMillis = request.findIntegerParameter(DELETED_TIME, 0, JsonInput.MAX_VERSION);
+        if (version == null && timeMillis == null && request.findParameter(OVERWRITE) == null) {
+            return null;
+        }
+        if (version == null || timeMillis == null) {
+            throw ApiException.ofInvalidRequest(
+                    "restoring a deletion needs both query parameters " + DELETED_VERSION + " and " + DELETED_TIME);
+        }
+        return DeleteWorkspace.newBuilder()
+                .setExportedVersion(version)
+                .setTimeMillis(timeMillis)
+                .build();
     }
 
     private CompletableFuture<HttpResponse> writeOperation(WriteOperation operation) {

@@ -33,7 +33,7 @@ sealed interface WriteOutcome {
                         describeSourceVersion(operation)
                                 + " cannot be ordered, because a disk fault destroyed the document's source versions:"
                                 + " put it again, with its readers and source_version");
-            case WORKSPACE_DELETED -> new Failed(ApiException.ofDeletedWorkspace(result.getVersion()));
+            case WORKSPACE_DELETED -> new Failed(ApiException.ofDeletedWorkspace(result.getVersion(), 0));
             case WORKSPACE_REOPENED ->
                 new Failed(ApiException.ofReopenedWorkspace(operation.getIfDeletedVersion(), result.getVersion()));
             case VERSION_MISMATCH -> new Failed(createMismatchError(operation, result));
@@ -59,6 +59,14 @@ sealed interface WriteOutcome {
     }
 
     private static ApiException createMismatchError(WriteOperation operation, WriteResult result) {
+        if (operation.getPutWorkspace().hasDeletion() && result.getVersion() != 0) {
+            return new ApiException(
+                    ErrorCode.VERSION_MISMATCH,
+                    "the workspace has missed that deletion"
+                            + (operation.getPutWorkspace().getOverwrite()
+                                    ? ", but no import filled it, so its documents may be newer"
+                                    : ""));
+        }
         String detail = operation.hasRestore()
                 ? "the document changed, or its workspace was deleted, after version "
                         + operation.getRestore().getIfUnchangedSince()

@@ -42,13 +42,19 @@ public final class ApiException extends RuntimeException {
         return new ApiException(ErrorCode.TOO_LARGE, name + " exceeds the limit of " + limit + " " + unit);
     }
 
-    public static ApiException ofDeletedWorkspace(long deletedVersion) {
+    /** {@code deletedTimeMillis} is 0 if it is unknown. */
+    public static ApiException ofDeletedWorkspace(long deletedVersion, long deletedTimeMillis) {
         return new ApiException(
                 ErrorCode.WORKSPACE_DELETED,
                 "the workspace was deleted at version " + deletedVersion
                         + "; to reopen it, PUT the workspace with that version in If-Match",
                 false,
-                json -> json.writeNumberField("deleted_version", deletedVersion));
+                json -> {
+                    json.writeNumberField("deleted_version", deletedVersion);
+                    if (deletedTimeMillis != 0) {
+                        json.writeNumberField("deleted_time_ms", deletedTimeMillis);
+                    }
+                });
     }
 
     public static ApiException ofReopenedWorkspace(long expectedVersion, long deletedVersion) {

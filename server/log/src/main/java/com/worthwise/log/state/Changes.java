@@ -144,7 +144,8 @@ public final class Changes {
         return WorkspaceState.newBuilder()
                 .setLatestVersion(row.getLatestVersion())
                 .setDeleted(isDeleted(row))
-                .setDeletedVersion(row.getDeletedVersion())
+                .setDeletedVersion(WorkspaceDeletions.getPublicVersion(row))
+                .setDeletedTimeMillis(row.getDeletedTimeMillis())
                 .setDocumentCount(row.getDocumentCount())
                 .setChunkCount(row.getChunkCount())
                 .build();

@@ -47,6 +47,9 @@ final class WorkspaceReconstruction {
         if (!entry.getDocument()) {
             row.setDeletedVersion(entry.getVersion())
                     .setDeletedLogTimeMillis(entry.getLogTimeMillis())
+                    .clearDeletionRestored()
+                    .clearDeletedTimeMillis()
+                    .clearImported()
                     .clearDocumentCount()
                     .clearChunkCount();
         }

@@ -12,10 +12,12 @@ import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.Change;
+import com.worthwise.protocol.message.DeleteWorkspace;
 import com.worthwise.protocol.message.DocumentHeader;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.PatchDocument;
 import com.worthwise.protocol.message.PutDocument;
+import com.worthwise.protocol.message.PutWorkspace;
 import com.worthwise.protocol.message.StringList;
 import com.worthwise.protocol.message.WriteOperation;
 import com.worthwise.protocol.message.WriteResult;
@@ -171,16 +173,25 @@ final class WriteTransaction {
 
     private WriteResult openWorkspace(WriteOperation operation, Workspace workspace) {
         WorkspaceRow row = workspace.row;
+        PutWorkspace put = operation.getPutWorkspace();
+        boolean missedDeletion = put.hasDeletion() && WorkspaceDeletions.hasMissed(row, put.getDeletion());
         if (Changes.isDeleted(row)) {
-            if (operation.getIfVersion() != row.getDeletedVersion()) {
-                return createResult(Outcome.WORKSPACE_DELETED, row.getDeletedVersion());
+            if (operation.getIfVersion() != WorkspaceDeletions.getPublicVersion(row)) {
+                return createResult(Outcome.WORKSPACE_DELETED, WorkspaceDeletions.getPublicVersion(row));
             }
-        } else if (row.getLatestVersion() != 0) {
+        } else if (row.getLatestVersion() == 0) {
+            if (operation.hasIfVersion()) {
+                return createResult(Outcome.VERSION_MISMATCH, 0);
+            }
+        } else if (!missedDeletion) {
             return createResult(Outcome.APPLIED, row.getLatestVersion());
-        } else if (operation.hasIfVersion()) {
-            return createResult(Outcome.VERSION_MISMATCH, 0);
+        } else if (!put.getOverwrite() || !WorkspaceDeletions.mayBeEmptied(row)) {
+            return createResult(Outcome.VERSION_MISMATCH, row.getLatestVersion());
         }
-        workspace.row = row.toBuilder()
+        if (missedDeletion) {
+            applyDeletion(put.getDeletion(), workspace);
+        }
+        workspace.row = workspace.row.toBuilder()
                 .setLatestVersion(++lastVersion)
                 .setOpenedVersion(lastVersion)
                 .setOpenedLogTimeMillis(logTimeMillis)
@@ -190,33 +201,39 @@ final class WriteTransaction {
 
     private WriteResult deleteWorkspace(WriteOperation operation, Workspace workspace) {
         WorkspaceRow row = workspace.row;
-        if (Changes.isDeleted(row)) {
-            return createResult(Outcome.APPLIED, row.getDeletedVersion());
-        }
-        if (operation.hasIfVersion() && operation.getIfVersion() != row.getLatestVersion()) {
+        boolean deleted = Changes.isDeleted(row);
+        if (!deleted && operation.hasIfVersion() && operation.getIfVersion() != row.getLatestVersion()) {
             return createResult(Outcome.VERSION_MISMATCH, row.getLatestVersion());
         }
-        workspace.row = row.toBuilder()
-                .setLatestVersion(++lastVersion)
+        if (!deleted || WorkspaceDeletions.replacesDeletion(row, operation.getDeleteWorkspace())) {
+            applyDeletion(operation.getDeleteWorkspace(), workspace);
+        }
+        return createResult(Outcome.APPLIED, WorkspaceDeletions.getPublicVersion(workspace.row));
+    }
+
+    private void applyDeletion(DeleteWorkspace deletion, Workspace workspace) {
+        // A write from before this deletion can name the version of the restored one.
+        lastVersion += lastVersion + 1 == workspace.row.getRestoredDeletedVersion() ? 2 : 1;
+        workspace.row = WorkspaceDeletions.addIdentity(workspace.row, deletion)
+                .setLatestVersion(lastVersion)
                 .setDeletedVersion(lastVersion)
                 .setDeletedLogTimeMillis(logTimeMillis)
                 .clearDocumentCount()
                 .clearChunkCount()
                 .build();
-        changes.add(Changes.createDeletionChange(operation.getKey(), workspace.row));
-
-        return createResult(Outcome.APPLIED, lastVersion);
+        changes.add(Changes.createDeletionChange(workspace.key, workspace.row));
     }
 
     private WriteResult applyToDocument(WriteOperation operation, RowHint hint, Document document) {
         WorkspaceRow workspace = document.workspace.row;
+        long publicDeletedVersion = WorkspaceDeletions.getPublicVersion(workspace);
         if (Changes.isDeleted(workspace)) {
-            return createResult(Outcome.WORKSPACE_DELETED, workspace.getDeletedVersion());
+            return createResult(Outcome.WORKSPACE_DELETED, publicDeletedVersion);
         }
         long deletedVersion = workspace.getDeletedVersion();
-        if ((operation.hasIfDeletedVersion() && deletedVersion != operation.getIfDeletedVersion())
+        if ((operation.hasIfDeletedVersion() && publicDeletedVersion != operation.getIfDeletedVersion())
                 || (operation.hasMaxDeletedVersion() && deletedVersion > operation.getMaxDeletedVersion())) {
-            return createResult(Outcome.WORKSPACE_REOPENED, deletedVersion);
+            return createResult(Outcome.WORKSPACE_REOPENED, publicDeletedVersion);
         }
         DocumentRow previous = Changes.hideIfDeleted(document.row, workspace);
         // The redelivery of the put whose text is lost restores it.
@@ -265,7 +282,10 @@ final class WriteTransaction {
             applyText(operation.getPut(), hint, document, previous, row);
         }
         document.row = SourceOrder.dropUnusableFields(row.build());
+        // Entries of earlier releases have no if_unchanged_since, so they replay as other replicas have applied them.
+        boolean startsImport = operation.getRestore().hasIfUnchangedSince() && workspace.getDocumentCount() == 0;
         document.workspace.row = workspace.toBuilder()
+                .setImported(workspace.getImported() || startsImport)
                 .setLatestVersion(lastVersion)
                 .setDocumentCount(
                         workspace.getDocumentCount() + countDocuments(document.row) - countDocuments(previous))

@@ -7,6 +7,7 @@ import com.worthwise.log.message.WorkspaceRow;
 import com.worthwise.log.state.Changes;
 import com.worthwise.log.state.LogTables;
 import com.worthwise.log.state.PartitionState;
+import com.worthwise.log.state.WorkspaceDeletions;
 import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
@@ -89,10 +90,11 @@ final class BacklogAdmission {
 
     /** Returns true if {@code put} cannot change the text after {@code earlier}, an unapplied operation on its document. */
     private static boolean preventsPut(
-            WriteOperation earlier, WriteOperation put, long storedVersion, long deletedVersion) {
+            WriteOperation earlier, WriteOperation put, long storedVersion, WorkspaceRow workspace) {
         if (earlier.hasRestore()
-                || (earlier.hasIfDeletedVersion() && earlier.getIfDeletedVersion() != deletedVersion)
-                || (earlier.hasMaxDeletedVersion() && earlier.getMaxDeletedVersion() < deletedVersion)) {
+                || (earlier.hasIfDeletedVersion()
+                        && earlier.getIfDeletedVersion() != WorkspaceDeletions.getPublicVersion(workspace))
+                || (earlier.hasMaxDeletedVersion() && earlier.getMaxDeletedVersion() < workspace.getDeletedVersion())) {
             return false;
         }
         if (earlier.hasSourceVersion()) {
@@ -250,7 +252,7 @@ final class BacklogAdmission {
             }
             for (Reservation reservation : reservations.reversed()) {
                 WriteOperation earlier = reservation.lastOperationsByDocument.get(put.getKey());
-                if (earlier != null && preventsPut(earlier, put, stored.getVersion(), workspace.getDeletedVersion())) {
+                if (earlier != null && preventsPut(earlier, put, stored.getVersion(), workspace)) {
                     return -1;
                 }
                 ByteString unapplied = reservation.chunkListsByDocument.get(put.getKey());

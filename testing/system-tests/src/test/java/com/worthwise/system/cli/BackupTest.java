@@ -47,6 +47,7 @@ final class BackupTest {
         String deletedId = ClusterExtension.createWorkspaceId();
         String emptyId = ClusterExtension.createWorkspaceId();
         Path file;
+        long deletedVersion;
         try (TemporaryCluster source = TemporaryCluster.startCluster(ClusterSpec.parseNodes("all=3"));
                 WorthwiseClient sourceClient = source.getCluster().createClient()) {
             sourceClient.writeDocument(createPut("ordered", "secret", 1));
@@ -58,20 +59,24 @@ final class BackupTest {
             sourceClient.putDocument(workspaceId, "plain", DocumentWrite.ofText("x"));
             sourceClient.deleteDocument(workspaceId, "plain");
             sourceClient.putDocument(deletedId, "d", DocumentWrite.ofText("x"));
-            sourceClient.deleteWorkspace(deletedId);
+            deletedVersion = sourceClient.deleteWorkspace(deletedId).version();
             sourceClient.createWorkspace(emptyId);
             file = Files.writeString(
                     directory.resolve("all.jsonl"),
                     CommandResult.runOnCluster(source.getCluster(), "export", "--all-workspaces")
                             .requireOutput());
         }
-        assertThat(Files.readString(file).replace('"', '\'').lines())
+        assertThat(Files.readString(file)
+                        .replace('"', '\'')
+                        .replaceAll("'deleted_time_ms':\\d{13}", "TIME")
+                        .lines())
                 .containsExactlyInAnyOrder(
                         "{'workspace_id':'" + workspaceId
                                 + "','document_id':'ordered','deleted':true,'readers':['*'],'source_version':2}",
                         "{'workspace_id':'" + workspaceId
                                 + "','document_id':'private','deleted':true,'readers':['hr']}",
-                        "{'workspace_id':'" + deletedId + "','deleted':true}",
+                        "{'workspace_id':'" + deletedId + "','deleted':true,'deleted_version':" + deletedVersion
+                                + ",TIME}",
                         "{'workspace_id':'" + emptyId + "','deleted':false}");
 
         assertCounts(CommandResult.runOnCluster(cluster, "import", file.toString(), "--json", "--wait"), 4, 0, 0);

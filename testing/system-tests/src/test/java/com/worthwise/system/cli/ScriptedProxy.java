@@ -77,7 +77,7 @@ final class ScriptedProxy {
         }
     }
 
-    private static Reply forwardRequest(HttpRequest request) {
+    static Reply forwardRequest(HttpRequest request) {
         try (HttpClient client =
                 HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
             HttpResponse<String> response = client.sendAsync(request, HttpResponse.BodyHandlers.ofString())

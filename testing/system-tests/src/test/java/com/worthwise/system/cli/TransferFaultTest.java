@@ -3,6 +3,7 @@ package com.worthwise.system.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.worthwise.cli.WorthwiseMain;
 import com.worthwise.client.WorthwiseClient;
 import com.worthwise.client.model.BatchResult;
 import com.worthwise.client.model.DocumentPage;
@@ -13,9 +14,12 @@ import com.worthwise.system.ClusterExtension;
 import com.worthwise.system.cli.ScriptedProxy.Interceptor;
 import com.worthwise.system.cli.ScriptedProxy.Reply;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -26,7 +30,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Import and export while requests are lost or delayed, and while other clients write. */
 @ExtendWith(ClusterExtension.class)
@@ -193,20 +198,19 @@ final class TransferFaultTest {
     }
 
     @Test
-    @ExpectedToFail("a pipe is read once, so a line is applied before the line that cancels it arrives")
     void repeatedImportFromAPipeSkipsTheLinesThatTheBackupCancels() throws Exception {
         importLines(createCancelledLines(), FORWARD_ALL).requireOutput();
-        repeatImportFromPipe();
+        repeatImportFromPipe(directory).requireOutput();
 
         assertThat(client.getDocument(workspaceId, "old")).isEmpty();
     }
 
     @Test
-    void cancellingLineFromAPipeIsReportedAndDeletesNoLaterPage() throws Exception {
+    void cancellingLineFromAPipeWithoutTemporarySpaceIsReportedAndDeletesNoLaterPage() throws Exception {
         importLines(createCancelledLines(), FORWARD_ALL).requireOutput();
         client.putDocument(workspaceId, "later", DocumentWrite.ofText("kept"));
 
-        assertThat(repeatImportFromPipe().errors()).contains("from a file, not a pipe");
+        assertThat(repeatImportFromPipe(directory.resolve("absent")).errors()).contains("from a file, not a pipe");
         assertThat(client.getDocument(workspaceId, "later")).isPresent();
     }
 
@@ -215,13 +219,13 @@ final class TransferFaultTest {
         CommandResult result = copyBeforeAndAfterAReopening();
 
         assertThat(result.exitCode()).isEqualTo(1);
-        assertThat(result.errors()).contains("has 1 document here that the input lacks");
+        assertThat(result.errors()).contains("but not here", "--overwrite empties it");
+        assertThat(readPage()).isEqualTo("deleted");
     }
 
     @Test
-    @ExpectedToFail("the import cannot tell a page from before the deletion from one that was written after the backup")
     void overwriteAppliesAReopeningThatACopyMissed() throws IOException {
-        copyBeforeAndAfterAReopening();
+        assertThat(copyBeforeAndAfterAReopening("--overwrite").exitCode()).isZero();
 
         assertThat(client.getDocument(workspaceId, "page")).isEmpty();
     }
@@ -240,8 +244,6 @@ final class TransferFaultTest {
     }
 
     @Test
-    @ExpectedToFail(
-            "a restored deletion gets a new version, which can be that of an older deletion in the exported cluster")
     void restoredDeletionHasNoVersionThatAnOlderDeletionCouldHave() throws IOException {
         long exportedVersion = 1L << 52;
         importLines(
@@ -253,26 +255,132 @@ final class TransferFaultTest {
         assertThat(readDeletedVersion(workspaceId)).isGreaterThanOrEqualTo(exportedVersion);
     }
 
-    private CommandResult repeatImportFromPipe() throws IOException, InterruptedException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restoredWorkspaceAcceptsOnlyWritesFromAfterItsLastDeletion(boolean reopenedBeforeExport) throws IOException {
+        deleteAndReopen(sourceId);
+        long olderVersion = readDeletedVersion(sourceId);
+        long lastVersion = client.deleteWorkspace(sourceId).version();
+        if (reopenedBeforeExport) {
+            client.reopenWorkspace(sourceId, lastVersion);
+        }
+
+        importLines(exportSource(() -> {}), FORWARD_ALL).requireOutput();
+        client.reopenWorkspace(workspaceId, lastVersion);
+
+        assertThat(sendLatePut(olderVersion)).isEqualTo(412);
+        assertThat(sendLatePut(lastVersion)).isEqualTo(200);
+        deleteAndReopen(workspaceId);
+        assertThat(sendLatePut(lastVersion)).isEqualTo(412);
+    }
+
+    @Test
+    void overwriteAppliesAFirstReopeningOnlyOnce() throws IOException {
+        putPage(sourceId, "deleted");
+        String olderLines = exportSource(() -> {});
+        deleteAndReopen(sourceId);
+        String newerLines = exportSource(() -> {});
+        importLines(olderLines, FORWARD_ALL).requireOutput();
+
+        CommandResult result = importLines(newerLines, abandonFirst("overwrite=1", () -> {}), "--overwrite");
+        result.requireOutput();
+        assertThat(result.errors()).contains("the documents that it had here are deleted");
+        assertThat(client.getDocument(workspaceId, "page")).isEmpty();
+
+        putPage(workspaceId, "kept");
+        assertThat(deliverAbandonedRequest().status()).isEqualTo(200);
+        importLines(newerLines, FORWARD_ALL, "--overwrite").requireOutput();
+        assertThat(readPage()).isEqualTo("kept");
+    }
+
+    @Test
+    void reopeningThatPrecedesTheLatestDeletionEmptiesNothing() throws IOException {
+        String line =
+                "{'workspace_id': '%s', 'deleted': false, 'reopened': true, 'deleted_version': 9, 'deleted_time_ms': %s}"
+                        .formatted(workspaceId, 1L << 50);
+        importLines(line, FORWARD_ALL).requireOutput();
+        deleteAndReopen(workspaceId);
+        putPage(workspaceId, "kept");
+
+        importLines(line, FORWARD_ALL, "--overwrite").requireOutput();
+
+        assertThat(readPage()).isEqualTo("kept");
+    }
+
+    @Test
+    void reopenedLineDeletesNoDocumentOfTheSameImport() throws IOException {
+        deleteAndReopen(sourceId);
+
+        CommandResult result = importLines(PAGE_LINE + exportSource(() -> {}), FORWARD_ALL, "--overwrite");
+
+        assertThat(result.exitCode()).isEqualTo(1);
+        assertThat(readPage()).isEqualTo("imported");
+    }
+
+    @Test
+    void linesOfWorkspacesNeedNoReadScope() throws IOException {
+        Interceptor writeOnly = (request, forwarder) ->
+                request.startsWith("GET ") ? new Reply(403, "text/plain", "forbidden") : forwarder.get();
+        client.createWorkspace(sourceId);
+        importLines(exportSource(() -> {}), writeOnly).requireOutput();
+        deleteAndReopen(sourceId);
+        importLines(exportSource(() -> {}), writeOnly, "--overwrite").requireOutput();
+        assertThat(readDeletedVersion(workspaceId)).isEqualTo(readDeletedVersion(sourceId));
+        client.deleteWorkspace(sourceId);
+        importLines(exportSource(() -> {}), writeOnly, "--overwrite").requireOutput();
+
+        assertThatThrownBy(() -> client.getWorkspace(workspaceId)).hasMessageContaining("410 workspace_deleted");
+    }
+
+    /** Returns the status. A client would replace a wrong {@code ifDeletedVersion}. */
+    private int sendLatePut(long ifDeletedVersion) throws IOException {
+        return ScriptedProxy.forwardRequest(HttpRequest.newBuilder(
+                                URI.create(cluster.readClusterFile().gateways().getFirst() + "/v1/workspaces/"
+                                        + workspaceId + "/documents/late?if_deleted_version=" + ifDeletedVersion))
+                        .header(
+                                "Authorization",
+                                "Bearer "
+                                        + Files.readString(
+                                                        cluster.getDirectory().resolve("api-key"))
+                                                .strip())
+                        .PUT(HttpRequest.BodyPublishers.ofString("{\"text\": \"late\"}"))
+                        .build())
+                .status();
+    }
+
+    private CommandResult repeatImportFromPipe(Path temporaryDirectory) throws IOException, InterruptedException {
         String pipe = directory.resolve("pipe").toString();
         assertThat(new ProcessBuilder("mkfifo", pipe).start().waitFor()).isZero();
         Process writer =
                 new ProcessBuilder("cp", directory.resolve("input.jsonl").toString(), pipe).start();
         try {
-            return CommandResult.runOnCluster(cluster, "import", "--overwrite", "--workspace", workspaceId, pipe);
+            return CommandResult.runProcess(
+                    directory,
+                    Map.of("TMPDIR", temporaryDirectory.toString()),
+                    System.getProperty("java.home") + "/bin/java",
+                    "-cp",
+                    System.getProperty("java.class.path"),
+                    WorthwiseMain.class.getName(),
+                    "import",
+                    "--overwrite",
+                    "--workspace",
+                    workspaceId,
+                    "--data-dir",
+                    cluster.getDirectory().toString(),
+                    pipe);
         } finally {
             writer.destroy();
         }
     }
 
-    private CommandResult copyBeforeAndAfterAReopening() throws IOException {
+    private CommandResult copyBeforeAndAfterAReopening(String... options) throws IOException {
         deleteAndReopen(sourceId);
         putPage(sourceId, "deleted");
         importLines(exportSource(() -> {}), FORWARD_ALL).requireOutput();
         do {
             deleteAndReopen(sourceId);
         } while (readDeletedVersion(sourceId) == readDeletedVersion(workspaceId));
-        return importLines(exportSource(() -> {}), FORWARD_ALL, "--overwrite");
+        return importLines(exportSource(() -> {}), FORWARD_ALL, options);
     }
 
     private long readDeletedVersion(String id) {

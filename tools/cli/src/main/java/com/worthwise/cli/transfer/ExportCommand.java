@@ -8,6 +8,7 @@ import com.worthwise.cli.terminal.TerminalText;
 import com.worthwise.client.WorthwiseClient;
 import com.worthwise.client.WorthwiseException;
 import com.worthwise.client.model.RecordListing;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +37,8 @@ public final class ExportCommand extends ClientCommand {
             String workspaceId,
             boolean deleted,
             @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean reopened,
-            @JsonInclude(JsonInclude.Include.NON_DEFAULT) long deletedVersion) {}
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) long deletedVersion,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) long deletedTimeMs) {}
 
     @Override
     protected int runWithClient(WorthwiseClient client) {
@@ -61,12 +63,17 @@ public final class ExportCommand extends ClientCommand {
         try {
             return printRecords(client, id) > 0
                     ? Optional.empty()
-                    : Optional.of(new WorkspaceLine(id, false, false, 0));
+                    : Optional.of(new WorkspaceLine(id, false, false, 0, 0));
         } catch (WorthwiseException e) {
             if (e.getStatus() != 410) {
                 throw e;
             }
-            return Optional.of(new WorkspaceLine(id, true, false, 0));
+            return Optional.of(new WorkspaceLine(
+                    id,
+                    true,
+                    false,
+                    Objects.requireNonNullElse(e.getProblem().deletedVersion(), 0L),
+                    Objects.requireNonNullElse(e.getProblem().deletedTimeMs(), 0L)));
         }
     }
 
@@ -76,7 +83,7 @@ public final class ExportCommand extends ClientCommand {
         long deletedVersion = listing.deletedVersion();
         long lineCount = 0;
         if (allWorkspaces && deletedVersion != 0) {
-            printLine(new WorkspaceLine(id, false, true, deletedVersion));
+            printLine(new WorkspaceLine(id, false, true, deletedVersion, listing.deletedTimeMs()));
             lineCount++;
         }
         while (listing.deletedVersion() == deletedVersion) {
@@ -92,7 +99,7 @@ public final class ExportCommand extends ClientCommand {
             throw new CommandException(
                     "workspace \"" + id + "\" was deleted and reopened during the export; export it again");
         }
-        printLine(new WorkspaceLine(id, true, true, 0));
+        printLine(new WorkspaceLine(id, true, true, 0, 0));
         return lineCount + 1 + printRecords(client, id);
     }
 

@@ -69,7 +69,6 @@ public final class ImportCommand extends ClientCommand {
                 source.readRecords(uploader::submitRecord, report);
                 uploader.waitUntilWritten();
             }
-            writer.finishImport();
             if (waitUntilSearchable) {
                 for (Map.Entry<String, Long> imported :
                         report.getVersionsByWorkspaceId().entrySet()) {

@@ -1,6 +1,7 @@
 package com.worthwise.cli.transfer;
 
 import com.worthwise.client.model.DocumentRecord;
+import com.worthwise.client.model.WorkspaceDeletion;
 import java.util.List;
 
 /** One file or line to import. */
@@ -21,10 +22,13 @@ sealed interface ImportRecord {
     /**
      * The state of a workspace itself. A {@code reopened} one is live, and refuses writes from before its deletion.
      * With {@code deleted} too, it is a deletion during the export, which a later line reopens.
-     *
-     * @param deletedVersion the version of that deletion in the exported cluster, or 0 if it is unknown
      */
     record OfWorkspace(
-            String location, long inputSize, String workspaceId, boolean deleted, boolean reopened, long deletedVersion)
+            String location,
+            long inputSize,
+            String workspaceId,
+            boolean deleted,
+            boolean reopened,
+            WorkspaceDeletion deletion)
             implements ImportRecord {}
 }

@@ -80,6 +80,10 @@ final class ImportReport {
         progress.printLine(reason.startsWith(location + ": ") ? reason : location + ": " + reason);
     }
 
+    synchronized void printNotice(ImportRecord record, String notice) {
+        progress.printLine(record.location() + ": " + notice);
+    }
+
     synchronized void recordSkip(String path, boolean hidden) {
         (hidden ? hiddenFiles : otherFiles).addFile(path);
     }

@@ -1,21 +1,28 @@
 package com.worthwise.cli.transfer;
 
-import com.worthwise.cli.terminal.TerminalText;
+import com.worthwise.cli.terminal.CommandException;
 import com.worthwise.client.WorthwiseClient;
 import com.worthwise.client.WorthwiseException;
+import com.worthwise.client.model.BatchResult;
+import com.worthwise.client.model.DocumentWrite;
 import com.worthwise.client.model.Problem;
-import com.worthwise.client.model.Workspace;
+import com.worthwise.client.model.WriteOperation;
+import com.worthwise.client.model.WriteResult;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /** Tracks the versions of the workspaces of one import, and creates, deletes and reopens them. Thread-safe. */
 final class ImportedWorkspaces {
+    /** No document reaches this version. */
+    private static final long UNREACHABLE_VERSION = (1L << 53) - 1;
+
     private final WorthwiseClient client;
     private final ImportReport report;
     private final boolean overwrite;
@@ -25,17 +32,26 @@ final class ImportedWorkspaces {
     private final Set<String> createdIds = ConcurrentHashMap.newKeySet();
     /** The version of the deletion at which this import reopened each workspace. */
     private final Map<String, Long> reopenedVersions = new HashMap<>();
-    /** Lines of live workspaces whose stored deletion may be an earlier one than the line's. */
-    private final Map<String, UncheckedReopening> uncheckedReopenings = new ConcurrentHashMap<>();
-
-    /** {@code documentCount} counts the live documents that follow {@code record} in the input. */
-    private record UncheckedReopening(ImportRecord.OfWorkspace record, AtomicLong documentCount) {}
 
     ImportedWorkspaces(WorthwiseClient client, ImportReport report, boolean overwrite, Duration retryTimeout) {
         this.client = client;
         this.report = report;
         this.overwrite = overwrite;
         this.retryTimeout = retryTimeout;
+    }
+
+    /** Returns an empty patch whose condition fails. Unlike a read, it needs only the scope {@code write}, and one request takes many. */
+    static WriteOperation createProbe(String workspaceId, String documentId) {
+        return WriteOperation.patch(workspaceId, documentId, DocumentWrite.EMPTY)
+                .withIfVersion(UNREACHABLE_VERSION);
+    }
+
+    /** {@code result} is that of a probe, and has no {@code committed_version}. */
+    static void requireProbeSupport(BatchResult result) {
+        if (result.isAcknowledged() || "version_mismatch".equals(result.code())) {
+            throw new CommandException(
+                    "the gateway's response has no committed_version; upgrade the cluster to this command's release");
+        }
     }
 
     boolean hasVersion(String workspaceId) {
@@ -64,38 +80,46 @@ final class ImportedWorkspaces {
         return reopenedVersions.getOrDefault(workspaceId, 0L) == deletedVersion;
     }
 
-    /** Gives {@code record} an outcome in the report, at the latest in {@link #checkReopenings}, or throws {@link WorthwiseException}. */
+    /** Gives {@code record} an outcome in the report, or throws {@link WorthwiseException}. */
     void writeWorkspace(ImportRecord.OfWorkspace record) throws InterruptedException {
         String workspaceId = record.workspaceId();
-        Optional<Workspace> stored;
-        try {
-            stored = callWithRetries(() -> client.getWorkspace(workspaceId));
-        } catch (WorthwiseException e) {
-            Long deletedVersion = e.getProblem().deletedVersion();
-            if (deletedVersion == null || !(record.deleted() || mayChangeState(workspaceId))) {
-                throw e;
+        BatchResult state = callWithRetries(() -> probeWorkspace(workspaceId));
+        Long committedVersion = state.committedVersion();
+        if (committedVersion == null) {
+            if (!record.deleted() && !mayChangeState(workspaceId)) {
+                throw new WorthwiseException(state.toProblem(), null);
             }
-            recordSuccess(
-                    record,
-                    record.deleted() ? deletedVersion : reopenWorkspace(workspaceId, deletedVersion),
-                    record.deleted());
+        } else if (committedVersion == 0) {
+            recordVersion(workspaceId, 0);
+        } else {
+            writeLiveWorkspace(record, committedVersion);
             return;
         }
-        if (stored.isPresent()) {
-            writeLiveWorkspace(record, stored.get().freshness().committedVersion());
-            return;
-        }
-        recordVersion(workspaceId, 0);
-        if (record.deleted() || record.reopened()) {
-            long deletedVersion = deleteWorkspace(workspaceId, 0, record.deleted() && overwrite);
-            recordSuccess(
-                    record, record.deleted() ? deletedVersion : reopenWorkspace(workspaceId, deletedVersion), false);
+        long storedDeletedVersion = Objects.requireNonNullElse(state.deletedVersion(), 0L);
+        long deletedVersion = record.deleted() || record.reopened()
+                ? deleteWorkspace(record, 0, record.deleted() && overwrite)
+                : storedDeletedVersion;
+        if (record.deleted()) {
+            recordDeletion(record, deletedVersion, deletedVersion == storedDeletedVersion);
+        } else if (deletedVersion != 0) {
+            recordSuccess(record, reopenWorkspace(workspaceId, deletedVersion), false);
         } else {
             recordSuccess(
                     record,
                     callWithRetries(() -> client.createWorkspace(workspaceId)).version(),
                     false);
         }
+    }
+
+    /** Returns a result with the workspace's {@code committed_version}, or its {@code deleted_version} if it is deleted. */
+    private BatchResult probeWorkspace(String workspaceId) {
+        BatchResult result =
+                client.writeBatch(List.of(createProbe(workspaceId, "-"))).getFirst();
+        if (result.committedVersion() == null && (result.status() != 410 || result.deletedVersion() == null)) {
+            requireProbeSupport(result);
+            throw new WorthwiseException(result.toProblem(), null);
+        }
+        return result;
     }
 
     private void writeLiveWorkspace(ImportRecord.OfWorkspace record, long committedVersion)
@@ -106,69 +130,58 @@ final class ImportedWorkspaces {
                     record,
                     "workspace \"" + workspaceId
                             + "\" was deleted and reopened during the export, and its lines before this one have restored deleted documents;"
-                            + " delete it, and import with --overwrite from a file, not a pipe");
+                            + " delete it, and import with --overwrite from a file, not a pipe, or give TMPDIR space for twice the input");
         } else if (record.deleted() && mayChangeState(workspaceId)) {
-            recordSuccess(
+            recordDeletion(
                     record,
-                    deleteWorkspace(workspaceId, overwrite ? committedVersion : getVersion(workspaceId), overwrite),
+                    deleteWorkspace(record, overwrite ? committedVersion : getVersion(workspaceId), overwrite),
                     false);
         } else if (record.deleted()) {
             report.recordRefusal(record, "workspace \"" + workspaceId + "\" is live; --overwrite deletes it");
         } else if (record.reopened()) {
-            compareDeletions(record, committedVersion);
+            applyMissedReopening(record);
         } else {
             report.recordSuccess(record, committedVersion, true);
         }
     }
 
-    private void compareDeletions(ImportRecord.OfWorkspace record, long committedVersion) throws InterruptedException {
-        String workspaceId = record.workspaceId();
-        long deletedVersion = callWithRetries(() -> client.listIntactRecords(workspaceId, 1, null))
-                .deletedVersion();
-        if (deletedVersion == 0) {
+    private void applyMissedReopening(ImportRecord.OfWorkspace record) throws InterruptedException {
+        if (tryRestoreReopening(record, false)) {
+            return;
+        }
+        String cause = "workspace \"" + record.workspaceId() + "\" was deleted and reopened before the export";
+        if (report.hasImportedDocument(record.workspaceId())) {
             report.recordRefusal(
                     record,
-                    "workspace \"" + workspaceId
-                            + "\" was deleted and reopened before the export, but never here, so it accepts"
-                            + " writes from before that deletion; delete it, and import with --overwrite");
-        } else if (deletedVersion == record.deletedVersion() || uncheckedReopenings.containsKey(workspaceId)) {
-            report.recordSuccess(record, committedVersion, true);
+                    cause
+                            + ", but this line follows its documents; import the lines in the export's order, with --overwrite");
+        } else if (overwrite && tryRestoreReopening(record, true)) {
+            report.printNotice(record, cause + ", so the documents that it had here are deleted");
         } else {
-            uncheckedReopenings.put(workspaceId, new UncheckedReopening(record, new AtomicLong()));
+            report.recordRefusal(
+                    record,
+                    cause + ", but not here, so it keeps documents and accepts writes from before that deletion; "
+                            + (overwrite
+                                    ? "no import filled it, so they may be newer; if not, delete it, and import with --overwrite"
+                                    : "--overwrite empties it first"));
         }
     }
 
-    void countDocument(ImportRecord.OfDocument record) {
-        UncheckedReopening reopening = uncheckedReopenings.get(record.workspaceId());
-        if (reopening != null && !record.document().deleted()) {
-            reopening.documentCount().incrementAndGet();
-        }
-    }
-
-    /** Refuses each unchecked line whose workspace has more documents than the input, once those are written. */
-    void checkReopenings() throws InterruptedException {
-        for (UncheckedReopening reopening : uncheckedReopenings.values()) {
-            ImportRecord.OfWorkspace record = reopening.record();
+    /** Returns false if the workspace has missed the deletion, and is unchanged. */
+    private boolean tryRestoreReopening(ImportRecord.OfWorkspace record, boolean emptiesWorkspace)
+            throws InterruptedException {
+        Optional<WriteResult> result = callWithRetries(() -> {
             try {
-                Workspace stored = callWithRetries(() -> client.getWorkspace(record.workspaceId()))
-                        .orElseThrow();
-                long extraCount =
-                        stored.documentCount() - reopening.documentCount().get();
-                if (extraCount > 0) {
-                    report.recordRefusal(
-                            record,
-                            "workspace \"" + record.workspaceId()
-                                    + "\" was deleted and reopened before the export, and has "
-                                    + TerminalText.formatCount(extraCount, "document")
-                                    + " here that the input lacks and that may predate that deletion;"
-                                    + " to remove them, delete it, and import with --overwrite");
-                } else {
-                    report.recordSuccess(record, stored.freshness().committedVersion(), true);
-                }
+                return Optional.of(client.restoreReopening(record.workspaceId(), record.deletion(), emptiesWorkspace));
             } catch (WorthwiseException e) {
-                report.recordFailure(record.location(), String.valueOf(e.getMessage()));
+                if (e.getStatus() != 412) {
+                    throw e;
+                }
+                return Optional.empty();
             }
-        }
+        });
+        result.ifPresent(acknowledged -> recordSuccess(record, acknowledged.version(), !emptiesWorkspace));
+        return result.isPresent();
     }
 
     private boolean mayChangeState(String workspaceId) {
@@ -180,17 +193,24 @@ final class ImportedWorkspaces {
         report.recordSuccess(record, version, unchanged);
     }
 
+    /** {@code deletedVersion} can be a version of another cluster, so no condition of a later restore may use it. */
+    private void recordDeletion(ImportRecord.OfWorkspace record, long deletedVersion, boolean unchanged) {
+        report.recordSuccess(record, unchanged || record.deletion().version() != 0 ? 0 : deletedVersion, unchanged);
+    }
+
     /** With {@code forced}, a workspace that has changed is deleted without a condition, and so without a resend. */
-    private long deleteWorkspace(String workspaceId, long ifUnchangedSince, boolean forced)
+    private long deleteWorkspace(ImportRecord.OfWorkspace record, long ifUnchangedSince, boolean forced)
             throws InterruptedException {
         try {
-            return callWithRetries(() -> client.deleteWorkspace(workspaceId, ifUnchangedSince))
+            return callWithRetries(
+                            () -> client.restoreDeletion(record.workspaceId(), record.deletion(), ifUnchangedSince))
                     .version();
         } catch (WorthwiseException e) {
             if (!forced || e.getStatus() != 412) {
                 throw e;
             }
-            return client.deleteWorkspace(workspaceId).version();
+            return client.restoreDeletion(record.workspaceId(), record.deletion(), null)
+                    .version();
         }
     }
 

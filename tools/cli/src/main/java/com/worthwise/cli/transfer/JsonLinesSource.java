@@ -4,6 +4,7 @@ import com.worthwise.cli.terminal.CommandException;
 import com.worthwise.cli.terminal.JsonObjects;
 import com.worthwise.cli.terminal.TextInput;
 import com.worthwise.client.model.DocumentRecord;
+import com.worthwise.client.model.WorkspaceDeletion;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.Charset;
@@ -31,10 +32,8 @@ final class JsonLinesSource implements ImportSource {
             "workspace_id",
             "deleted",
             "field_sources");
-    private static final Set<Set<String>> WORKSPACE_LINE_FIELD_NAMES = Set.of(
-            Set.of("workspace_id", "deleted"),
-            Set.of("workspace_id", "deleted", "reopened"),
-            Set.of("workspace_id", "deleted", "reopened", "deleted_version"));
+    private static final Set<String> WORKSPACE_LINE_FIELD_NAMES =
+            Set.of("workspace_id", "deleted", "reopened", "deleted_version", "deleted_time_ms");
 
     private final Path file;
     private final Charset encoding;
@@ -55,8 +54,22 @@ final class JsonLinesSource implements ImportSource {
 
     @Override
     public void readRecords(Consumer<ImportRecord> uploader, ImportReport report) throws IOException {
-        CancelledLines cancelledLines = findCancelledLines();
-        try (InputStream input = isStandardInput() ? System.in : Files.newInputStream(file)) {
+        if (!isStandardInput() && Files.isRegularFile(file)) {
+            readLines(findCancelledLines(Files.newInputStream(file)), Files.newInputStream(file), uploader, report);
+            return;
+        }
+        try (InputStream pipe = isStandardInput() ? System.in : Files.newInputStream(file);
+                PipeSpool spool = new PipeSpool(pipe)) {
+            spool.copyPipe();
+            readLines(findCancelledLines(spool.openCopy()), spool.openWholeInput(), uploader, report);
+        }
+    }
+
+    /** Closes {@code input}. */
+    private void readLines(
+            CancelledLines cancelledLines, InputStream input, Consumer<ImportRecord> uploader, ImportReport report)
+            throws IOException {
+        try (input) {
             LineReader lines = new LineReader(TextInput.openReader(input, encoding), MAX_LINE_LENGTH + 1);
             boolean firstRecord = true;
             long lineNumber = 0;
@@ -92,13 +105,10 @@ final class JsonLinesSource implements ImportSource {
         }
     }
 
-    /** Finds none in a pipe, which can be read only once. */
-    private CancelledLines findCancelledLines() throws IOException {
+    /** Closes {@code input}. */
+    private CancelledLines findCancelledLines(InputStream input) throws IOException {
         CancelledLines cancelledLines = new CancelledLines();
-        if (isStandardInput() || !Files.isRegularFile(file)) {
-            return cancelledLines;
-        }
-        try (InputStream input = Files.newInputStream(file)) {
+        try (input) {
             LineReader lines = new LineReader(TextInput.openReader(input, encoding), MAX_WORKSPACE_LINE_LENGTH);
             long lineNumber = 0;
             for (String line = lines.readLine(); line != null; line = lines.readLine()) {
@@ -137,7 +147,9 @@ final class JsonLinesSource implements ImportSource {
         // Concatenated files can have a byte order mark at the start of any line.
         Map<String, Object> object =
                 JsonObjects.parseObject("the line", line.charAt(0) == 0xFEFF ? line.substring(1) : line);
-        boolean workspaceLine = WORKSPACE_LINE_FIELD_NAMES.contains(object.keySet());
+        boolean workspaceLine = object.containsKey("workspace_id")
+                && object.containsKey("deleted")
+                && WORKSPACE_LINE_FIELD_NAMES.containsAll(object.keySet());
         for (String name : object.keySet()) {
             if (!workspaceLine && !FIELD_NAMES.contains(name)) {
                 throw new IllegalArgumentException(
@@ -153,7 +165,9 @@ final class JsonLinesSource implements ImportSource {
                     targetId,
                     deleted,
                     parseFlag(object, "reopened"),
-                    Objects.requireNonNullElse(parseVersion(object, "deleted_version"), 0L));
+                    new WorkspaceDeletion(
+                            Objects.requireNonNullElse(parseVersion(object, "deleted_version"), 0L),
+                            Objects.requireNonNullElse(parseVersion(object, "deleted_time_ms"), 0L)));
         }
         DocumentRecord document = new DocumentRecord(
                 null,

@@ -5,7 +5,6 @@ import com.worthwise.client.WorthwiseClient;
 import com.worthwise.client.WorthwiseException;
 import com.worthwise.client.model.BatchResult;
 import com.worthwise.client.model.DocumentRecord;
-import com.worthwise.client.model.DocumentWrite;
 import com.worthwise.client.model.Problem;
 import com.worthwise.client.model.RestoreOperation;
 import com.worthwise.client.model.WriteOperation;
@@ -26,9 +25,6 @@ import org.jspecify.annotations.Nullable;
  * that value after an unknown outcome: at most one attempt applies, and none after a later line or another client's edit.
  */
 final class RecordWriter {
-    /** No document reaches this version. */
-    private static final long UNREACHABLE_VERSION = (1L << 53) - 1;
-
     /** Of the attempts that another client's edit of the document overtakes. */
     private static final int MAX_MISMATCH_COUNT = 100;
 
@@ -81,10 +77,7 @@ final class RecordWriter {
         List<PendingRecord> documents = new ArrayList<>();
         for (ImportRecord record : records) {
             switch (record) {
-                case ImportRecord.OfDocument document -> {
-                    workspaces.countDocument(document);
-                    documents.add(new PendingRecord(document));
-                }
+                case ImportRecord.OfDocument document -> documents.add(new PendingRecord(document));
                 case ImportRecord.OfWorkspace workspace -> {
                     try {
                         workspaces.writeWorkspace(workspace);
@@ -97,11 +90,6 @@ final class RecordWriter {
             }
         }
         writeDocuments(documents);
-    }
-
-    /** Call this when every record of the input has an outcome. */
-    void finishImport() throws InterruptedException {
-        workspaces.checkReopenings();
     }
 
     private void writeDocuments(List<PendingRecord> records) throws InterruptedException {
@@ -132,10 +120,7 @@ final class RecordWriter {
         }
     }
 
-    /**
-     * Learns the version of each new workspace, and the ID under which each page is stored. A probe is an empty patch whose
-     * condition fails: unlike a read, it needs only the scope {@code write}, and one request takes many.
-     */
+    /** Learns the version of each new workspace, and the ID under which each page is stored. */
     private void probeVersions(List<PendingRecord> entries) {
         List<List<WriteOperation>> probesByEntry =
                 entries.stream().map(entry -> listProbes(entry.record)).toList();
@@ -159,8 +144,7 @@ final class RecordWriter {
             documentIds = Stream.concat(Stream.of(record.document().documentId()), record.equivalentIds().stream());
         }
         return documentIds
-                .map(id -> WriteOperation.patch(record.workspaceId(), id, DocumentWrite.EMPTY)
-                        .withIfVersion(UNREACHABLE_VERSION))
+                .map(id -> ImportedWorkspaces.createProbe(record.workspaceId(), id))
                 .toList();
     }
 
@@ -172,10 +156,7 @@ final class RecordWriter {
             BatchResult result = Objects.requireNonNull(resultsByProbe.get(probe));
             Long committedVersion = result.committedVersion();
             if (committedVersion == null) {
-                if (result.isAcknowledged() || "version_mismatch".equals(result.code())) {
-                    throw new CommandException(
-                            "the gateway's response has no committed_version; upgrade the cluster to this command's release");
-                }
+                ImportedWorkspaces.requireProbeSupport(result);
                 entry.result = result;
                 return;
             }

@@ -1,0 +1,58 @@
+package com.worthwise.log.state;
+
+import com.worthwise.log.message.WorkspaceRow;
+import com.worthwise.protocol.message.DeleteWorkspace;
+
+/**
+ * The identity of a workspace's deletion, which a backup carries to another cluster. Its exported version keeps the
+ * {@code if_deleted_version} of late writes meaningful there, and its time shows whether a copy has missed it.
+ */
+public final class WorkspaceDeletions {
+    private static final long MAX_JSON_INTEGER = (1L << 53) - 1;
+
+    private WorkspaceDeletions() {}
+
+    /** Returns the version by which clients know the latest deletion, or 0. */
+    public static long getPublicVersion(WorkspaceRow row) {
+        return row.getDeletionRestored() ? row.getRestoredDeletedVersion() : row.getDeletedVersion();
+    }
+
+    /** Returns true if the workspace has had neither {@code deletion} nor a later one. */
+    static boolean hasMissed(WorkspaceRow row, DeleteWorkspace deletion) {
+        boolean sameWithoutTime =
+                row.getDeletedTimeMillis() == 0 && getPublicVersion(row) == deletion.getExportedVersion();
+        return row.getDeletedVersion() == 0
+                || (row.getDeletedTimeMillis() < deletion.getTimeMillis() && !sameWithoutTime);
+    }
+
+    /** Returns false if clients filled the workspace, and nothing shows that they began before a deletion that it missed. */
+    static boolean mayBeEmptied(WorkspaceRow row) {
+        return row.getImported() || row.getDeletedTimeMillis() != 0 || row.getDocumentCount() == 0;
+    }
+
+    /** Returns true if {@code deletion} is from a backup, and replaces the one that a deleted workspace has. */
+    static boolean replacesDeletion(WorkspaceRow row, DeleteWorkspace deletion) {
+        return deletion.getExportedVersion() != 0
+                && (hasMissed(row, deletion) || deletion.getExportedVersion() > getHighestPublicVersion(row));
+    }
+
+    /** Returns {@code row} with the identity of {@code deletion}, whose public version no earlier deletion has had. */
+    static WorkspaceRow.Builder addIdentity(WorkspaceRow row, DeleteWorkspace deletion) {
+        WorkspaceRow.Builder result = row.toBuilder().setDeletionRestored(deletion.getExportedVersion() != 0);
+        if (deletion.getTimeMillis() != 0 || row.getDeletedTimeMillis() != 0) {
+            result.setDeletedTimeMillis(raiseAbove(deletion.getTimeMillis(), row.getDeletedTimeMillis()));
+        }
+        if (result.getDeletionRestored()) {
+            result.setRestoredDeletedVersion(raiseAbove(deletion.getExportedVersion(), getHighestPublicVersion(row)));
+        }
+        return result;
+    }
+
+    private static long getHighestPublicVersion(WorkspaceRow row) {
+        return Math.max(getPublicVersion(row), row.getRestoredDeletedVersion());
+    }
+
+    private static long raiseAbove(long value, long previousValue) {
+        return Math.min(MAX_JSON_INTEGER, Math.max(value, previousValue + 1));
+    }
+}
