@@ -40,6 +40,11 @@ start_node() {
   cgroup=$(set_memory_limit "worthwise-$$-$name" "$2")
   cgroups+=("$cgroup")
   shift 2
+  # The secret can be a copy. Only the node's first start in this directory has no log file.
+  if [ ! -e "$data_directory/$name.log" ]; then
+    mkdir -p "$data_directory/$name"
+    touch "$data_directory/$name/new-cluster"
+  fi
   (
     echo "$BASHPID" >"$cgroup/cgroup.procs"
     exec "$worthwise" node --roles "${node_roles:-all}" --name "$name" --failure-domain "$name" --data-dir "$data_directory/$name" \

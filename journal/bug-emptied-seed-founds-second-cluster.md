@@ -30,7 +30,7 @@ no longer called them. The controller's leader now announces itself to unregiste
 It also took `cluster.expected_node_count=1` as evidence. A second independent tester (a model) grew such a cluster, replaced the seed's machine and
 lost a write, because that setting outlives the first start. The operator's word is now a file in the data directory, which is lost with the disk.
 
-**What remains.** Without the growth file, because the machine is new or the directory is read-only, a disk from the time with one log node equals
+**What remained** until [a later fix](bug-former-members-start-a-second-controller.md). Without the growth file, because the machine is new or the directory is read-only, a disk from the time with one log node equals
 that of a cluster of one node. It starts if no other node runs. An empty disk still founds a cluster then, if only a newly added node calls it.
 
 **Tests.** `SeedReplacementTest`, `SeedRestartTest` and `SoleSeedGuardTest`.

@@ -124,7 +124,7 @@ public final class RaftHost {
         host.epochs.observeEpochs(ownEpoch, silentEpochsByAddress);
     }
 
-    /** Takes the membership that a leader of the controller group has just reported. */
+    /** Takes the membership that a leader of the controller group has reported to this process or an earlier one. */
     public void observeControllerMembership(GroupMembership membership) {
         host.epochs.recordedMemberships.setControllerMembership(membership);
     }
@@ -208,8 +208,11 @@ public final class RaftHost {
         return Futures.collectResults(files.listLiveGroupIds().stream()
                         .map(groupId -> getReplica(groupId).getSummary())
                         .toList())
-                .thenApply(replicas ->
-                        ReplicaSummaries.newBuilder().addAllReplicas(replicas).build());
+                .thenApply(replicas -> ReplicaSummaries.newBuilder()
+                        .addAllReplicas(replicas)
+                        .setRecordedControllerMembership(
+                                host.epochs.recordedMemberships.getMembership(CONTROLLER_GROUP_ID))
+                        .build());
     }
 
     private CompletableFuture<Empty> receiveEnvelopes(List<RaftEnvelope> envelopes) {

@@ -75,12 +75,14 @@ public final class ControllerService implements RoleService {
         metrics = new ControlMetrics(environment.getMeterRegistry());
         seedGuard = new SoleSeedGuard(
                 environment.getAddress(),
+                context.controllerLink().getSeedAddresses(),
                 environment.getSettings().get(ControlSettings.EXPECTED_NODE_COUNT),
                 seedHistory);
     }
 
     @Override
     public void start() {
+        host.observeControllerMembership(seedHistory.readMembership());
         replicas = host.openControllerReplicas(new Factory(), seedGuard);
         createSeedReplica();
         context.controllerLink().addParticipant(new MembershipFollower());
@@ -260,8 +262,7 @@ public final class ControllerService implements RoleService {
             host.observeNodeEpochs(response.getNodeEpoch(), response.getSilentNodeEpochsMap());
             host.observeControllerMembership(response.getControllerMembership());
             List<Replica> members = response.getControllerMembership().getMembersList();
-            seedHistory.recordGrowth(
-                    members.stream().anyMatch(member -> !member.getAddress().equals(environment.getAddress())));
+            seedHistory.recordMembership(response.getControllerMembership());
             getReplicas().recoverReplica(GROUP_ID, members);
             List<ReplicaStatus> statuses = getReplicas().listStatuses();
             long nowMillis = environment.getClock().getMonotonicMillis();

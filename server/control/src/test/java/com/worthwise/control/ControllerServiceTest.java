@@ -116,6 +116,8 @@ class ControllerServiceTest {
     void rebuildsItsDirectoryInsteadOfPlacingAgainAfterLosingEveryDisk() {
         FakeCluster cluster = FakeCluster.startCluster(6, SETTINGS);
         List<ShardDescriptor> shards = cluster.model.listShards();
+        // The operator deletes the history files, and lets the seeds found the controller again.
+        cluster.histories.clear();
         restartWithEmptyDisks(cluster, 6);
         assertThat(cluster.model.listShards())
                 .extracting(ShardDescriptor::getReplicasList)

@@ -64,7 +64,7 @@ final class FakeCluster {
             (_, _) -> VerifyReplicaResponse.getDefaultInstance();
 
     List<String> seedAddresses = SEEDS;
-    SeedHistory seedHistory = SeedHistory.NONE;
+    final Map<String, SeedHistory> histories = new HashMap<>();
 
     private final Settings settings;
     private final Map<String, NodeContext> contexts = new HashMap<>();
@@ -113,7 +113,7 @@ final class FakeCluster {
             new ControllerService(
                             context,
                             new RaftHost(node, context.fileTransfers(), context.controllerLink()::registerNode),
-                            address.equals(seedAddresses.getFirst()) ? seedHistory : SeedHistory.NONE)
+                            histories.computeIfAbsent(address, _ -> new MemoryHistory()))
                     .start();
         }
         registerHandlers(node);

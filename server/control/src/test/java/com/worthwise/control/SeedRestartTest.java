@@ -38,7 +38,8 @@ class SeedRestartTest {
             }
         });
         startNodes(1);
-        assertThat(cluster.seedHistory.findGrowthRecord()).isNotEmpty();
+        assertThat(cluster.histories.get(getAddress(0)).readMembership().getMembersList())
+                .hasSize(2);
         killNodes(0);
         cluster.simulation.getNetwork().removeInterceptor();
 
@@ -65,8 +66,50 @@ class SeedRestartTest {
     }
 
     @Test
-    @ExpectedToFail("Every input equals that of a restart of three voters with one replaced disk")
+    void onlySeedWithoutAHistoryWaitsForTheSeedsThatItsOldDiskDoesNotKnow() {
+        SimulatedDisk oldDisk = startOnlySeed(SeedHistory.NONE);
+        cluster.seedAddresses = List.of(getAddress(0), getAddress(1), getAddress(2));
+        checkOnlySeedWaits(oldDisk);
+    }
+
+    @Test
+    void onlySeedWithoutAHistoryAsksAMemberThatCallsIt() {
+        SimulatedDisk oldDisk = startOnlySeed(SeedHistory.NONE);
+        startNodes(1, 2);
+        killNodes(1, 2);
+        replaceDisk(0, oldDisk);
+
+        startNodes(0, 1);
+
+        assertThat(cluster.lastResponses.keySet()).isEmpty();
+    }
+
+    @Test
+    void oneSeedWithEvidenceFoundsTheCluster() {
+        removeHistories(0, 2);
+
+        startNodes(0, 1, 2);
+
+        assertThat(cluster.lastResponses).hasSize(3);
+    }
+
+    @Test
     void formerVotersWaitWhileEveryCurrentOneButAnOldDiskIsDown() {
+        checkFormerVotersWait();
+    }
+
+    @Test
+    void formerVotersWaitIfOnlyTheOldDiskHasAHistory() {
+        checkFormerVotersWait(0, 1);
+    }
+
+    @Test
+    @ExpectedToFail("Every input equals that of a restart of three voters with one replaced machine")
+    void formerVotersWithoutAnyHistoryWait() {
+        checkFormerVotersWait(0, 1, 2);
+    }
+
+    private void checkFormerVotersWait(int... indexesWithoutHistory) {
         startNodes(0, 1, 2, 3);
         SimulatedDisk oldDisk = cluster.simulation.getDisk(getAddress(2)).createCopy();
         killNodes(0);
@@ -76,17 +119,20 @@ class SeedRestartTest {
         killNodes(3, 4);
         replaceDisk(1, new SimulatedDisk());
         replaceDisk(2, oldDisk);
+        removeHistories(indexesWithoutHistory);
 
         startNodes(0, 1, 2);
 
         assertThat(cluster.lastResponses.keySet()).isEmpty();
+        startNodes(3, 4);
+        assertThat(cluster.lastResponses).hasSize(5);
     }
 
     @Test
-    @ExpectedToFail("Every input equals that of the first start of three seeds")
     void drainedSeedsThatReturnEmptyWaitWhileTheControllerIsDown() {
         drainAndEmptySeeds();
         killNodes(3, 4, 5);
+        removeHistories(0, 1, 2);
 
         startNodes(0, 1, 2);
 
@@ -94,7 +140,6 @@ class SeedRestartTest {
     }
 
     @Test
-    @ExpectedToFail("Every input equals that of the first start of two nodes")
     void onlySeedWithoutAHistoryWaitsAlthoughANewNodeCalls() {
         startOnlySeed(SeedHistory.NONE);
         startNodes(1, 2);
@@ -117,10 +162,10 @@ class SeedRestartTest {
     /** Returns a copy of the seed's disk. */
     private SimulatedDisk startOnlySeed(SeedHistory history) {
         cluster.seedAddresses = List.of(getAddress(0));
-        cluster.seedHistory = () -> true;
+
         startNodes(0);
         killNodes(0);
-        cluster.seedHistory = history;
+        cluster.histories.put(getAddress(0), history);
         startNodes(0);
         return cluster.simulation.getDisk(getAddress(0)).createCopy();
     }
@@ -158,22 +203,7 @@ class SeedRestartTest {
                 .setDrain(StartOperationRequest.Drain.newBuilder().setNodeName("node" + index))));
     }
 
-    private static final class MemoryHistory implements SeedHistory {
-        private boolean grown;
-
-        @Override
-        public boolean isClusterNew() {
-            return false;
-        }
-
-        @Override
-        public String findGrowthRecord() {
-            return grown ? "grown" : "";
-        }
-
-        @Override
-        public void recordGrowth(boolean newGrown) {
-            grown = newGrown;
-        }
+    private void removeHistories(int... indexes) {
+        IntStream.of(indexes).forEach(index -> cluster.histories.put(getAddress(index), SeedHistory.NONE));
     }
 }

@@ -6,10 +6,12 @@ import com.worthwise.runtime.settings.Settings;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a node process is started with. Addresses have the form {@code host:port}.
  *
+ * @param historyDirectory where a log node records the controller's members; null means the secret's directory
  * @param seedAddresses the advertised addresses of the first log nodes, which form the controller group
  * @param failureDomain the rack or zone; empty means the host of {@code advertiseAddress}
  */
@@ -17,6 +19,7 @@ public record NodeOptions(
         String name,
         Collection<Role> roles,
         Path dataDirectory,
+        @Nullable Path historyDirectory,
         String listenAddress,
         String advertiseAddress,
         List<String> seedAddresses,
@@ -33,6 +36,14 @@ public record NodeOptions(
         }
         if (seedAddresses.contains(advertiseAddress) && !roles.contains(Role.LOG)) {
             throw new IllegalArgumentException("seed " + advertiseAddress + " must have the log role");
+        }
+        if (historyDirectory != null
+                && historyDirectory
+                        .toAbsolutePath()
+                        .normalize()
+                        .startsWith(dataDirectory.toAbsolutePath().normalize())) {
+            throw new IllegalArgumentException(
+                    "history directory " + historyDirectory + " must be outside data directory " + dataDirectory);
         }
         Addresses.parseAddress(listenAddress);
         seedAddresses.forEach(Addresses::parseAddress);

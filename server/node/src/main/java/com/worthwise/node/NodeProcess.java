@@ -28,6 +28,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -81,9 +82,12 @@ public final class NodeProcess {
                     .start(() -> VectorStoreFactory.selectKernels(
                             environment, () -> LockSupport.parkNanos(KERNEL_POLL_INTERVAL.toNanos())));
         }
-        SeedHistory seedHistory = options.seedAddresses().equals(List.of(options.advertiseAddress()))
+        SeedHistory seedHistory = options.roles().contains(Role.LOG)
                 ? new SeedHistoryFiles(
                         resolveSecretFile(settings),
+                        Objects.requireNonNullElse(
+                                options.historyDirectory(),
+                                resolveSecretFile(settings).toAbsolutePath().resolveSibling("")),
                         options.dataDirectory(),
                         nodeSecret.deriveClusterId(),
                         options.advertiseAddress())

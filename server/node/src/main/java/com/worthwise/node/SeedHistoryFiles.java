@@ -1,18 +1,21 @@
 package com.worthwise.node;
 
 import com.worthwise.control.SeedHistory;
+import com.worthwise.protocol.message.GroupMembership;
 import com.worthwise.runtime.SecretOrigin;
 import com.worthwise.runtime.disk.DurableFiles;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Base64;
+import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps a {@link SeedHistory} beside the cluster secret, which several clusters can share. Thread-safe. */
+/** Keeps a {@link SeedHistory} in a directory that several nodes and clusters can share. Thread-safe. */
 final class SeedHistoryFiles implements SeedHistory {
     private static final Logger LOGGER = LoggerFactory.getLogger(SeedHistoryFiles.class);
 
@@ -20,13 +23,14 @@ final class SeedHistoryFiles implements SeedHistory {
     private final Path growthFile;
     private final Path newClusterFile;
     private final String address;
-    private @Nullable Boolean recordedGrowth;
+    private @Nullable GroupMembership recordedMembership;
+    private boolean failureLogged;
 
-    SeedHistoryFiles(Path secretFile, Path dataDirectory, String clusterId, String address) {
+    SeedHistoryFiles(Path secretFile, Path historyDirectory, Path dataDirectory, String clusterId, String address) {
         newClusterFile = dataDirectory.resolve(SecretOrigin.NEW_CLUSTER_FILE_NAME);
         this.secretFile = secretFile.toAbsolutePath();
         this.address = address;
-        growthFile = Path.of(this.secretFile + ".grown-"
+        growthFile = historyDirectory.resolve(secretFile.getFileName() + ".grown-"
                 + UUID.nameUUIDFromBytes((clusterId + address).getBytes(StandardCharsets.UTF_8)));
     }
 
@@ -36,31 +40,58 @@ final class SeedHistoryFiles implements SeedHistory {
     }
 
     @Override
-    public String findGrowthRecord() {
-        return Files.exists(growthFile) && !Files.exists(newClusterFile) ? growthFile.toString() : "";
+    public GroupMembership readMembership() {
+        try {
+            if (Files.exists(growthFile) && !Files.exists(newClusterFile)) {
+                return GroupMembership.parseFrom(
+                        Base64.getDecoder().decode(Files.readString(growthFile).strip()));
+            }
+        } catch (IOException | IllegalArgumentException e) {
+            LOGGER.warn("ignoring the unreadable file {} until the controller answers: {}", growthFile, e.toString());
+        }
+        return GroupMembership.getDefaultInstance();
     }
 
     @Override
-    public synchronized void recordGrowth(boolean grown) {
-        if (recordedGrowth != null && recordedGrowth == grown) {
-            return;
-        }
-        recordedGrowth = grown;
+    public synchronized void recordMembership(GroupMembership membership) {
         try {
-            Files.deleteIfExists(newClusterFile);
-            if (grown) {
-                SecretOrigin.recordSharing(secretFile);
-                DurableFiles.replaceFile(
-                        growthFile, "The cluster of seed " + address + " has other log nodes.\n", "rw-------");
-            } else if (Files.exists(growthFile)) {
-                Files.delete(growthFile);
-                DurableFiles.syncWithAncestors(secretFile);
+            // Checked each time, because an operator can create it after another seed has founded the cluster.
+            if (Files.exists(newClusterFile)) {
+                deleteDurably(newClusterFile);
             }
+            if (!Objects.equals(membership, recordedMembership)) {
+                writeMembership(membership);
+                recordedMembership = membership;
+            }
+            failureLogged = false;
         } catch (IOException e) {
-            LOGGER.warn(
-                    "cannot update {}, which protects the only seed against an old or empty disk; list three log nodes in --seeds instead: {}",
-                    growthFile,
-                    e.toString());
+            if (!failureLogged) {
+                LOGGER.warn(
+                        "cannot update {}, which protects the controller against old disks; name a writable --history-dir: {}",
+                        growthFile,
+                        e.toString());
+            }
+            failureLogged = true;
         }
+    }
+
+    private void writeMembership(GroupMembership membership) throws IOException {
+        // Every disk has at least the first membership, whose index is 1.
+        if (membership.getIndex() > 1) {
+            DurableFiles.replaceFile(
+                    growthFile, Base64.getEncoder().encodeToString(membership.toByteArray()) + "\n", "rw-------");
+        } else if (Files.exists(growthFile)) {
+            deleteDurably(growthFile);
+        }
+        if (membership.getMembersList().stream()
+                        .anyMatch(member -> !member.getAddress().equals(address))
+                && SecretOrigin.isUnshared(secretFile)) {
+            SecretOrigin.recordSharing(secretFile);
+        }
+    }
+
+    private static void deleteDurably(Path file) throws IOException {
+        Files.deleteIfExists(file);
+        DurableFiles.syncPath(file.resolveSibling("."));
     }
 }

@@ -8,7 +8,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 
 /** The file {@code SECRET.new}, which shows that a cluster secret was created here and has not served a second log node. */
 public final class SecretOrigin {
-    /** A file in the only seed's data directory, by which an operator declares a cluster with any other secret as new. */
+    /** A file in a seed's data directory, by which an operator declares a cluster with any other secret as new. */
     public static final String NEW_CLUSTER_FILE_NAME = "new-cluster";
 
     private SecretOrigin() {}

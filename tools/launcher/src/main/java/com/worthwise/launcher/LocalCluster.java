@@ -133,6 +133,7 @@ public final class LocalCluster {
     /** Starts every process that is down, and returns when the cluster serves. */
     public void startCluster() {
         ClusterLayout layout = readLayout();
+        new ProcessCommands(directory, layout).declareEmptyClusterNew();
         Set<String> startedNames = new HashSet<>();
         List<String> unreadyNames = layout.listProcessNames();
         Duration timeout = START_TIMEOUT.plusSeconds(2L * unreadyNames.size());

@@ -83,8 +83,9 @@ final class ProcessCommands {
                                     .strip()));
         }
         ClusterLayout.Node node = layout.findNode(name);
-        if (node.pid() == 0 && layout.listSeedAddresses().equals(List.of(node.resolveAdvertisedAddress()))) {
-            StateFiles.writeText(resolveDataDirectory(directory, name).resolve(SecretOrigin.NEW_CLUSTER_FILE_NAME), "");
+        // No cluster is founded before every seed has started.
+        if (node.pid() == 0) {
+            declareClusterNew(node);
         }
         Settings settings = new Settings(computeSettings());
         if (settings.get(RuntimeSettings.NODE_MEMORY) == 0) {
@@ -109,6 +110,23 @@ final class ProcessCommands {
         arguments.addAll(List.of(
                 "--seeds", String.join(",", layout.listSeedAddresses(node)), "--config", configFile.toString()));
         return new Command(javaOptions, NODE_MAIN_CLASS, arguments);
+    }
+
+    /** Lets the seeds found the cluster again if the data directory of every node is empty or missing. */
+    void declareEmptyClusterNew() {
+        if (layout.listActiveNodes().stream()
+                .map(node ->
+                        resolveDataDirectory(directory, node.name()).toFile().list())
+                .allMatch(fileNames -> fileNames == null || fileNames.length == 0)) {
+            layout.listActiveNodes().forEach(this::declareClusterNew);
+        }
+    }
+
+    private void declareClusterNew(ClusterLayout.Node node) {
+        if (layout.listSeedAddresses().contains(node.resolveAdvertisedAddress())) {
+            StateFiles.writeText(
+                    resolveDataDirectory(directory, node.name()).resolve(SecretOrigin.NEW_CLUSTER_FILE_NAME), "");
+        }
     }
 
     Map<String, String> computeSettings() {

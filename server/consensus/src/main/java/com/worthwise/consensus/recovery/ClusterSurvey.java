@@ -6,6 +6,7 @@ import com.worthwise.consensus.message.ReplicaSummaries;
 import com.worthwise.consensus.message.ReplicaSummary;
 import com.worthwise.consensus.replica.ConsensusMethods;
 import com.worthwise.consensus.replica.Memberships;
+import com.worthwise.consensus.replica.ReplicaContext;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
@@ -95,7 +96,15 @@ final class ClusterSurvey {
                         entry.getKey(),
                         entry.getValue(),
                         summariesByAddress.keySet(),
-                        recordedMemberships.getOrDefault(entry.getKey(), MembershipRecord.getDefaultInstance())))
+                        getRecordedMembership(entry.getKey())))
                 .toList();
+    }
+
+    private MembershipRecord getRecordedMembership(long groupId) {
+        return groupId == ReplicaContext.CONTROLLER_GROUP_ID
+                ? summariesByAddress.values().stream()
+                        .map(ReplicaSummaries::getRecordedControllerMembership)
+                        .reduce(MembershipRecord.getDefaultInstance(), Memberships::selectNewer)
+                : recordedMemberships.getOrDefault(groupId, MembershipRecord.getDefaultInstance());
     }
 }

@@ -27,7 +27,7 @@ public final class HostContext {
     public final Throttle copyThrottle;
     public final Throttle recoveryThrottle;
     public final Throttle scrubThrottle;
-    public volatile SoleVoterGuard soleVoterGuard = _ -> "";
+    public volatile SoleVoterGuard soleVoterGuard = () -> "";
 
     public HostContext(
             NodeEnvironment environment,

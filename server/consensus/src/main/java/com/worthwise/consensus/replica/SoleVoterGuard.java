@@ -1,11 +1,19 @@
 package com.worthwise.consensus.replica;
 
-/** Decides whether the controller group may start on this node alone, which no other member can confirm. Thread-safe. */
+import java.util.List;
+
+/** Supplies the evidence for a start of the controller group that no other member can confirm. Thread-safe. */
 public interface SoleVoterGuard {
-    /**
-     * Returns why the replica must wait, or an empty string.
-     *
-     * @param founding true if the replica has no log, and would found a new cluster
-     */
-    String findWaitReason(boolean founding);
+    /** Returns why a seed must not found a new cluster although no seed has a log, or an empty string. */
+    String findWaitReason();
+
+    /** Returns the seeds of this process, which can be newer than its disk. */
+    default List<String> listSeedAddresses() {
+        return List.of();
+    }
+
+    /** Returns the nodes whose heartbeats have reported a replica of the controller group to this node. */
+    default List<String> listReplicaAddresses() {
+        return List.of();
+    }
 }

@@ -55,11 +55,8 @@ public final class MemberReports {
         return reportsByAddress.getOrDefault(address, ReplicaReport.getDefaultInstance());
     }
 
-    /** Returns true if a current membership has a voter or a learner other than this replica. */
-    boolean hasOtherMembers() {
-        return listCurrentMemberships().stream()
-                .flatMap(membership -> Memberships.listMembers(membership).stream())
-                .anyMatch(member -> !member.equals(self));
+    boolean hasReport(String address) {
+        return reportsByAddress.containsKey(address);
     }
 
     Collection<ReplicaReport> listReports() {

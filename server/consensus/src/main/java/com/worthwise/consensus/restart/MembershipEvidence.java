@@ -14,6 +14,10 @@ import java.util.Set;
  * names former members, and those may have been emptied since, or have missed their removal.
  */
 final class MembershipEvidence {
+    private static final String CONTROLLER_REMEDY =
+            "; if their data is lost, run `worthwise recover --controller`; if you"
+                    + " have emptied or restored every data directory, delete each log node's file SECRET.grown-ID and restart it";
+
     private final ReplicaContext context;
     private final MemberReports reports;
 
@@ -35,7 +39,7 @@ final class MembershipEvidence {
         if (Memberships.isAfterAllReported(recorded, reports.listReports())) {
             return "waiting for " + String.join(", ", listRecordedAddresses())
                     + ", since no reachable replica has the membership that the controller has recorded: membershipIndex="
-                    + recorded.getPosition().getIndex();
+                    + recorded.getPosition().getIndex() + (context.usesNodeEpochs() ? "" : CONTROLLER_REMEDY);
         }
         return isConfirmedByDirectory(recorded) || !dependsOnOneUntrustedDisk()
                 ? ""

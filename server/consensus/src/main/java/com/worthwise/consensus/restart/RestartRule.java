@@ -3,6 +3,7 @@ package com.worthwise.consensus.restart;
 import com.worthwise.consensus.message.Member;
 import com.worthwise.consensus.replica.HostContext;
 import com.worthwise.consensus.replica.Memberships;
+import com.worthwise.consensus.replica.Positions;
 import com.worthwise.consensus.replica.ReplicaContext;
 import com.worthwise.runtime.timing.RetryPolicy;
 import java.util.List;
@@ -97,6 +98,10 @@ public final class RestartRule {
     private void runRound(long roundNumber) {
         if (!finished) {
             reports.addHints(evidence.listRecordedAddresses());
+            if (!context.usesNodeEpochs()) {
+                reports.addHints(context.host().soleVoterGuard.listSeedAddresses());
+                reports.addHints(context.host().soleVoterGuard.listReplicaAddresses());
+            }
             survey.startRound();
             context.loop().schedule(RETRY_POLICY.getDelay(roundNumber), () -> runRound(roundNumber + 1));
             evaluateReports();
@@ -123,10 +128,8 @@ public final class RestartRule {
         if (needsNoExistingMember && context.getNowMillis() - startMillis < DISCOVERY_DELAY_MILLIS) {
             return;
         }
-        if (needsNoExistingMember
-                && !context.usesNodeEpochs()
-                && (founding ? initialMembers.size() == 1 : !reports.hasOtherMembers())) {
-            soleVoterWaitReason = context.host().soleVoterGuard.findWaitReason(founding);
+        if (needsNoExistingMember && !context.usesNodeEpochs()) {
+            soleVoterWaitReason = founding ? context.host().soleVoterGuard.findWaitReason() : describeSilentSeeds();
             if (!soleVoterWaitReason.isEmpty()) {
                 return;
             }
@@ -142,6 +145,19 @@ public final class RestartRule {
             context.log().storeTerm(term, context.self().getReplicaId());
             finishRule();
         }
+    }
+
+    /** A group that was founded by one seed has further seeds only if it has grown, or is about to. */
+    private String describeSilentSeeds() {
+        List<String> addresses = context.host().soleVoterGuard.listSeedAddresses().stream()
+                .filter(address -> !reports.hasReport(address))
+                .toList();
+        return addresses.isEmpty()
+                        || Positions.isAfter(
+                                reports.getNewestCommittedMembership().getPosition(), Positions.FIRST)
+                ? ""
+                : "waiting for the seeds " + addresses + ", which can have joined after this disk was written: start"
+                        + " them, or if they never joined, remove them from --seeds";
     }
 
     private boolean awaitsRegistration() {

@@ -1,10 +1,12 @@
 package com.worthwise.system.simulation;
 
 import com.google.protobuf.MessageLite;
+import com.worthwise.control.SeedHistory;
 import com.worthwise.embedder.fake.FakeEmbedderHandler;
 import com.worthwise.node.Node;
 import com.worthwise.node.NodeSettings;
 import com.worthwise.protocol.ShardTables;
+import com.worthwise.protocol.message.GroupMembership;
 import com.worthwise.protocol.message.NodeDescriptor;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.runtime.Clock;
@@ -50,6 +52,9 @@ public final class SimulatedCluster implements TestCluster {
 
     private final Simulation simulation;
     private final Map<String, List<Role>> rolesByName = new LinkedHashMap<>();
+    /** What each node keeps in its history directory, which a replaced disk does not affect. */
+    private final Map<String, GroupMembership> controllerMembershipsByName = new HashMap<>();
+
     private final Map<String, Node> nodesByName = new HashMap<>();
     private final Map<String, SimulatedDisk> savedDisks = new HashMap<>();
     private final Map<String, Duration> clockOffsets = new HashMap<>();
@@ -59,6 +64,7 @@ public final class SimulatedCluster implements TestCluster {
     private final Settings settings;
     private final SimulatedNode clientNode;
     private final ClusterOperator operator;
+    private boolean historiesKept;
 
     /** Starts the nodes of {@code topology}, such as {@code all=3}, and runs until the cluster is healthy. */
     public SimulatedCluster(long seed, String topology, Map<String, String> overrides) {
@@ -106,6 +112,11 @@ public final class SimulatedCluster implements TestCluster {
 
     public Simulation getSimulation() {
         return simulation;
+    }
+
+    /** Lets nodes read their history directories from now on. By default each start has lost it, which is the worst case. */
+    public void keepHistories() {
+        historiesKept = true;
     }
 
     public ClusterOperator getOperator() {
@@ -208,8 +219,28 @@ public final class SimulatedCluster implements TestCluster {
                 .setFailureDomain(name)
                 .setCoreCount(8)
                 .build();
-        boolean firstStart = !nodesByName.containsKey(name);
-        Node node = new Node(process, descriptor, seedAddresses, () -> firstStart, API_KEY);
+        Node node = new Node(
+                process,
+                descriptor,
+                seedAddresses,
+                new SeedHistory() {
+                    @Override
+                    public boolean isClusterNew() {
+                        return !controllerMembershipsByName.containsKey(name);
+                    }
+
+                    @Override
+                    public GroupMembership readMembership() {
+                        GroupMembership membership = controllerMembershipsByName.get(name);
+                        return historiesKept && membership != null ? membership : GroupMembership.getDefaultInstance();
+                    }
+
+                    @Override
+                    public void recordMembership(GroupMembership membership) {
+                        controllerMembershipsByName.put(name, membership);
+                    }
+                },
+                API_KEY);
         nodesByName.put(name, node);
         try {
             node.start();

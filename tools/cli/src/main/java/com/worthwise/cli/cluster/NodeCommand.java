@@ -31,6 +31,12 @@ public final class NodeCommand implements Callable<Integer> {
     private Path dataDirectory = Path.of("");
 
     @Option(
+            names = "--history-dir",
+            paramLabel = "DIR",
+            description = "Writable directory that is not emptied or restored with --data-dir. Default: the secret's.")
+    private @Nullable Path historyDirectory;
+
+    @Option(
             names = "--listen",
             paramLabel = "HOST:PORT",
             description = "Address for clients and other nodes. Default: ${DEFAULT-VALUE}.")
@@ -73,6 +79,7 @@ public final class NodeCommand implements Callable<Integer> {
                 Objects.requireNonNullElse(name, advertised),
                 nodeRoles,
                 dataDirectory.toAbsolutePath(),
+                historyDirectory,
                 listenAddress,
                 advertised,
                 seedAddresses,
