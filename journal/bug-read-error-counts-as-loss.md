@@ -15,4 +15,4 @@ nothing is marked as lost. A store is rebuilt at the third error again. A single
 **Cost.** A permanent bad sector in the only copy now gives 503, for the page if it holds a text and for the partition if it holds rows. In a single
 node's WAL it prevents the start.
 
-**Still open.** If the WAL reads of all members fail during their starts, each cuts its WAL, and the group waits for `recover`.
+Read errors on the WALs of all members were [a further bug](bug-temporary-read-error-cuts-wal.md).

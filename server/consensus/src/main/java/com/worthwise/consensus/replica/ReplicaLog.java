@@ -42,7 +42,10 @@ public final class ReplicaLog {
         this.salvaged = wal.getSalvage().getLog(logId);
         wal.addPin(logId, firstSegment);
         storeTerm(salvaged.getTerm(), 0);
-        if (!content.coversPosition(salvaged.getSnapshot().getPosition())) {
+        LogPosition salvagedPosition = salvaged.getSnapshot().getPosition();
+        // A segment that has become readable again can have a snapshot from before a forced recovery.
+        if (!content.coversPosition(salvagedPosition)
+                && Positions.isAfter(salvagedPosition, content.getLastPosition())) {
             installSnapshot(salvaged.getSnapshot());
         }
         appendSalvagedEntries();

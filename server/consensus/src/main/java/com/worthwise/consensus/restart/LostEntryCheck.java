@@ -48,7 +48,7 @@ public final class LostEntryCheck {
         return "entry " + (last.getIndex() + 1) + " of " + getLostPosition().getIndex()
                 + " may have been acknowledged, but it is damaged or missing in the WAL of "
                 + String.join(", ", damagedAddresses)
-                + " and no reachable replica has it: start every member, or continue without it with `recover "
+                + " and no reachable replica has it: start every member, restart those that had read errors, or continue without it with `recover "
                 + (groupId == ReplicaContext.CONTROLLER_GROUP_ID ? "--controller" : "--partition " + groupId)
                 + " --accept-data-loss`";
     }

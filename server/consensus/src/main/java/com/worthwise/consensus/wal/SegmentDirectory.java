@@ -76,8 +76,12 @@ final class SegmentDirectory {
                             removeTail(numbers, segment.getSizeBytes(), segment.salvageRecords(scan), scan, salvage);
                     // The later segments go first: after the seal, they would look like a valid continuation.
                     if (ending == SegmentFile.Ending.UNSEALED) {
-                        segment.seal();
                         lastNumber++;
+                        if (intact) {
+                            segment.seal();
+                        } else {
+                            replaceBySealedCopy(segment, lastNumber);
+                        }
                     }
                     return intact;
                 }
@@ -153,9 +157,21 @@ final class SegmentDirectory {
             LOGGER.error(
                     "durable records of the WAL are damaged or missing: segment={} offset={}", endNumber, endOffset);
             scan.getLogsById().forEach((logId, log) -> salvage.storeRecords(logId, log.listRecords(logId)));
+            numbers.stream()
+                    .filter(number -> number >= endNumber)
+                    .forEach(number -> salvage.retainSegment(formatPath(SEGMENT_DIRECTORY, number), number));
         }
         deleteSegmentsAfter(numbers, endOffset == 0 ? lastNumber : endNumber, !damaged);
         return !damaged;
+    }
+
+    /** A seal in {@code segment} itself would overwrite records that a later start may be able to read. */
+    private void replaceBySealedCopy(SegmentFile segment, long number) {
+        String copyPath = formatPath(SPARE_DIRECTORY, number);
+        try (SegmentFile copy = openFile(copyPath, number)) {
+            segment.copyReplayedRecords(copy);
+        }
+        disk.renamePath(copyPath, formatPath(SEGMENT_DIRECTORY, number));
     }
 
     private void deleteSegmentsAfter(List<Long> numbers, long keptNumber, boolean tornWrite) {
@@ -179,12 +195,11 @@ final class SegmentDirectory {
     }
 
     private SegmentFile openSegment(long number) {
-        return new SegmentFile(
-                disk.openFile(formatPath(SEGMENT_DIRECTORY, number)),
-                number,
-                manifest.computeSalt(number),
-                buffer,
-                manifest.hasPeers);
+        return openFile(formatPath(SEGMENT_DIRECTORY, number), number);
+    }
+
+    private SegmentFile openFile(String path, long number) {
+        return new SegmentFile(disk.openFile(path), number, manifest.computeSalt(number), buffer, manifest.hasPeers);
     }
 
     private static String formatPath(String directory, long number) {

@@ -107,6 +107,18 @@ final class SegmentFile implements AutoCloseable {
         sync();
     }
 
+    /** Writes the header and the replayed records to the empty file {@code target}, and seals that. */
+    void copyReplayedRecords(SegmentFile target) {
+        target.salt = salt;
+        while (target.fileOffset < fileOffset) {
+            ByteBuffer bytes = ByteBuffer.allocate((int) Math.min(fileOffset - target.fileOffset, SCAN_BUFFER_BYTES));
+            file.read(target.fileOffset, bytes);
+            target.file.write(target.fileOffset, bytes.flip());
+            target.fileOffset += bytes.capacity();
+        }
+        target.seal();
+    }
+
     void sync() {
         writeBuffer();
         file.sync();

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * for each log: log ID (8) | term (4) | index (8)
  * </pre>
  *
- * It is written after each fsync of the WAL but synced less often, so after a power loss it can be outdated, but never ahead.
+ * It is synced after each fsync of the WAL, so it covers every acknowledged record, and is never ahead.
  * Writes go to one of two files until that is synced, so the other one is always intact.
  */
 final class WalManifest {
@@ -59,6 +59,10 @@ final class WalManifest {
             }
         }
         found = newest != null;
+        if (!found) {
+            // Throws a read error, because unreadable segments would look like a torn write without the manifest.
+            files.forEach(file -> file.read(0, ByteBuffer.allocate(Math.toIntExact(file.getSizeBytes()))));
+        }
         saltBase = newest == null ? random.nextInt() : newest.getInt();
         if (newest != null) {
             firstSegment = newest.getLong();

@@ -11,32 +11,51 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * The {@link SalvagedLog} of each log that damage may have shortened. Each has a file in the format of a segment until its
- * replica has recovered, because its entries can be the last copies. Thread-safe.
+ * replica has recovered, because its entries can be the last copies. The segments that were cut are kept as long as any
+ * such file, because a read error can be temporary. Thread-safe.
  */
 public final class WalSalvage {
     private static final String DIRECTORY = "raft/wal-salvage";
+    private static final String CUT_DIRECTORY = "raft/wal-cut";
     private static final int BUFFER_BYTES = 64 << 10;
 
     private final Disk disk;
     private final WalManifest manifest;
     private final Map<Long, SalvagedLog> logsById = new ConcurrentHashMap<>();
     private final Set<Long> storedLogIds = new TreeSet<>();
+    private boolean hasCutSegments;
 
     /** Reads the files that earlier processes left. */
     WalSalvage(Disk disk, WalManifest manifest) {
         this.disk = disk;
         this.manifest = manifest;
+        SalvageScan scan = new SalvageScan();
         for (String name : disk.listDirectory(DIRECTORY)) {
             if (name.matches("\\d+")) {
                 long logId = Long.parseUnsignedLong(name);
-                SalvageScan scan = new SalvageScan();
                 logsById.put(logId, scan.addLog(logId));
                 storedLogIds.add(logId);
-                try (SegmentFile file = openFile(formatPath(logId), logId)) {
-                    file.salvageAllRecords(scan);
-                }
+                scanFile(formatPath(logId), logId, scan);
             }
         }
+        for (String name : disk.listDirectory(CUT_DIRECTORY)) {
+            hasCutSegments = true;
+            if (!storedLogIds.isEmpty() && name.matches("\\d+-\\d+")) {
+                scanFile(CUT_DIRECTORY + "/" + name, Long.parseLong(name.substring(0, name.indexOf('-'))), scan);
+            }
+        }
+    }
+
+    /** Keeps the segment at {@code path} for later starts. The caller may replace or delete it, but not write to it. */
+    synchronized void retainSegment(String path, long number) {
+        // A segment number is used again after a cut.
+        List<String> names = disk.listDirectory(CUT_DIRECTORY);
+        int suffix = 0;
+        while (names.contains(number + "-" + suffix)) {
+            suffix++;
+        }
+        disk.createHardLink(path, CUT_DIRECTORY + "/" + number + "-" + suffix);
+        hasCutSegments = true;
     }
 
     /** Returns a log without records if damage has taken nothing from {@code logId}. */
@@ -76,14 +95,25 @@ public final class WalSalvage {
                 storedLogIds.remove(logId);
             }
         }
+        if (hasCutSegments && storedLogIds.isEmpty()) {
+            disk.deletePath(CUT_DIRECTORY);
+            hasCutSegments = false;
+        }
         return storedLogIds.isEmpty();
     }
 
-    private SegmentFile openFile(String path, long logId) {
+    private void scanFile(String path, long number, SalvageScan scan) {
+        scan.recordGap();
+        try (SegmentFile file = openFile(path, number)) {
+            file.salvageAllRecords(scan);
+        }
+    }
+
+    private SegmentFile openFile(String path, long number) {
         return new SegmentFile(
                 disk.openFile(path),
-                logId,
-                manifest.computeSalt(logId),
+                number,
+                manifest.computeSalt(number),
                 ByteBuffer.allocate(BUFFER_BYTES),
                 manifest.hasPeers);
     }
