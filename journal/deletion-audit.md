@@ -74,11 +74,4 @@ The log rebuilds any store, so these need no majority. They must only never leav
 | Vector: `ExtentMigration` | The tables of format version 1 | The old vectors go with the migration's last batch, and samples are derived from them |
 | `CodebookStore`, `KeywordTable`, `DiskDirectory` | Codebooks and postings | They are derived from the replica's own rows |
 
-## Gaps that remain
-
-Each needs a crash inside a split while the third member is behind, and then the loss of the leader's disk. Neither was reproduced.
-
-- A file copy checks the children when it is requested, and takes its checkpoint a moment later. The target is then a voter with an
-  empty disk, since a partition with a learner is not split. So a loss takes two lost disks.
-- A learner whose addition is committed together with a split, and that copies an older state, applies the split without being a member of the child. It then
-  has no replica of the child to check when it serves a copy.
+The audit also found [two copies that skipped the check of a split](bug-copies-that-skip-the-split-check.md).

@@ -1,5 +1,6 @@
 package com.worthwise.consensus;
 
+import com.worthwise.runtime.disk.CheckpointSource;
 import com.google.protobuf.ByteString;
 import com.worthwise.consensus.message.ConfirmTermRequest;
 import com.worthwise.consensus.message.DiskStatus;
@@ -227,7 +228,7 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
     }
 
     /** Fails with UNAVAILABLE unless the replica serves in {@code minTerm} or a later one. */
-    CompletableFuture<Database> getServingDatabase(int minTerm) {
+    CompletableFuture<CheckpointSource> getServingDatabase(int minTerm) {
         CompletableFuture<Database> serving = callOnLoop(result -> {
             if (isServing()
                     && context.getContent().getTerm() >= minTerm
@@ -238,11 +239,8 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
                         RpcStatus.UNAVAILABLE, "not serving in term " + minTerm + ": " + context.describeReplica()));
             }
         });
-        return serving.thenApply(source -> {
-            splitHandover.requireReplicatedChildren(
-                    Objects.requireNonNull(stateMachine).listSplits());
-            return source;
-        });
+        return serving.thenApply(
+                source -> splitHandover.guardCheckpoints(source, Objects.requireNonNull(stateMachine)));
     }
 
     CompletableFuture<ReadRowsResponse> readRows(ByteString query) {

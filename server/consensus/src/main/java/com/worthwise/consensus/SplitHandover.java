@@ -1,5 +1,6 @@
 package com.worthwise.consensus;
 
+import com.worthwise.runtime.disk.CheckpointSource;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.worthwise.consensus.message.PendingChild;
 import com.worthwise.consensus.replica.LogContent;
@@ -59,6 +60,12 @@ final class SplitHandover {
     void requireReplicatedChildren(List<StateMachine.Split> splits) {
         for (StateMachine.Split split : splits) {
             ReplicaStatus child = owner.findStatus(split.childGroupId());
+            if (child == null && isDispensableLearner()) {
+                throw new RpcException(
+                        RpcStatus.UNAVAILABLE,
+                        "a learner cannot check group " + split.childGroupId() + ", which was split off: "
+                                + context.describeReplica());
+            }
             if (child != null && !isReplicated(child) && !wasPassedByCheckedCopy(split, child)) {
                 throw new RpcException(
                         RpcStatus.UNAVAILABLE,
@@ -73,6 +80,23 @@ final class SplitHandover {
                                 .toByteString());
             }
         }
+    }
+
+    /** Runs {@link #requireReplicatedChildren} now, and after each checkpoint of the result. Thread-safe. */
+    CheckpointSource guardCheckpoints(CheckpointSource database, StateMachine machine) {
+        requireReplicatedChildren(machine.listSplits());
+        return new CheckpointSource() {
+            @Override
+            public void createCheckpoint(String path) {
+                database.createCheckpoint(path);
+                requireReplicatedChildren(machine.listSplits());
+            }
+
+            @Override
+            public long getSizeBytes() {
+                return database.getSizeBytes();
+            }
+        };
     }
 
     /**
@@ -92,6 +116,14 @@ final class SplitHandover {
         reportIfNew(new StateMachine.Split(child.getGroupId(), child.getSplitIndex()));
         owner.recoverReplica(child.getGroupId(), Memberships.toReplicas(child.getMembersList()));
         return true;
+    }
+
+    /** A learner can apply a split without being a member of the child. With fewer than three voters, it can be the only source. */
+    private boolean isDispensableLearner() {
+        ReplicaStatus parent = owner.findStatus(context.groupId());
+        return parent == null
+                || (parent.membership().voters().size() >= 3
+                        && !parent.membership().voters().contains(Memberships.toReplica(context.self())));
     }
 
     /** An empty child beside a parent that did not apply the split means that the parent's source made this check. */

@@ -32,6 +32,7 @@ final class HistoryMachine implements StateMachine {
     private static final byte[] PROGRESS_KEY = {(byte) 0xff};
 
     final RaftGroup group;
+    final List<Split> reportedSplits = new ArrayList<>();
     private final Database database;
     private final ApplyListener listener;
     private long appliedIndex;
@@ -167,6 +168,11 @@ final class HistoryMachine implements StateMachine {
             throw new IllegalStateException("the leadership callbacks do not alternate");
         }
         leading = newLeading;
+    }
+
+    @Override
+    public List<Split> listSplits() {
+        return reportedSplits;
     }
 
     private void createChild(long childGroupId) {

@@ -7,12 +7,20 @@ import com.worthwise.client.model.Operation;
 import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.LogMethods;
 import com.worthwise.protocol.message.ChangeMembershipRequest;
+import com.worthwise.protocol.message.ChangePartitionRequest;
 import com.worthwise.protocol.message.CreatePartitionReplicaRequest;
+import com.worthwise.protocol.message.ForceRecoveryRequest;
 import com.worthwise.protocol.message.RecoverLostNodeRequest;
 import com.worthwise.protocol.message.RecoverLostNodeResponse;
 import com.worthwise.protocol.message.Replica;
+import com.worthwise.runtime.disk.DiskFile;
+import com.worthwise.runtime.settings.Settings;
+import com.worthwise.simulator.SimulatedNode;
 import com.worthwise.system.simulation.SimulatedCluster;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -109,6 +117,46 @@ class RecoveryAfterMissedSplitTest {
         split.writePages(1);
         // The unfinished operation has split the partition again.
         assertServes(2);
+    }
+
+    @Test
+    void childKeepsItsRangeIfTheEntryOfItsSplitIsDamagedInEveryWal() {
+        startCluster(3);
+        List<String> splitRequests = new ArrayList<>();
+        cluster.getSimulation().getNetwork().setInterceptor((message, deliver) -> {
+            if (message.payload() instanceof ChangePartitionRequest request && request.hasSplitPartition()) {
+                splitRequests.add(request.toByteString().toString(StandardCharsets.ISO_8859_1));
+            }
+            deliver.accept(message.payload());
+        });
+        split.splitPartition(WORKSPACE_IDS.get(6));
+        split.writePages(1);
+        int partitionCount = split.listPartitions("").size();
+        cluster.listNodes("log").forEach(cluster::killNode);
+        cluster.listNodes("log").forEach(name -> damageWal(name, splitRequests.getFirst()));
+        cluster.listNodes("log").forEach(cluster::startNode);
+        cluster.waitFor(Duration.ofSeconds(10));
+
+        cluster.callNode(
+                survivorName,
+                LogMethods.FORCE_RECOVERY,
+                ForceRecoveryRequest.newBuilder().setPartitionId(1).build());
+
+        assertServes(partitionCount);
+    }
+
+    private void damageWal(String name, String content) {
+        String address = SimulatedCluster.getAddress(name);
+        String path = "raft/wal/0000000000000001";
+        int offset = new String(cluster.getSimulation().getDisk(address).readPath(path), StandardCharsets.ISO_8859_1)
+                .indexOf(content);
+        assertThat(offset).isPositive();
+        SimulatedNode node = cluster.getSimulation().startNode(address, Settings.DEFAULTS);
+        try (DiskFile file = node.getDisk().openFile(path)) {
+            file.write(offset, ByteBuffer.allocate(content.length()));
+            file.sync();
+        }
+        node.kill();
     }
 
     private void startCluster(int logNodeCount) {
