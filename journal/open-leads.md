@@ -1,16 +1,13 @@
 # Open leads
 
 Independent testers and the authors of the fixes (all models) noted these while reading the code. None has been reproduced or refuted. Bugs that have
-been shown are in the [README](../README.md#known-issues). [deletion-audit.md](deletion-audit.md) ends with two more.
+been shown are in the [README](../README.md#known-issues).
 
 ## Log and controller
 
 - Damage to the last WAL write, within a second before a power loss and on every disk that has it, still looks like a torn write.
-- After `recover` past a lost entry, small edits of later texts are dropped, and a lost workspace deletion does not refuse later writes. If the lost
-  entry is a split, the parent may keep the range beside a live child.
+- After `recover` past a lost entry, small edits of later texts are dropped, and a lost workspace deletion does not refuse later writes.
 - `SalvagedWrites.restrictReaders` may empty the readers after an intact batch that replaces them and then edits the page.
-- `ReplicaLifecycle` stores the best member's last position as lost. If its only holder is killed before the fsync, the group may wait for an entry that was never committed.
-- EIO on every member's WAL during their starts cuts each WAL, and the group then waits for `recover`.
 - A row is damaged on every log replica, a text node is lost, and no running text replica has applied that version: the partition waits until
   a node responds at the lost address.
 - The repeat of a restriction that was undone before the upgrade can still get 200.
