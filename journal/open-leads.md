@@ -34,7 +34,6 @@ been shown are in the [README](../README.md#known-issues).
 
 - The clients' batch size never grows again after a timeout, and a batch retry ignores the `Retry-After` of an operation's own 429.
 - `GET /v1/admin/keys` failed once on a saturated machine, right after 140 large keys were created and revoked. Its status was not recorded.
-- A request that the HTTP layer refuses, such as with 415, has no audit line. Idle connections without a key can take every connection of a node.
 
 ## Fixes that no independent tester has attacked on real processes
 

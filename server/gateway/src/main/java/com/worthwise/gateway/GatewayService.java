@@ -95,10 +95,9 @@ public final class GatewayService implements RoleService, HttpHandler {
     @Override
     public @Nullable HttpResponse screenRequest(HttpRequest head) {
         Route route = null;
-        Permissions permissions = null;
         try {
             String[] path = splitApiPath(head.uri());
-            permissions = authenticator.authenticateRequest(head.headers());
+            Permissions permissions = authenticator.authenticateRequest(head.headers());
             FairPool.Lease memory = Objects.requireNonNull(head.memory());
             memory.assignClient(permissions.keyId());
             route = routes.findRoute(head.method(), path);
@@ -115,7 +114,19 @@ public final class GatewayService implements RoleService, HttpHandler {
             }
             return null;
         } catch (ApiException e) {
-            return AuditLog.recordResponse(route, head.uri(), permissions, createErrorResponse(route, e));
+            return createErrorResponse(route, e);
+        }
+    }
+
+    @Override
+    public void recordRefusal(HttpRequest head, HttpResponse refusal) {
+        try {
+            Route route = routes.findRoute(head.method(), splitApiPath(head.uri()));
+            if (route != null && route.isAudited()) {
+                AuditLog.recordResponse(route, head.uri(), authenticator.authenticateRequest(head.headers()), refusal);
+            }
+        } catch (ApiException _) {
+            // It is not a request of the API, or has no valid key.
         }
     }
 

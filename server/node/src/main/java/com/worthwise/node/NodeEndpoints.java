@@ -61,6 +61,14 @@ final class NodeEndpoints implements HttpHandler {
     }
 
     @Override
+    public void recordRefusal(HttpRequest head, HttpResponse refusal) {
+        HttpHandler gateway = node.getGateway();
+        if (gateway != null) {
+            gateway.recordRefusal(head, refusal);
+        }
+    }
+
+    @Override
     public FairPool getMemoryPool() {
         HttpHandler gateway = node.getGateway();
         return gateway == null ? HttpHandler.super.getMemoryPool() : gateway.getMemoryPool();

@@ -32,7 +32,7 @@ public final class ProcessResources {
         return Math.clamp(descriptorCount / 2, 1, Integer.MAX_VALUE);
     }
 
-    /** The same for a server, whose heap must also hold the buffers of each connection. */
+    /** Returns how many connections a server may hold without charging them to a budget of the heap. */
     public static int getMaxInboundConnectionCount() {
         return Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CONNECTION, 1, getMaxConnectionCount());
     }

@@ -15,8 +15,11 @@ import org.jspecify.annotations.Nullable;
  * and trailers that the codec has collected, and the heads of waiting requests. It precedes the codec in the pipeline.
  */
 final class HeadMemory extends ChannelInboundHandlerAdapter {
-    /** An ordinary head takes less. The limit on connections bounds this part. */
-    static final int UNCHARGED_BYTES = 8 << 10;
+    /** An ordinary head takes less. {@link ConnectionBudget} bounds this part. */
+    private static final int UNCHARGED_BYTES = 8 << 10;
+
+    /** What the charge of a connection includes instead. */
+    private static final int PREPAID_BYTES = 1 << 10;
 
     private static final int HEADER_OBJECT_BYTES = 128;
     private static final int REQUEST_OBJECT_BYTES = 512;
@@ -28,6 +31,7 @@ final class HeadMemory extends ChannelInboundHandlerAdapter {
     private final FairPool pool;
     private FairPool.@Nullable Lease lease;
     private @Nullable HttpHeaders unfinishedHeaders;
+    private int allowanceBytes = UNCHARGED_BYTES;
     private int lastReadBytes;
     private long unparsedBytes;
     /** The codec's line buffer never shrinks. */
@@ -92,6 +96,15 @@ final class HeadMemory extends ChannelInboundHandlerAdapter {
         unfinishedHeaders = null;
     }
 
+    /** For a connection beyond the count that the heap holds without a charge. */
+    void reduceAllowance() {
+        allowanceBytes = PREPAID_BYTES;
+    }
+
+    int getAllowanceBytes() {
+        return allowanceBytes;
+    }
+
     /** Frees the headers that the codec of a closed connection has collected. */
     void discardHeaders() {
         if (unfinishedHeaders != null) {
@@ -106,7 +119,7 @@ final class HeadMemory extends ChannelInboundHandlerAdapter {
         long chargedBytes = 2 * (unparsedBytes + maxLineBytes)
                 + HEADER_OBJECT_BYTES * headerCount
                 + waitingHeadBytes
-                - UNCHARGED_BYTES;
+                - allowanceBytes;
         if (chargedBytes <= 0) {
             closeLease();
             return true;

@@ -8,7 +8,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Serves HTTP requests. It is called on a network thread, so it must not block. */
+/** Serves HTTP requests. It is called on a network thread, so it must not block. It assigns a client
+ * to a request's memory before it returns, or the connection stays anonymous and can be evicted. */
 @FunctionalInterface
 public interface HttpHandler {
     /** The server answers a larger body with status 413, without calling the handler. */
@@ -28,6 +29,9 @@ public interface HttpHandler {
     default @Nullable HttpResponse screenRequest(HttpRequest head) {
         return null;
     }
+
+    /** Reports a request that the server or {@link #screenRequest} has refused. Its {@code head} can be incomplete. */
+    default void recordRefusal(HttpRequest head, HttpResponse refusal) {}
 
     /**
      * Returns a response that refuses a request, or null for one that must be served even now. The server calls this

@@ -2,6 +2,7 @@ package com.worthwise.runtime.http;
 
 import com.worthwise.runtime.memory.FairPool;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -16,6 +17,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.IdleStateEvent;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -36,13 +38,20 @@ final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject>
     private static final Logger LOGGER = LoggerFactory.getLogger(HttpServerConnection.class);
     private static final int SCREENED_BODY_BYTES = 64 << 10;
     private static final int MAX_PIPELINED_REQUEST_COUNT = 16;
+    /** An idle connection takes 2.6 KiB of heap, and its next head has an allowance. */
+    private static final int CONNECTION_BYTES = 4 << 10;
+
+    private static final int TLS_CONNECTION_BYTES = 64 << 10;
     private static final Pattern ORIGIN = Pattern.compile("^https?://[^/?]*/?", Pattern.CASE_INSENSITIVE);
 
+    private static final Object EVICTION_EVENT = new Object();
+
     private final HttpServerConnections server;
+    private final int connectionBytes;
     private final RequestDecompressor decompressor;
     private final HeadMemory headMemory;
     private final ThreadLoad load;
-    private final boolean admitted;
+    private final ConnectionBudget.Slot slot;
     private final Queue<Exchange> queuedExchanges = new ArrayDeque<>();
     private @Nullable Exchange receivingExchange;
     /** Runs until the end of a body that did not arrive with its head, also if the body is discarded. */
@@ -52,6 +61,7 @@ final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject>
     private long receivedBodyBytes;
     private boolean responding;
     private boolean inputClosed;
+    private boolean identified;
 
     private static final class Exchange {
         final io.netty.handler.codec.http.HttpRequest head;
@@ -60,6 +70,7 @@ final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject>
         final FairPool.Lease memory;
         BodyBuffer body = new BodyBuffer(0);
         boolean screened;
+        boolean shed;
         boolean keepAlive;
 
         @Nullable
@@ -87,18 +98,20 @@ final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject>
         }
     }
 
-    /** A connection that is not {@code admitted} answers its first request with 429 and closes. */
+    /** A connection that gets no slot answers its first request with 429 and closes. */
     HttpServerConnection(
             HttpServerConnections server,
             RequestDecompressor decompressor,
             HeadMemory headMemory,
             ThreadLoad load,
-            boolean admitted) {
+            Channel channel) {
         this.server = server;
         this.decompressor = decompressor;
         this.headMemory = headMemory;
         this.load = load;
-        this.admitted = admitted;
+        connectionBytes = channel.pipeline().get(SslHandler.class) == null ? CONNECTION_BYTES : TLS_CONNECTION_BYTES;
+        slot = server.getConnectionBudget().openSlot(() -> channel.pipeline().fireUserEventTriggered(EVICTION_EVENT));
+        channel.closeFuture().addListener(_ -> slot.release());
     }
 
     @Override
@@ -130,7 +143,7 @@ final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject>
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
-        if (!admitted && !responding) {
+        if (!isAdmitted() && !responding) {
             closeConnection(context, HttpRefusals.TOO_MANY_CONNECTIONS);
         } else if (!tryChargeHeads()) {
             closeConnection(context, HttpRefusals.TOO_MANY_HEADS);
@@ -156,6 +169,11 @@ final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject>
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof IdleStateEvent && !responding) {
             context.close();
+        } else if (event.equals(EVICTION_EVENT)) {
+            // A request that was identified during the eviction gets its response first.
+            if (!identified) {
+                closeConnection(context, HttpRefusals.TOO_MANY_CONNECTIONS);
+            }
         } else if (event instanceof ChannelInputShutdownEvent) {
             inputClosed = true;
             serveNextRequest(context);
@@ -171,6 +189,32 @@ final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject>
         }
     }
 
+    private boolean isAdmitted() {
+        return slot.getState() != ConnectionBudget.State.RELEASED;
+    }
+
+    /** Call it when the handler has seen the request of {@code exchange}. */
+    private void identifyClient(Exchange exchange) {
+        if (identified || !exchange.memory.hasClient()) {
+            return;
+        }
+        identified = true;
+        ConnectionBudget.State state = slot.markIdentified(connectionBytes);
+        if (state != ConnectionBudget.State.UNCHARGED) {
+            headMemory.reduceAllowance();
+            if (state != ConnectionBudget.State.CHARGED) {
+                exchange.keepAlive = false;
+                exchange.memory.addAmount(connectionBytes);
+            }
+        }
+    }
+
+    private void reportRefusal(Exchange exchange, HttpResponse refusal) {
+        if (!exchange.shed) {
+            server.getHandler().recordRefusal(exchange.createRequest(new byte[0]), refusal);
+        }
+    }
+
     private boolean tryChargeHeads() {
         long headBytes = receivingExchange == null ? 0 : receivingExchange.headBytes;
         for (Exchange exchange : queuedExchanges) {
@@ -181,6 +225,9 @@ final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject>
 
     /** Frees the memory at once, whether or not the client reads. It gets {@code refusal} unless another response is due. */
     private void closeConnection(ChannelHandlerContext context, HttpResponse refusal) {
+        if (receivingExchange != null) {
+            reportRefusal(receivingExchange, refusal);
+        }
         if (!responding) {
             ResponseWriter.writeResponse(
                     context,
@@ -218,7 +265,7 @@ final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject>
     }
 
     private @Nullable HttpResponse beginRequest(ChannelHandlerContext context, Exchange exchange) {
-        if (!admitted) {
+        if (!isAdmitted()) {
             exchange.keepAlive = false;
             return HttpRefusals.TOO_MANY_CONNECTIONS;
         }
@@ -226,6 +273,7 @@ final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject>
         HttpResponse refusal = isExcessRequest(context)
                 ? server.getHandler().shedRequest(exchange.head.method().name(), exchange.uri)
                 : null;
+        exchange.shed = refusal != null;
         if (refusal == null
                 && (contentLength > SCREENED_BODY_BYTES || HttpUtil.isTransferEncodingChunked(exchange.head))) {
             refusal = screenRequest(exchange, contentLength);
@@ -250,6 +298,7 @@ final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject>
     private @Nullable HttpResponse screenRequest(Exchange exchange, long contentLength) {
         exchange.screened = true;
         HttpResponse refusal = server.getHandler().screenRequest(exchange.createRequest(new byte[0]));
+        identifyClient(exchange);
         if (refusal != null && (refusal.status() != 429 || contentLength <= HttpHandler.MAX_BODY_BYTES)) {
             return refusal;
         }
@@ -290,6 +339,7 @@ final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject>
     private void finishRequest(ChannelHandlerContext context, Exchange exchange, @Nullable HttpResponse refusal) {
         if (refusal != null) {
             exchange.refusal = refusal;
+            reportRefusal(exchange, refusal);
             exchange.releaseMemory();
             decompressor.skipRemainingBody();
         }
@@ -325,33 +375,34 @@ final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject>
             // Releases the heads of the queue. The end of a read acts on a refusal.
             tryChargeHeads();
         }
-        if (exchange.headBytes > HeadMemory.UNCHARGED_BYTES) {
-            exchange.memory.setAmount(exchange.memory.getAmount() + exchange.headBytes);
+        if (exchange.headBytes > headMemory.getAllowanceBytes()) {
+            exchange.memory.addAmount(exchange.headBytes);
         }
+        CompletableFuture<HttpResponse> outcome = callHandler(exchange);
+        identifyClient(exchange);
         // The callback must not keep the body reachable.
         FairPool.Lease memory = exchange.memory;
         HttpVersion version = exchange.head.protocolVersion();
         boolean keepAlive = exchange.keepAlive;
-        callHandler(exchange)
-                .whenCompleteAsync(
-                        (response, failure) -> {
-                            if (failure != null) {
-                                LOGGER.error("the HTTP handler failed", failure);
-                            }
-                            boolean staysOpen = keepAlive && !server.isDraining();
-                            ResponseWriter.writeResponse(
-                                    context,
-                                    failure == null ? response : HttpRefusals.FAILED,
-                                    version,
-                                    staysOpen,
-                                    memory,
-                                    server.getHeadPool());
-                            if (staysOpen) {
-                                responding = false;
-                                serveNextRequest(context);
-                            }
-                        },
-                        context.executor());
+        outcome.whenCompleteAsync(
+                (response, failure) -> {
+                    if (failure != null) {
+                        LOGGER.error("the HTTP handler failed", failure);
+                    }
+                    boolean staysOpen = keepAlive && !server.isDraining();
+                    ResponseWriter.writeResponse(
+                            context,
+                            failure == null ? response : HttpRefusals.FAILED,
+                            version,
+                            staysOpen,
+                            memory,
+                            server.getHeadPool());
+                    if (staysOpen) {
+                        responding = false;
+                        serveNextRequest(context);
+                    }
+                },
+                context.executor());
     }
 
     private CompletableFuture<HttpResponse> callHandler(Exchange exchange) {

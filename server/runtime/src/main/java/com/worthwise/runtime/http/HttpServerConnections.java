@@ -35,7 +35,7 @@ public final class HttpServerConnections {
     private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
     private final FairPool memoryPool;
     private final FairPool headPool;
-    private final int maxConnectionCount = ProcessResources.getMaxInboundConnectionCount();
+    private final ConnectionBudget connectionBudget;
     private final Map<EventExecutor, ThreadLoad> loadsByThread = new ConcurrentHashMap<>();
     private final AtomicInteger unfinishedBodyCount = new AtomicInteger();
     private final AtomicBoolean receivedWhileDraining = new AtomicBoolean();
@@ -43,10 +43,23 @@ public final class HttpServerConnections {
 
     /** The delay of {@code searchThreads}, if there are any, counts as that of the thread that reads a request. */
     public HttpServerConnections(HttpHandler handler, @Nullable EventExecutorGroup searchThreads) {
+        this(
+                handler,
+                searchThreads,
+                ProcessResources.getMaxConnectionCount(),
+                ProcessResources.getMaxInboundConnectionCount());
+    }
+
+    HttpServerConnections(
+            HttpHandler handler,
+            @Nullable EventExecutorGroup searchThreads,
+            int maxConnectionCount,
+            int unchargedConnectionCount) {
         this.searchThreads = searchThreads;
         this.handler = handler;
         memoryPool = handler.getMemoryPool();
         headPool = new FairPool(memoryPool.getCapacity() / HEAD_POOL_DIVISOR);
+        connectionBudget = new ConnectionBudget(maxConnectionCount, unchargedConnectionCount, memoryPool);
     }
 
     /** Makes {@code pipeline} serve an inbound HTTP connection. */
@@ -72,7 +85,7 @@ public final class HttpServerConnections {
                         decompressor,
                         headMemory,
                         loadsByThread.computeIfAbsent(pipeline.channel().eventLoop(), _ -> new ThreadLoad()),
-                        channels.size() <= maxConnectionCount));
+                        pipeline.channel()));
     }
 
     /**
@@ -108,6 +121,10 @@ public final class HttpServerConnections {
 
     HttpHandler getHandler() {
         return handler;
+    }
+
+    ConnectionBudget getConnectionBudget() {
+        return connectionBudget;
     }
 
     FairPool getHeadPool() {

@@ -117,6 +117,12 @@ public final class FairPool {
             }
         }
 
+        public boolean hasClient() {
+            synchronized (FairPool.this) {
+                return client != null;
+            }
+        }
+
         public long getTenantAmount() {
             synchronized (FairPool.this) {
                 return account.amount;
@@ -166,6 +172,13 @@ public final class FairPool {
                 }
                 setAmount(amount + delta);
                 return true;
+            }
+        }
+
+        /** Like {@link #setAmount}, but atomic beside other threads that change the lease. */
+        public void addAmount(long delta) {
+            synchronized (FairPool.this) {
+                setAmount(amount + delta);
             }
         }
 

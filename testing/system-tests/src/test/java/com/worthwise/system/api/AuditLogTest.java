@@ -36,6 +36,8 @@ class AuditLogTest {
         client.sendRequest("DELETE", "/v1/workspaces/other").requireStatus(403);
         client.sendRequest("POST", "/v1/admin/keys", Map.of("name", "n".repeat(100_000)))
                 .requireStatus(403);
+        client.sendRequest("DELETE", path, "not gzip data", "content-encoding", "gzip")
+                .requireStatus(400);
 
         List<String> entries = new ArrayList<>();
         for (ClusterFile.Node node : clusterFile.nodes()) {
@@ -43,11 +45,12 @@ class AuditLogTest {
                     .filter(line -> line.contains(keyField))
                     .forEach(line -> entries.add(line.substring(line.indexOf("audit: "))));
         }
+        String deletion = "audit: DELETE " + path + " workspace_id=\"" + ApiClient.encodeSegment(workspaceId) + "\"";
         assertThat(entries)
                 .containsExactly(
-                        "audit: DELETE " + path + " workspace_id=\"" + ApiClient.encodeSegment(workspaceId) + "\""
-                                + keyField + " status=200",
+                        deletion + keyField + " status=200",
                         "audit: DELETE /v1/workspaces/other workspace_id=\"other\"" + keyField + " status=403",
-                        "audit: POST /v1/admin/keys" + keyField + " status=403");
+                        "audit: POST /v1/admin/keys" + keyField + " status=403",
+                        deletion + keyField + " status=400");
     }
 }
