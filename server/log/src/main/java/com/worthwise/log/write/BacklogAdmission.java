@@ -146,7 +146,7 @@ final class BacklogAdmission {
             if (operation.hasPut() && !fitsCongestionWindows(operation)) {
                 return Outcome.STORE_LAGGING;
             }
-            long operationBytes = BulkWindow.estimatePacedBytes(operation);
+            long operationBytes = BulkWindow.estimatePacedBytes(operation, hint);
             if (operationBytes > 0
                     && deferrable
                     && !tracker.getBulkWindow()

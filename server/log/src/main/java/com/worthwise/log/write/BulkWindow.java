@@ -1,6 +1,8 @@
 package com.worthwise.log.write;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.log.message.RowHint;
+import com.worthwise.log.state.LogTables;
 import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.HeapSizes;
 import com.worthwise.protocol.KeyRanges;
@@ -21,7 +23,7 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * Paces bulk and very large puts to the slowest store replica of their key. A replica applies changes in log order, so
+ * Paces bulk and large puts to the slowest store replica of their key. A replica applies changes in log order, so
  * its backlog delays every workspace of its shard. Owned by the group's event loop.
  *
  * <p>The window is always in force, because an import can commit many seconds of work before any lag is observed. It is
@@ -33,8 +35,10 @@ final class BulkWindow {
     private static final long RATE_INTERVAL_MILLIS = 1000;
     /** The work of a chunk beyond its compressed text. */
     private static final long CHUNK_BYTES = 256;
-    /** A single put up to this size is exempt. A workspace with less in each rate interval gets twice the window. */
+    /** A single put above this size is always paced. A workspace with less in each rate interval gets twice the window. */
     private static final long LIGHT_BYTES = 256 << 10;
+    /** A smaller single put is an edit, and exempt, if the chunks that it adds are at most this much work. */
+    private static final long MAX_EDIT_BYTES = 16 << 10;
     /** A replica that has applied none of its backlog for this long is down, and paces nothing. */
     private static final long PROGRESS_TIMEOUT_MILLIS = 3000;
     /** A replica that is further behind is recovering from an outage, and paces nothing. */
@@ -68,13 +72,24 @@ final class BulkWindow {
     }
 
     /** Returns the work of {@code operation} if the window applies to it, and otherwise 0. */
-    static long estimatePacedBytes(WriteOperation operation) {
+    static long estimatePacedBytes(WriteOperation operation, RowHint hint) {
         if (!operation.hasPut()) {
             return 0;
         }
         long workBytes = HeapSizes.estimateBytes(operation)
                 + estimateChunkBytes(operation.getPut().getHeader());
-        return operation.getBulk() || workBytes > LIGHT_BYTES ? workBytes : 0;
+        return operation.getBulk() || workBytes > LIGHT_BYTES || !isEdit(operation, hint, workBytes) ? workBytes : 0;
+    }
+
+    /** A hint without the stored row stands for an existing page. An outdated one only affects the pacing. */
+    private static boolean isEdit(WriteOperation put, RowHint hint, long workBytes) {
+        if (workBytes <= MAX_EDIT_BYTES || !hint.hasDocument()) {
+            return true;
+        }
+        ByteString chunkList = put.getPut().getHeader().getChunkList();
+        int addedCount = BacklogTracker.countAddedChunks(
+                LogTables.decodeDocument(hint.getDocument()).getHeader().getChunkList(), chunkList);
+        return workBytes * addedCount <= MAX_EDIT_BYTES * ChunkList.countChunks(chunkList);
     }
 
     /** Returns true, and counts {@code put}, if it fits behind the applied changes and {@code unappliedBytes}. */
@@ -87,7 +102,7 @@ final class BulkWindow {
         ByteString workspaceKey =
                 ByteString.copyFrom(Keys.getWorkspaceKey(put.getKey()).asReadOnlyByteBuffer());
         long workspaceBytes = recentBytesByWorkspace.getOrDefault(workspaceKey, 0L) + putBytes;
-        int windowCount = put.getBulk() && workspaceBytes > LIGHT_BYTES ? 1 : 2;
+        double windowCount = computeWindowCount(put, putBytes, workspaceBytes);
         for (ReplicaProgress replica : replicasById.values()) {
             long waitingBytes = totalBytes + unappliedBytes - replica.appliedBytes.getValue();
             if (waitingBytes >= windowCount * computeWindowBytes(replica, nowMillis)
@@ -132,6 +147,17 @@ final class BulkWindow {
         Set<Long> replicaIds = new HashSet<>();
         shards.forEach(shard -> shard.getReplicasList().forEach(replica -> replicaIds.add(replica.getReplicaId())));
         replicasById.keySet().retainAll(replicaIds);
+    }
+
+    /** An import by single puts yields to light workspaces, but not to the batches of its own or another import. */
+    private static double computeWindowCount(WriteOperation put, long putBytes, long workspaceBytes) {
+        if (put.getBulk()) {
+            return workspaceBytes > LIGHT_BYTES ? 1 : 2;
+        }
+        if (workspaceBytes - putBytes > LIGHT_BYTES) {
+            return 1.5;
+        }
+        return putBytes > LIGHT_BYTES ? 2 : Double.POSITIVE_INFINITY;
     }
 
     private static long estimateChunkBytes(DocumentHeader header) {

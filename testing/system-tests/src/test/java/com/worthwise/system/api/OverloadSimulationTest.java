@@ -21,7 +21,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Offers three times what one stage can do. The network delays each message by the time of its work. */
 class OverloadSimulationTest {
@@ -92,7 +91,6 @@ class OverloadSimulationTest {
     }
 
     @Test
-    @ExpectedToFail("puts of this size are not paced as an import")
     void importOfSinglePutsDoesNotDelayAnotherWorkspace() {
         Map<String, String> page = Map.of("text", createLargeText());
         assertImportDelaysNobody(
