@@ -14,5 +14,4 @@ readers. A 409 was rejected: feeds ignore it, which would drop a new restriction
 
 **Cost.** Two additions to the row format and the protocol. A rebuild waits for a silent member that may have the only whole row.
 
-**Still open.** An older put or delete replaces such a row, as it does a lost one, because it looks like the put that repairs it
-(`restoredRowRefusesAnOlderPut`, expected to fail). A fix needs the source versions in the text stores.
+Older puts and deletes needed [a second fix](bug-damaged-row-accepts-older-writes.md).

@@ -6,10 +6,6 @@ been shown are in the [README](../README.md#known-issues).
 ## Log and controller
 
 - Damage to the last WAL write, within a second before a power loss and on every disk that has it, still looks like a torn write.
-- After `recover` past a lost entry, small edits of later texts are dropped, and a lost workspace deletion does not refuse later writes.
-- `SalvagedWrites.restrictReaders` may empty the readers after an intact batch that replaces them and then edits the page.
-- A row is damaged on every log replica, a text node is lost, and no running text replica has applied that version: the partition waits until
-  a node responds at the lost address.
 - The repeat of a restriction that was undone before the upgrade can still get 200.
 - A partition without any complete replica stays at 503. If an earlier release split it off, it can also block copies of its parent.
 - A child that is created during a graceful stop gets no seal, and so waits for a lost node that is not fenced.

@@ -12,8 +12,12 @@ import com.worthwise.log.state.CopyRepair;
 import com.worthwise.log.state.MemberCopies;
 import com.worthwise.log.state.PartitionQueries;
 import com.worthwise.log.state.TextStoreCopies;
+import com.worthwise.log.write.PreparedWrite;
 import com.worthwise.protocol.message.Change;
+import com.worthwise.protocol.message.FieldSource;
+import com.worthwise.protocol.message.Restore;
 import com.worthwise.protocol.message.WriteOperation;
+import com.worthwise.protocol.message.WriteResult;
 import com.worthwise.protocol.message.WriteResult.Outcome;
 import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.disk.Database;
@@ -22,16 +26,20 @@ import com.worthwise.runtime.rpc.Transport;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rebuilds a replica whose only responding member cannot read the row of a document. */
 final class DamagedRowRepairTest {
     private static final ByteString KEY = Operations.createKey(0, "page");
+    private static final Change TOMBSTONE =
+            Change.newBuilder().setKind(Change.Kind.DOCUMENT_TOMBSTONE).build();
     private static final String WAIT_MESSAGE = "no replica has supplied";
 
     private final TestReplica source = TestReplica.createInitialized(TestReplica.createSimulatedDisk());
@@ -48,28 +56,49 @@ final class DamagedRowRepairTest {
                 source.read(reader -> PartitionQueries.getDocument(reader, KEY)).getDocument();
     }
 
-    @Test
-    void restoredRowRefusesVersionedPatchesUntilAPutSetsItsReaders() throws IOException {
-        rebuildTarget(Map.of("first", document));
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesVersionedWritesUntilAnOverwritingRestore(boolean storeHasDocument) throws IOException {
+        rebuildTarget(Map.of("first", storeHasDocument ? document : TOMBSTONE));
         WriteOperation.Builder patch = WriteOperation.newBuilder().setKey(KEY).setSourceVersion(2);
         patch.getPatchBuilder().getReadersBuilder().addValues("*");
-        assertThat(target.write(patch.build()).getOutcome()).isEqualTo(Outcome.SOURCE_VERSIONS_LOST);
+        List<WriteOperation> olderWrites = List.of(
+                createPut(1, "*"),
+                patch.build(),
+                Operations.createDelete(KEY).toBuilder().setSourceVersion(2).build(),
+                createRestore(createPut(2, "*"), false));
+        WriteOperation putWithoutReaders = Operations.createPut(KEY, "new");
 
-        target.write(
-                Operations.createPut(KEY, "new").toBuilder().setSourceVersion(4).build());
-        assertThat(target.write(patch.build()).getOutcome()).isEqualTo(Outcome.SOURCE_VERSIONS_LOST);
+        assertOutcomes(olderWrites, Outcome.SOURCE_VERSIONS_LOST);
+        assertOutcomes(List.of(putWithoutReaders, createRestore(putWithoutReaders, true)), Outcome.APPLIED);
+        assertOutcomes(olderWrites, Outcome.SOURCE_VERSIONS_LOST);
 
-        target.write(createPut(5, "alice"));
-        assertThat(target.write(patch.build()).getOutcome()).isEqualTo(Outcome.STALE_SOURCE_VERSION);
-        assertThat(target.write(patch.setSourceVersion(6).build()).getOutcome()).isEqualTo(Outcome.APPLIED);
+        assertOutcomes(List.of(createRestore(createPut(3, "alice"), true)), Outcome.APPLIED);
+        assertOutcomes(olderWrites, Outcome.STALE_SOURCE_VERSION);
+        assertOutcomes(List.of(patch.setSourceVersion(6).build()), Outcome.APPLIED);
     }
 
     @Test
-    @ExpectedToFail("A text store keeps no source versions, so an older put looks like the one that repairs the row")
     void restoredRowRefusesAnOlderPut() throws IOException {
         rebuildTarget(Map.of("first", document));
 
         assertThat(target.write(createPut(1, "*")).getOutcome()).isNotEqualTo(Outcome.APPLIED);
+    }
+
+    @Test
+    void entryOfAnEarlierReleaseStillReplacesALostRow() throws IOException {
+        rebuildTarget(Map.of("first", TOMBSTONE));
+
+        target.applyWrite(new PreparedWrite(List.of(createPut(4, "alice")), List.of(), 0, List.of()));
+
+        assertOutcomes(List.of(createPut(1, "*")), Outcome.STALE_SOURCE_VERSION);
+    }
+
+    @Test
+    void waitNamesTheSilentTextNodeAndTheRemedy() {
+        assertThatThrownBy(() -> rebuildTarget(Map.of("first", Change.getDefaultInstance())))
+                .hasMessageContaining(
+                        "start the text node at second, with an empty data directory if its disk is lost");
     }
 
     @Test
@@ -95,9 +124,7 @@ final class DamagedRowRepairTest {
         assertThatThrownBy(() -> rebuildTarget(Map.of("first", Change.getDefaultInstance())))
                 .hasMessageContaining(WAIT_MESSAGE);
 
-        rebuildTarget(Map.of(
-                "first",
-                Change.newBuilder().setKind(Change.Kind.DOCUMENT_TOMBSTONE).build()));
+        rebuildTarget(Map.of("first", TOMBSTONE));
 
         assertThat(target.getAppliedVersion()).isEqualTo(source.getAppliedVersion());
     }
@@ -140,6 +167,20 @@ final class DamagedRowRepairTest {
                 .concat(shard.build().toByteString());
         return CompletableFuture.completedFuture(
                 new RepairSource.Answers(List.of(new RepairSource.Answer(rows, false)), allMembersRespond));
+    }
+
+    private void assertOutcomes(List<WriteOperation> operations, Outcome expected) {
+        assertThat(target.write(operations)).extracting(WriteResult::getOutcome).containsOnly(expected);
+    }
+
+    private static WriteOperation createRestore(WriteOperation put, boolean overwrite) {
+        FieldSource source = FieldSource.newBuilder()
+                .setSourceVersion(put.getSourceVersion())
+                .build();
+        return put.toBuilder()
+                .clearSourceVersion()
+                .setRestore(Restore.newBuilder().setOverwrite(overwrite).addAllSources(Collections.nCopies(4, source)))
+                .build();
     }
 
     private static WriteOperation createPut(long sourceVersion, String reader) {

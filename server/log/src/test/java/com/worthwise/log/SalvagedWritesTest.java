@@ -6,18 +6,22 @@ import com.google.protobuf.ByteString;
 import com.worthwise.log.message.DocumentRow;
 import com.worthwise.log.message.LogCommand;
 import com.worthwise.log.write.PreparedWrite;
+import com.worthwise.protocol.message.Restore;
 import com.worthwise.protocol.message.WriteOperation;
 import com.worthwise.protocol.message.WriteResponse;
 import com.worthwise.protocol.message.WriteResult;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A replica that has lost an entry applies the later ones in a forced recovery. */
 final class SalvagedWritesTest {
     private static final ByteString KEY = Operations.createKey(0, "page");
+    private static final ByteString OTHER_KEY = Operations.createKey(0, "other");
 
     private final TestReplica original = TestReplica.createInitialized(TestReplica.createSimulatedDisk());
     private final TestReplica recovered = TestReplica.createInitialized(TestReplica.createSimulatedDisk());
@@ -62,6 +66,83 @@ final class SalvagedWritesTest {
         assertThat(readRow().hasHeader()).isFalse();
     }
 
+    @Test
+    void batchThatReplacesTheReadersAndThenEditsKeepsThem() {
+        writeBeforeTheGap(Operations.createPut(KEY, "text"));
+        loseWrite(Operations.createPut(OTHER_KEY, "lost"));
+
+        salvageWrite(createReadersPatch("alice"), Operations.createPut(KEY, "edited"));
+
+        assertThat(readRow().getReaders().getValuesList()).containsExactly("alice");
+    }
+
+    @Test
+    void patchAddsNoReaderToATextThatTheLostEntryReplaced() {
+        writeBeforeTheGap(Operations.createPut(KEY, "secret"), createReadersPatch("alice"));
+        loseWrite(Operations.createPut(KEY, "redacted"));
+
+        salvageWrite(Operations.createPatch(KEY, "title"), createReadersPatch("alice", "*"));
+        assertThat(readRow().getReaders().getValuesList()).containsExactly("alice");
+
+        salvageWrite(Operations.createPut(KEY, "public"), createReadersPatch("*"));
+        assertThat(readRow().getReaders().getValuesList()).containsExactly("*");
+    }
+
+    @Test
+    void restoreWithoutReadersKeepsALostRestriction() {
+        writeBeforeTheGap(Operations.createPut(KEY, "public"));
+        loseWrite(createReadersPatch("alice"));
+
+        salvageWrite(Operations.createPut(KEY, "secret").toBuilder()
+                .setRestore(Restore.getDefaultInstance())
+                .build());
+
+        assertThat(readRow().getReaders().getValuesList()).containsExactly("alice");
+    }
+
+    @Test
+    void patchDoesNotTakeTheReadersOfALostTextFromItsHint() {
+        writeBeforeTheGap(Operations.createPut(KEY, "secret"), createReadersPatch("alice"));
+        loseWrite(Operations.createPut(KEY, "redacted"));
+        original.write(createReadersPatch("*"));
+
+        salvageWrite(Operations.createPatch(KEY, "title"));
+
+        assertThat(readRow().getReaders().getValuesList()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void hintRestoresALostWorkspaceDeletion(boolean reopeningLost) {
+        writeBeforeTheGap(Operations.createPut(KEY, "deleted"));
+        WriteOperation reopening = Operations.createReopening(0, 2);
+        loseWrite(Operations.createWorkspaceDeletion(0));
+        if (reopeningLost) {
+            original.write(reopening);
+        } else {
+            salvageWrite(Operations.createPut(KEY, "refused"));
+            salvageWrite(reopening);
+        }
+
+        salvageWrite(Operations.createPut(OTHER_KEY, "new").toBuilder()
+                .setIfDeletedVersion(2)
+                .build());
+        salvageWrite(Operations.createPatch(OTHER_KEY, "title"));
+
+        assertThat(readRow().hasHeader()).isFalse();
+    }
+
+    private static WriteOperation createReadersPatch(String... readers) {
+        WriteOperation.Builder patch = WriteOperation.newBuilder().setKey(KEY);
+        patch.getPatchBuilder().getReadersBuilder().addAllValues(List.of(readers));
+        return patch.build();
+    }
+
+    private void writeBeforeTheGap(WriteOperation... operations) {
+        original.write(List.of(operations));
+        recovered.write(List.of(operations));
+    }
+
     private DocumentRow readRow() {
         return recovered.read(reader -> reader.readDocument(KEY));
     }
@@ -71,19 +152,23 @@ final class SalvagedWritesTest {
         applyCommand(LogCommand.newBuilder().setSkipVersions(true));
     }
 
-    /** Returns the original version. */
-    private long salvageWrite(WriteOperation operation) {
-        PreparedWrite write = original.prepareWrite(List.of(operation));
-        WriteResult result = original.applyWrite(write).getFirst();
+    /** Applies {@code operations} as one entry, and returns the original version of the last. */
+    private long salvageWrite(WriteOperation... operations) {
+        PreparedWrite write = original.prepareWrite(List.of(operations));
+        List<WriteResult> results = original.applyWrite(write);
         WriteResponse response = applyCommand(LogCommand.newBuilder()
                 .setSalvaged(true)
                 .setOrdersFields(true)
                 .setLogTimeMillis(original.state.getApplied().position().getLogTimeMillis())
                 .setHintVersion(write.hintVersion())
                 .addAllHints(write.hints())
-                .addOperations(operation.toByteString()));
-        assertThat(response.getResults(0).getOutcome()).isEqualTo(result.getOutcome());
-        return result.getVersion();
+                .addAllOperations(
+                        Stream.of(operations).map(WriteOperation::toByteString).toList()));
+
+        assertThat(response.getResultsList())
+                .extracting(WriteResult::getOutcome)
+                .isEqualTo(results.stream().map(WriteResult::getOutcome).toList());
+        return results.getLast().getVersion();
     }
 
     private WriteResponse applyCommand(LogCommand.Builder command) {

@@ -105,6 +105,7 @@ final class TestReplica implements PartitionState.Listener {
     List<WriteResult> applyWrite(PreparedWrite write) {
         LogCommand.Builder command = createCommand()
                 .setOrdersFields(!write.hints().isEmpty())
+                .setTracksLostSources(!write.hints().isEmpty())
                 .addAllHints(write.hints())
                 .setHintVersion(write.hintVersion());
         write.operations().forEach(operation -> command.addOperations(operation.toByteString()));

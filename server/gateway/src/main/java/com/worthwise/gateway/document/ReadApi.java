@@ -150,6 +150,6 @@ public final class ReadApi {
         return new ApiException(
                 ErrorCode.DOCUMENT_DAMAGED,
                 "every stored copy of document " + ApiException.quoteInput(Keys.getDocumentId(documentKey))
-                        + " is damaged: put it again or delete it");
+                        + " is damaged: put it again or delete it, or if it has source versions, restore it with `import --overwrite`");
     }
 }

@@ -32,7 +32,8 @@ sealed interface WriteOutcome {
                         ErrorCode.DOCUMENT_DAMAGED,
                         describeSourceVersion(operation)
                                 + " cannot be ordered, because a disk fault destroyed the document's source versions:"
-                                + " put it again, with its readers and source_version");
+                                + " restore its current state with readers and source_version, by `import --overwrite`"
+                                + " or a batch operation \"restore\" with \"overwrite\": true");
             case WORKSPACE_DELETED -> new Failed(ApiException.ofDeletedWorkspace(result.getVersion(), 0));
             case WORKSPACE_REOPENED ->
                 new Failed(ApiException.ofReopenedWorkspace(operation.getIfDeletedVersion(), result.getVersion()));

@@ -102,7 +102,7 @@ public final class CopyRepair {
         }
         if (row.getSourcesLost()) {
             LOGGER.error(
-                    "a document was restored without its source versions; put it again, with its readers: workspaceId={} documentId={}",
+                    "a document was restored without its source versions; if it had any, import it with --overwrite: workspaceId={} documentId={}",
                     Keys.getWorkspaceId(document.getKey()),
                     Keys.getDocumentId(document.getKey()));
         }

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** What the members of a partition can read of one document or workspace. Immutable. */
@@ -124,9 +125,20 @@ public final class MemberCopies {
                 "workspaceId=" + Keys.getWorkspaceId(key)
                         + (LogTables.isWorkspaceKey(key) ? "" : " documentId=" + Keys.getDocumentId(key))
                         + " is damaged, and no replica has supplied version=" + version
-                        + (copies.stream().anyMatch(RepairRows::getReadFailed)
-                                ? " yet: the disk of a log node returns read errors for it"
-                                : " yet: start its log and text nodes, or replace or delete it"));
+                        + " yet: " + describeWait());
+    }
+
+    private String describeWait() {
+        if (copies.stream().anyMatch(RepairRows::getReadFailed)) {
+            return "the disk of a log node returns read errors for it";
+        }
+        String silentAddresses = copies.stream()
+                .map(RepairRows::getSilentStoreAddress)
+                .filter(address -> !address.isEmpty())
+                .collect(Collectors.joining(" and "));
+        return silentAddresses.isEmpty()
+                ? "start its log and text nodes, or replace or delete it"
+                : "start the text node at " + silentAddresses + ", with an empty data directory if its disk is lost";
     }
 
     /** Returns the text store replicas of the document, as the most recent member knows them. */

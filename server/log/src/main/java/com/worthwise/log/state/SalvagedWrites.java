@@ -27,13 +27,23 @@ final class SalvagedWrites {
         if (hint.hasDocument() && !hinted.hasReaders()) {
             return row.getReaders();
         }
-        Set<String> previousReaders = Set.copyOf(previous.getReaders().getValuesList());
         return hinted.getLogTimeMillis() > previous.getLogTimeMillis()
                 ? hinted.getReaders()
-                : StringList.newBuilder()
-                        .addAllValues(hinted.getReaders().getValuesList().stream()
-                                .filter(previousReaders::contains)
-                                .toList())
-                        .build();
+                : intersectReaders(hinted.getReaders(), previous.getReaders());
+    }
+
+    /** Returns true if {@code stored} has the chunks, title and attributes that the leader read for {@code hint}. */
+    static boolean hasHintedContent(RowHint hint, DocumentRow stored) {
+        return hint.hasDocument()
+                && LogTables.decodeDocument(hint.getDocument()).getHeader().equals(stored.getHeader());
+    }
+
+    static StringList intersectReaders(StringList readers, StringList allowedReaders) {
+        Set<String> allowed = Set.copyOf(allowedReaders.getValuesList());
+        return StringList.newBuilder()
+                .addAllValues(readers.getValuesList().stream()
+                        .filter(allowed::contains)
+                        .toList())
+                .build();
     }
 }

@@ -137,9 +137,6 @@ final class SourceOrder {
         setSources(row, field -> fields.contains(field) ? source : getSource(previous, field));
         if (fields.contains(Field.READERS) && setsField(operation, Field.READERS)) {
             row.setReadersUnversioned(!operation.hasSourceVersion() && !source.getUnset());
-            row.setSourcesLost(previous.getSourcesLost()
-                    && !operation.hasRestore()
-                    && (operation.hasPatch() || !operation.hasSourceVersion()));
         }
     }
 

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Adds the copies of the text stores to the members' answers, for a document that no member can read. Thread-safe. */
@@ -64,9 +65,11 @@ public final class TextStoreCopies implements RepairSource {
                 .thenApply(documents -> new Answers(
                         Stream.concat(
                                         memberAnswers.answers().stream(),
-                                        documents.stream()
-                                                .flatMap(Optional::stream)
-                                                .map(TextStoreCopies::createAnswer))
+                                        IntStream.range(0, replicas.size())
+                                                .mapToObj(index -> documents
+                                                        .get(index)
+                                                        .map(TextStoreCopies::createAnswer)
+                                                        .orElseGet(() -> createSilentAnswer(replicas.get(index)))))
                                 .toList(),
                         memberAnswers.complete()
                                 && (documents.stream().allMatch(Optional::isPresent)
@@ -78,6 +81,15 @@ public final class TextStoreCopies implements RepairSource {
         return documents.stream()
                 .flatMap(Optional::stream)
                 .anyMatch(document -> document.getKind() == Change.Kind.DOCUMENT_TOMBSTONE);
+    }
+
+    private static Answer createSilentAnswer(Replica replica) {
+        return new Answer(
+                RepairRows.newBuilder()
+                        .setSilentStoreAddress(replica.getAddress())
+                        .build()
+                        .toByteString(),
+                false);
     }
 
     /** A store keeps no source versions and no log time, so the row has none. */

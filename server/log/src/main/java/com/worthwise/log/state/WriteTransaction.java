@@ -53,6 +53,7 @@ final class WriteTransaction {
     private final long logTimeMillis;
     private final boolean ordersFields;
     private final boolean salvaged;
+    private final boolean tracksLostSources;
     private final Map<ByteString, Workspace> workspaces = new LinkedHashMap<>();
     private final Map<ByteString, Document> documents = new LinkedHashMap<>();
     private final List<Change> changes = new ArrayList<>();
@@ -67,6 +68,7 @@ final class WriteTransaction {
         logTimeMillis = position.getLogTimeMillis();
         ordersFields = command.getOrdersFields();
         salvaged = command.getSalvaged();
+        tracksLostSources = command.getTracksLostSources();
         hintVersion = command.getHintVersion();
         hasHints = command.getHintsCount() > 0;
     }
@@ -92,6 +94,9 @@ final class WriteTransaction {
         rowBytes += Changes.countBytesWithoutText(operation);
         Workspace workspace = workspaces.computeIfAbsent(
                 Keys.getWorkspaceKey(key), workspaceKey -> loadWorkspace(workspaceKey, hint));
+        if (salvaged) {
+            repeatLostDeletion(LogTables.parseMessage(WorkspaceRow.parser(), hint.getWorkspace()), workspace);
+        }
         if (workspace.key.size() == key.size()) {
             return operation.hasPutWorkspace()
                     ? openWorkspace(operation, workspace)
@@ -102,7 +107,9 @@ final class WriteTransaction {
         rowBytes += CHANGE_OVERHEAD_BYTES
                 + document.row.getReaders().getValuesCount()
                 + document.row.getHeader().getAttributesCount();
-        return applyToDocument(operation, hint, document);
+        WriteResult result = applyToDocument(operation, hint, document);
+        document.mayBeOutdated |= salvaged && result.getOutcome() == Outcome.BASE_REPLACED;
+        return result;
     }
 
     /** {@code databaseWrite} must write the batch of {@link #writeRows}, whose versions follow {@code previousVersion}. */
@@ -164,7 +171,10 @@ final class WriteTransaction {
                 ? hint.getDocument()
                 : readRow(key);
         rowBytes += value.size();
-        return new Document(key, workspace, LogTables.decodeDocument(value));
+        Document document = new Document(key, workspace, LogTables.decodeDocument(value));
+        document.mayBeOutdated = salvaged
+                && !SalvagedWrites.hasHintedContent(hint, Changes.hideIfDeleted(document.stored, workspace.row));
+        return document;
     }
 
     private ByteString readRow(ByteString key) {
@@ -211,6 +221,26 @@ final class WriteTransaction {
         return createResult(Outcome.APPLIED, WorkspaceDeletions.getPublicVersion(workspace.row));
     }
 
+    /** Applies the deletion, and the reopening after it, that {@code hinted} shows and that a lost entry had. */
+    private void repeatLostDeletion(WorkspaceRow hinted, Workspace workspace) {
+        if (hinted.getDeletedLogTimeMillis() <= workspace.row.getDeletedLogTimeMillis()) {
+            return;
+        }
+        applyDeletion(
+                DeleteWorkspace.newBuilder()
+                        .setTimeMillis(hinted.getDeletedTimeMillis())
+                        .setExportedVersion(WorkspaceDeletions.getPublicVersion(hinted))
+                        .build(),
+                workspace);
+        if (!Changes.isDeleted(hinted)) {
+            openWorkspace(
+                    WriteOperation.newBuilder()
+                            .setIfVersion(WorkspaceDeletions.getPublicVersion(workspace.row))
+                            .build(),
+                    workspace);
+        }
+    }
+
     private void applyDeletion(DeleteWorkspace deletion, Workspace workspace) {
         // A write from before this deletion can name the version of the restored one.
         lastVersion += lastVersion + 1 == workspace.row.getRestoredDeletedVersion() ? 2 : 1;
@@ -236,6 +266,9 @@ final class WriteTransaction {
             return createResult(Outcome.WORKSPACE_REOPENED, publicDeletedVersion);
         }
         DocumentRow previous = Changes.hideIfDeleted(document.row, workspace);
+        if (tracksLostSources && LostSources.refusesOperation(previous, operation)) {
+            return createResult(Outcome.SOURCE_VERSIONS_LOST, 0);
+        }
         // The redelivery of the put whose text is lost restores it.
         boolean restoresLostText = hint.getTextLost()
                 && isCompared(hint, previous)
@@ -264,8 +297,11 @@ final class WriteTransaction {
                             .build()
                     : earlyResult;
         }
-        DocumentRow.Builder row =
-                previous.toBuilder().clearLost().setVersion(++lastVersion).setLogTimeMillis(logTimeMillis);
+        DocumentRow.Builder row = previous.toBuilder()
+                .clearLost()
+                .setSourcesLost(tracksLostSources && LostSources.isLostAfter(previous, operation))
+                .setVersion(++lastVersion)
+                .setLogTimeMillis(logTimeMillis);
         SourceOrder.recordWrite(operation, ordersFields ? fields : EnumSet.allOf(Field.class), previous, row);
         applyFields(operation, fields, row);
         if (operation.hasRestore()) {
@@ -273,13 +309,18 @@ final class WriteTransaction {
         }
         if (salvaged
                 && !fields.contains(Field.READERS)
-                && !operation.hasRestore()
+                && !operation.getRestore().getTombstone().hasReaders()
+                && document.row.getVersion() == document.stored.getVersion()
                 && (row.hasReaders() || !hint.getDocument().isEmpty())) {
             row.setReaders(SalvagedWrites.restrictReaders(hint, previous, row));
+        }
+        if (document.mayBeOutdated && row.hasHeader() && !fields.contains(Field.TEXT)) {
+            row.setReaders(SalvagedWrites.intersectReaders(row.getReaders(), previous.getReaders()));
         }
         boolean putsText = operation.hasPut() && fields.contains(Field.TEXT);
         if (putsText) {
             applyText(operation.getPut(), hint, document, previous, row);
+            document.mayBeOutdated = false;
         }
         document.row = SourceOrder.dropUnusableFields(row.build());
         // Entries of earlier releases have no if_unchanged_since, so they replay as other replicas have applied them.
@@ -343,9 +384,6 @@ final class WriteTransaction {
         }
         if (operation.hasPatch() && liveVersion == 0) {
             return createResult(Outcome.NOT_FOUND, 0);
-        }
-        if (operation.hasPatch() && operation.hasSourceVersion() && previous.getSourcesLost()) {
-            return createResult(Outcome.SOURCE_VERSIONS_LOST, 0);
         }
         // No field would record the source version of an empty patch, so each retry would get a new version.
         return operation.hasSourceVersion() && fields.isEmpty() ? createResult(Outcome.APPLIED, liveVersion) : null;
@@ -477,6 +515,9 @@ final class WriteTransaction {
         final DocumentRow stored;
         DocumentRow row;
         StoredText newText = StoredText.NONE;
+
+        /** In a salvaged command: the row can have content that a lost or dropped write had replaced. */
+        boolean mayBeOutdated;
 
         Document(ByteString key, Workspace workspace, DocumentRow stored) {
             this.key = key;

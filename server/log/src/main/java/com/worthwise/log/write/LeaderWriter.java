@@ -223,8 +223,10 @@ public final class LeaderWriter {
                 .min()
                 .orElseThrow();
         BacklogAdmission.Reservation reservation = admission.openReservation(clock.getMonotonicMillis(), hintVersion);
-        LogCommand.Builder command =
-                LogCommand.newBuilder().setOrdersFields(true).setHintVersion(hintVersion);
+        LogCommand.Builder command = LogCommand.newBuilder()
+                .setOrdersFields(true)
+                .setTracksLostSources(true)
+                .setHintVersion(hintVersion);
         // For each operation in order, its refusal, or null if it is in the command.
         List<@Nullable Outcome> refusals = new ArrayList<>();
         int deltaCount = 0;

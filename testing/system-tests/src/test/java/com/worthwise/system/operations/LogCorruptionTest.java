@@ -1,11 +1,13 @@
 package com.worthwise.system.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.client.WorthwiseClient;
 import com.worthwise.client.WorthwiseException;
 import com.worthwise.client.model.Document;
+import com.worthwise.client.model.DocumentRecord;
 import com.worthwise.client.model.DocumentWrite;
 import com.worthwise.client.model.SearchRequest;
 import com.worthwise.client.model.WriteOperation;
@@ -204,7 +206,13 @@ final class LogCorruptionTest {
                 IntStream.range(0, DOCUMENT_COUNT).filter(this::isLost).boxed().collect(Collectors.toSet());
         assertThat(lostIndexes).contains(damagedIndex).hasSizeLessThan(DOCUMENT_COUNT / 8);
         checkDocuments(lostIndexes);
-        lostIndexes.forEach(this::putDocument);
+        assertThatThrownBy(() -> putDocument(damagedIndex)).hasMessageContaining("import --overwrite");
+        client.restoreRecords(
+                lostIndexes.stream()
+                        .map(index -> DocumentRecord.ofFields("d" + index, createWrite(index))
+                                .withWorkspaceId(workspaceId))
+                        .toList(),
+                true);
         checkDocuments(Set.of());
     }
 
@@ -241,12 +249,13 @@ final class LogCorruptionTest {
     }
 
     private void putDocument(int index) {
-        client.putDocument(
-                workspaceId,
-                "d" + index,
-                DocumentWrite.ofText(createText(index))
-                        .withTitle(createTitle(index))
-                        .withSourceVersion(1));
+        client.putDocument(workspaceId, "d" + index, createWrite(index));
+    }
+
+    private DocumentWrite createWrite(int index) {
+        return DocumentWrite.ofText(createText(index))
+                .withTitle(createTitle(index))
+                .withSourceVersion(1);
     }
 
     private String createTitle(int index) {

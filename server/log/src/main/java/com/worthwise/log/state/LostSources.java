@@ -1,0 +1,31 @@
+package com.worthwise.log.state;
+
+import com.worthwise.log.message.DocumentRow;
+import com.worthwise.protocol.message.Restore;
+import com.worthwise.protocol.message.WriteOperation;
+
+/**
+ * Decides the writes to a row whose source versions damage has destroyed. A replay of an old write looks like a new one there, so
+ * only a restore that overwrites the document can set them again.
+ */
+final class LostSources {
+    private LostSources() {}
+
+    static boolean refusesOperation(DocumentRow row, WriteOperation operation) {
+        Restore restore = operation.getRestore();
+        return hasLostSources(row)
+                && (operation.hasSourceVersion() || (restore.getSourcesCount() > 0 && !restore.getOverwrite()));
+    }
+
+    /** Returns true if the source versions of {@code row} are lost also after {@code operation}. */
+    static boolean isLostAfter(DocumentRow row, WriteOperation operation) {
+        Restore restore = operation.getRestore();
+        boolean setsReaders =
+                operation.getPut().hasReaders() || restore.getTombstone().hasReaders();
+        return hasLostSources(row) && !(restore.getOverwrite() && restore.getSourcesCount() > 0 && setsReaders);
+    }
+
+    private static boolean hasLostSources(DocumentRow row) {
+        return row.getLost() || row.getSourcesLost();
+    }
+}
