@@ -14,6 +14,5 @@
 
 **Cost.** One more concurrent call while a suspect call runs, within the configured maximum.
 
-**Open.** Hanging calls hold every slot until their first timeout. Many chunks that each crash the server keep it down, because each has its own
-backoff. `DegradedEmbedderTest` has an expected failure for both.
-On real processes 12 of 33 edits still took over 5 s: the first 11, and a later one that probably shared a batch with a hanging chunk.
+**Left for [a later fix](bug-hanging-or-crashing-page-delays-others.md).** Hanging calls hold every slot until their first timeout. Many chunks that each crash the server keep it down, because each has its own
+backoff. On real processes 12 of 33 edits still took over 5 s: the first 11, and a later one that probably shared a batch with a hanging chunk.

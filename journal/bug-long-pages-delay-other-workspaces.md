@@ -13,4 +13,4 @@ capacity, and take turns.
 
 **Test.** `SpilledBacklogTest.importOfLongPagesDelaysNoOtherWorkspace`.
 
-**Cost.** Beside a long page, a replica can hold up to three quarters of its capacity more. Another workspace's change of over 256 chunks still waits for that page.
+**Cost.** Beside a long page, a replica can hold up to three quarters of its capacity more. Another workspace's change of over 256 chunks needed [a second fix](bug-large-change-waits-for-long-page.md).

@@ -10,6 +10,6 @@
 successful probe makes the owner take over by the existing protocol, so nothing is embedded twice. A node that gets 400 or 500 for every text, or is only
 throttled, does not step down, since those answers come from the server that all nodes share.
 
-**Test.** `FailingInputTest.followerEmbedsWhileOnlyTheOwnerCannotUseTheEmbedder`.
+**Test.** `DegradedEmbedderTest.followerEmbedsWhileEveryCallOfTheOwnerFails`.
 
 **Cost.** In an outage for all nodes, each follower also tries for 30 s, which counts in `worthwise_vector_owner_timeouts`.

@@ -16,12 +16,9 @@ been shown are in the [README](../README.md#known-issues).
 
 ## Stores, search and embedder
 
-- An embedder that sheds load with status 500 can still make a chunk be embedded in parts. A 429 for one node only causes no handover.
 - RocksDB compactions that stay postponed for space can stall writes. A nearly full disk also postpones the rebuild of keyword postings, and a rewrite
   for erasure, even past `erasure.max_delay`.
 - About twelve moves of one replica, each within 30 minutes of the last, could exceed `erasure.max_delay`.
-- The last replica of a shard is deleted after three I/O errors, even if the log's copy of a text is damaged too.
-- An exception that repeats in `ReplicaLoop` reopens the replica every 2 s, and never rebuilds it.
 - `RowExporter` sends a document in one message, which 19,000 chunks at 3,072 dimensions could take above 64 MiB.
 - Under faults, a history check of `e4d6857` noted `lag_ms` over 5 s too high 33 times and 1,305 chunks that were embedded again. Nobody has compared
   those with the documented exceptions.

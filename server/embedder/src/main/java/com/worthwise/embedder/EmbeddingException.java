@@ -32,19 +32,21 @@ public final class EmbeddingException extends RuntimeException {
 
     private final Kind kind;
     private final @Nullable Duration retryDelay;
-    private final boolean rateLimited;
+
+    /** The HTTP status if it matters beyond the kind, and otherwise 0. */
+    private final int status;
 
     public EmbeddingException(Kind kind, String message) {
         this(kind, message, null);
     }
 
     public EmbeddingException(Kind kind, String message, @Nullable Duration retryDelay) {
-        this(kind, message, retryDelay, false);
+        this(kind, message, retryDelay, 0);
     }
 
-    EmbeddingException(Kind kind, String message, @Nullable Duration retryDelay, boolean rateLimited) {
+    public EmbeddingException(Kind kind, String message, @Nullable Duration retryDelay, int status) {
         super(message, null, false, false);
-        this.rateLimited = rateLimited;
+        this.status = status;
         this.kind = kind;
         this.retryDelay = retryDelay;
     }
@@ -55,12 +57,16 @@ public final class EmbeddingException extends RuntimeException {
 
     /** Returns true if the server asked for fewer calls. It may accept short inputs meanwhile, so that blames no input. */
     public boolean isThrottling() {
-        return rateLimited || retryDelay != null;
+        return isRateLimited() || retryDelay != null;
     }
 
-    /** Returns true for status 429, whose limit all nodes are likely to share. */
     public boolean isRateLimited() {
-        return rateLimited;
+        return status == 429;
+    }
+
+    /** Returns true for the statuses that servers use both for a text that is too long and for overload. */
+    public boolean isModelFailure() {
+        return status == 424 || status == 500;
     }
 
     /** Returns the delay that the server requested, or null if it requested none. */

@@ -49,8 +49,8 @@ final class ErrorResponses {
                         message + "; if every batch fails, check " + EmbedderSettings.MODEL.key() + " and "
                                 + EmbedderSettings.MAX_BATCH_INPUTS.key());
             // Ollama (500) and Text Embeddings Inference (424) report a model failure on one input in this way.
-            case 424, 500 -> new EmbeddingException(Kind.INPUT, message, retryDelay);
-            case 429 -> new EmbeddingException(Kind.RETRYABLE, message, retryDelay, true);
+            case 424, 500 -> new EmbeddingException(Kind.INPUT, message, retryDelay, status);
+            case 429 -> new EmbeddingException(Kind.RETRYABLE, message, retryDelay, status);
             case 408, 409 -> new EmbeddingException(Kind.RETRYABLE, message, retryDelay);
             case 401, 403 ->
                 new EmbeddingException(Kind.CONFIGURATION, message + "; check " + EmbedderSettings.API_KEY_FILE.key());

@@ -13,21 +13,20 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The embedder fails for some request sizes, for one node or for one page. */
 class DegradedEmbedderTest {
     private final VectorCluster cluster = new VectorCluster(1, Settings.DEFAULTS);
 
     @ParameterizedTest
-    @ValueSource(ints = {200, 2000})
-    void loadSheddingDividesAndRejectsNoChunk(int bytesPerSecond) {
+    @CsvSource({"200, RETRYABLE, 503", "2000, RETRYABLE, 503", "200, INPUT, 500", "2000, INPUT, 500"})
+    void loadSheddingDividesAndRejectsNoChunk(int bytesPerSecond, Kind kind, int status) {
         long startMillis = cluster.log.getTimeMillis();
         AtomicLong usedBytes = new AtomicLong();
         cluster.embedder.faults = inputs -> {
             int requestBytes = String.join("", inputs).length();
             if (usedBytes.get() + requestBytes > (cluster.log.getTimeMillis() - startMillis) * bytesPerSecond / 1000) {
-                return new EmbeddingException(Kind.RETRYABLE, "503");
+                return new EmbeddingException(kind, "overloaded", null, status);
             }
             usedBytes.addAndGet(requestBytes);
             return null;
@@ -36,10 +35,12 @@ class DegradedEmbedderTest {
         assertChunksWaitAndAreEmbeddedWhole();
     }
 
-    @Test
-    void serverThatAnswersOnlyShortInputsInTimeDividesAndRejectsNoChunk() {
-        cluster.embedder.faults = inputs ->
-                String.join("", inputs).length() > 400 ? new EmbeddingException(Kind.RETRYABLE, "timeout") : null;
+    @ParameterizedTest
+    @CsvSource({"RETRYABLE, 0", "INPUT, 500"})
+    void serverThatAnswersOnlyShortInputsInTimeDividesAndRejectsNoChunk(Kind kind, int status) {
+        cluster.embedder.faults = inputs -> String.join("", inputs).length() > 400
+                ? new EmbeddingException(kind, "overloaded", null, status)
+                : null;
 
         assertChunksWaitAndAreEmbeddedWhole();
     }
@@ -63,10 +64,19 @@ class DegradedEmbedderTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"INPUT,", "RETRYABLE, PT1S"})
-    void followerEmbedsWhileEveryCallOfTheOwnerFails(Kind kind, Duration retryDelay) {
+    @CsvSource({
+        "INPUT,, 400",
+        "INPUT,, 500",
+        "RETRYABLE, PT1S, 503",
+        "RETRYABLE,, 429",
+        "CONFIGURATION,, 401",
+        "RETRYABLE,, 0"
+    })
+    void followerEmbedsWhileEveryCallOfTheOwnerFails(Kind kind, Duration retryDelay, int status) {
         ScriptedEmbedder ownerEmbedder = new ScriptedEmbedder(cluster.simulation);
-        ownerEmbedder.faults = _ -> new EmbeddingException(kind, "injected", retryDelay);
+        ownerEmbedder.faults = _ -> new EmbeddingException(kind, "injected", retryDelay, status);
+        // A call without a status has timed out.
+        ownerEmbedder.latency = status == 0 ? Duration.ofSeconds(30) : ownerEmbedder.latency;
         cluster.getReplica(1).node.kill();
         TestReplica owner = new TestReplica(
                 cluster.simulation.startNode(VectorCluster.getAddress(1), Settings.DEFAULTS),
@@ -81,6 +91,10 @@ class DegradedEmbedderTest {
         assertThat(cluster.listHashes(1, "w")).hasSize(400);
 
         ownerEmbedder.faults = _ -> null;
+        if (status == 0) {
+            ownerEmbedder.latency = cluster.embedder.latency;
+            cluster.runFor(30_000);
+        }
         assertThat(countLateEdits(10)).isZero();
         assertThat(ownerEmbedder.embeddedTexts).isNotEmpty().hasSize(410 - cluster.embedder.embeddedTexts.size());
     }
@@ -94,7 +108,6 @@ class DegradedEmbedderTest {
     }
 
     @Test
-    @ExpectedToFail("Calls that hang hold every slot until their first timeout")
     void pageWhoseCallsHangDelaysNoOtherWorkspace() {
         putHangingPage();
         cluster.runFor(1000);
@@ -103,8 +116,112 @@ class DegradedEmbedderTest {
     }
 
     @Test
-    @ExpectedToFail("Each chunk has its own backoff, so many of them keep the server down")
     void pageWhoseChunksCrashTheServerDelaysFewEditsOfOtherWorkspaces() {
+        crashOnFailingInputs();
+        putFailingPage(40);
+        cluster.runFor(120_000);
+
+        assertThat(countLateEdits(60)).isLessThan(10);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 1", "5, 20"})
+    void chunksThatCrashTheServerAreRejectedAndRetriedRarely(int chunkCount, int minuteCount) {
+        crashOnFailingInputs();
+        putFailingPage(chunkCount);
+        countLateEdits(30 * minuteCount);
+
+        assertThat(cluster.readFreshness(2, "w").getRejectedChunkCount()).isEqualTo(chunkCount);
+        assertThat(cluster.readFreshness(2, "w").getVersion()).isEqualTo(cluster.log.history.size());
+        cluster.embedder.calls.clear();
+        cluster.runFor(120_000);
+        assertThat(cluster.embedder.calls).isEmpty();
+
+        cluster.embedder.faults = _ -> null;
+        cluster.runFor(600_000);
+        cluster.assertConverged();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"7, 5", "word, 150"})
+    void lengthLimitThatGivesStatus500DividesTheChunk(String word, int timeoutSeconds) {
+        // A digit takes a whole token, so a probe of the same size fits only where the chunk has digits.
+        cluster.embedder.faults = inputs ->
+                inputs.stream().anyMatch(input -> input.replace("7", "four").length() > 1000)
+                        ? new EmbeddingException(Kind.INPUT, "failed", null, 500)
+                        : null;
+        cluster.log.putDocument("w", "page", word.repeat(300));
+
+        cluster.waitUntilEmbedded(2, Duration.ofSeconds(timeoutSeconds));
+
+        cluster.assertConverged();
+    }
+
+    @Test
+    void retryAfterForOneChunkDelaysNoOtherWorkspace() {
+        cluster.embedder.faults = inputs -> hasFailingInput(inputs)
+                ? new EmbeddingException(Kind.RETRYABLE, "unavailable", Duration.ofSeconds(10), 503)
+                : null;
+        cluster.log.putDocument("w", "page", "failing", "neighbor");
+        cluster.runFor(25_000);
+
+        assertThat(countLateEdits(30)).isZero();
+        assertThat(cluster.listHashes(2, "w")).containsExactly(VectorCluster.hashText("neighbor"));
+    }
+
+    @Test
+    void chunkIsRejectedAlthoughEachRestartOutlastsTheHandover() {
+        AtomicLong restartMillis = new AtomicLong();
+        cluster.embedder.faults = inputs -> {
+            if (cluster.log.getTimeMillis() < restartMillis.get()) {
+                return new EmbeddingException(Kind.RETRYABLE, "restarting", Duration.ofSeconds(2), 503);
+            }
+            if (!hasFailingInput(inputs)) {
+                return null;
+            }
+            restartMillis.set(cluster.log.getTimeMillis() + 45_000);
+            return new EmbeddingException(Kind.RETRYABLE, "502");
+        };
+        putFailingPage(1);
+
+        cluster.runFor(900_000);
+
+        assertThat(cluster.readFreshness(2, "w").getRejectedChunkCount()).isOne();
+    }
+
+    @Test
+    void chunkAfterWhichTheServerHoldsRequestsIsSentRarely() {
+        AtomicLong reloadEndMillis = new AtomicLong();
+        cluster.embedder.workerCount = 100;
+        cluster.embedder.serviceTime =
+                () -> Duration.ofMillis(Math.max(0, reloadEndMillis.get() - cluster.log.getTimeMillis()));
+        cluster.embedder.faults = inputs -> {
+            if (!hasFailingInput(inputs)) {
+                return null;
+            }
+            reloadEndMillis.set(cluster.log.getTimeMillis() + 5000);
+            return new EmbeddingException(Kind.INPUT, "failed", null, 500);
+        };
+        cluster.log.putDocument("w", "page", "failing ".repeat(100));
+        cluster.runFor(120_000);
+
+        assertThat(countLateEdits(60)).isLessThan(10);
+    }
+
+    @Test
+    void repeatedOutagesRejectAndDelayNoChunk() {
+        cluster.embedder.faults =
+                _ -> cluster.log.getTimeMillis() % 20_000 < 3000 ? new EmbeddingException(Kind.RETRYABLE, "502") : null;
+        for (int second = 0; second < 400; second++) {
+            cluster.log.putDocument("w", "page" + second, "text " + second);
+            cluster.runFor(1000);
+
+            assertThat(cluster.readFreshness(1, "w").getRejectedChunkCount()).isZero();
+            assertThat(cluster.readFreshness(1, "w").getVersion()).isGreaterThan(second - 10L);
+        }
+    }
+
+    private void crashOnFailingInputs() {
         AtomicLong restartMillis = new AtomicLong();
         cluster.embedder.faults = inputs -> {
             long nowMillis = cluster.log.getTimeMillis();
@@ -113,10 +230,6 @@ class DegradedEmbedderTest {
             }
             return nowMillis < restartMillis.get() ? new EmbeddingException(Kind.RETRYABLE, "502") : null;
         };
-        putFailingPage(40);
-        cluster.runFor(120_000);
-
-        assertThat(countLateEdits(60)).isLessThan(10);
     }
 
     private void putHangingPage() {

@@ -95,28 +95,6 @@ class FailingInputTest {
         assertChunksWait();
     }
 
-    @Test
-    void followerEmbedsWhileOnlyTheOwnerCannotUseTheEmbedder() {
-        ScriptedEmbedder ownerEmbedder = new ScriptedEmbedder(cluster.simulation);
-        ownerEmbedder.faults = _ -> new EmbeddingException(EmbeddingException.Kind.CONFIGURATION, "401");
-        cluster.getReplica(1).node.kill();
-        TestReplica owner = new TestReplica(
-                cluster.simulation.startNode(VectorCluster.getAddress(1), Settings.DEFAULTS),
-                1,
-                cluster.log,
-                ownerEmbedder);
-        owner.handle.shard = cluster.getReplica(2).handle.shard;
-        owner.openStore();
-        cluster.importDocuments("w", 100, 4);
-
-        cluster.runFor(45_000);
-        assertThat(cluster.listHashes(1, "w")).hasSize(400);
-
-        ownerEmbedder.faults = _ -> null;
-        assertThat(countLateEdits(10)).isZero();
-        assertThat(ownerEmbedder.embeddedTexts).isNotEmpty().hasSize(410 - cluster.embedder.embeddedTexts.size());
-    }
-
     private void assertChunksWait() {
         cluster.runFor(120_000);
         assertThat(cluster.readFreshness(1, "w").getRejectedChunkCount()).isZero();

@@ -16,7 +16,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Backlogs that exceed the memory of a replica. */
 class SpilledBacklogTest {
@@ -123,8 +122,6 @@ class SpilledBacklogTest {
     }
 
     @Test
-    @ExpectedToFail(
-            "a change of more than 256 chunks waits until the resident long page of another workspace is nearly embedded")
     void importOfALongPageDelaysNoLargeChangeOfAnotherWorkspace() {
         cluster.embedder.serviceTime = () -> Duration.ofMillis(100);
         cluster.importDocuments("importer", 1, 4000);

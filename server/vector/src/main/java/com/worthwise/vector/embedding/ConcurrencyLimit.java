@@ -15,6 +15,7 @@ final class ConcurrencyLimit {
     private static final long FAST_LATENCY_MILLIS = 500;
 
     private static final double MIN_ALLOWED_DELAY_MILLIS = 900;
+    private static final long MIN_OVERDUE_MILLIS = 1500;
     private static final int MIN_WINDOW_CALL_COUNT = 12;
     private static final int MIN_OVERLOADED_CALL_COUNT = 4;
     private static final int WINDOWS_PER_MEASUREMENT = 40;
@@ -32,6 +33,9 @@ final class ConcurrencyLimit {
     private int windowMaxConcurrentCount;
     private double previousMeanMillis;
 
+    /** It grows slowly, so that a few stalls do not become the norm. */
+    private long overdueMillis = MIN_OVERDUE_MILLIS;
+
     private double baselineMillis = Double.POSITIVE_INFINITY;
     private int windowsUntilMeasurement;
 
@@ -45,6 +49,11 @@ final class ConcurrencyLimit {
 
     int getLimit() {
         return limit;
+    }
+
+    /** Returns the duration after which a call may be hanging. */
+    long getOverdueMillis() {
+        return overdueMillis;
     }
 
     /** Records a successful call that began with {@code concurrentCount} calls in flight, itself included. */
@@ -66,6 +75,7 @@ final class ConcurrencyLimit {
                 || (windowCallCount >= MIN_OVERLOADED_CALL_COUNT && meanMillis > 2 * getTargetMillis())) {
             adaptLimit(meanMillis);
             previousMeanMillis = meanMillis;
+            overdueMillis = Math.clamp((long) (2 * meanMillis), MIN_OVERDUE_MILLIS, overdueMillis * 3 / 2);
             startWindow(endMillis);
         }
     }

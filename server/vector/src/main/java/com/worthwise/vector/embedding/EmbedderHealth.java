@@ -47,8 +47,9 @@ final class EmbedderHealth {
         probeInFlight = false;
     }
 
-    void recordProbeFailure(long nowMillis) {
-        failingSinceMillis = Math.min(failingSinceMillis, nowMillis);
+    /** Records a failure that no input explains. No call has succeeded since {@code sinceMillis}. */
+    void recordProbeFailure(long sinceMillis, long nowMillis) {
+        failingSinceMillis = Math.min(failingSinceMillis, sinceMillis);
         setUnavailable(nowMillis - failingSinceMillis >= UNAVAILABLE_AFTER_MILLIS);
     }
 

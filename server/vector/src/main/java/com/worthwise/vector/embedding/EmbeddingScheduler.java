@@ -16,10 +16,16 @@ import com.worthwise.vector.metrics.VectorMetrics;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,9 +49,11 @@ public final class EmbeddingScheduler {
     private static final long LINGER_MILLIS = 10;
     private static final RetryPolicy RETRY_POLICY = RetryPolicy.ofMillis(50, 2000);
 
-    /** For a task after whose input the probe failed too. That input may be what takes the server down. */
-    private static final RetryPolicy SUSPECT_RETRY_POLICY = RetryPolicy.ofMillis(1000, 60_000);
+    /** Status 500 for a long probe can mean overload. It suggests a length limit once it has been consistent for this long. */
+    private static final long LENGTH_LIMIT_DELAY_MILLIS = 120_000;
 
+    private static final Duration PROBE_GRACE_PERIOD = Duration.ofSeconds(5);
+    private static final int MAX_SUSPECT_DOCUMENT_COUNT = 1024;
     private static final long MAX_INPUT_BACKOFF_MILLIS = 200;
     private static final long CONFIGURATION_BACKOFF_MILLIS = 5000;
     private static final long MAX_REQUESTED_BACKOFF_MILLIS = 120_000;
@@ -65,17 +73,22 @@ public final class EmbeddingScheduler {
     private final AdaptiveEncoder encoder;
     private final VectorMetrics metrics;
     private final ConcurrencyLimit concurrencyLimit;
-    private final int maxCallCount;
+    private final CallSlots slots;
     private final FairQueue<EmbeddingTask> queue = new FairQueue<>(EmbeddingTask::getWorkspaceKey);
 
     final EmbedderHealth health = new EmbedderHealth();
 
-    private int callCount;
+    private final CrashBackoff crashBackoff = new CrashBackoff();
 
-    /** The calls in flight whose tasks have failed ambiguously. They can hang, so they never hold the only slot. */
-    private final List<Call> suspectCalls = new ArrayList<>();
+    /** The tasks that wait for {@link CrashBackoff#getResumeMillis}. */
+    private final FairQueue<EmbeddingTask> heldTasks = new FairQueue<>(EmbeddingTask::getWorkspaceKey);
 
-    private @Nullable Call reservedCall;
+    /** The documents whose last call failed as one with a harmful input does. Their other chunks are suspect too. */
+    private final SequencedSet<ByteString> suspectDocumentKeys = new LinkedHashSet<>();
+
+    private boolean lastCallSucceeded = true;
+    private long lastSuccessMillis = Long.MIN_VALUE;
+    private long lastInconsistencyMillis = Long.MIN_VALUE;
     private long batchBytesLimit;
     private int consecutiveFailureCount;
     private long lastBackoffStartMillis = Long.MIN_VALUE;
@@ -96,8 +109,8 @@ public final class EmbeddingScheduler {
         this.workers = environment.getWorkerExecutor();
         encoder = new AdaptiveEncoder(codec);
         this.metrics = metrics;
-        this.maxCallCount = maxCallCount;
         concurrencyLimit = new ConcurrencyLimit(maxCallCount);
+        slots = new CallSlots(concurrencyLimit, maxCallCount);
         batchBytesLimit = embedder.getMaxBatchBytes();
     }
 
@@ -146,61 +159,77 @@ public final class EmbeddingScheduler {
     }
 
     private List<EmbeddingTask> recordVectors(Call call, List<float[]> vectors) {
+        boolean sizeFailedBefore = call.tasks.stream().anyMatch(EmbeddingTask::isRepeatingFailedSize);
         for (int index = 0; index < call.tasks.size(); index++) {
             call.tasks.get(index).recordVector(vectors.get(index), encoder);
         }
-        return recordSuccess(call);
+        return recordSuccess(call, sizeFailedBefore);
     }
 
     private synchronized @Nullable Call prepareCall() {
-        int maxSharedCount = maxCallCount > 2 && !suspectCalls.isEmpty() ? maxCallCount - 1 : maxCallCount;
-        int limit = Math.min(maxSharedCount, concurrencyLimit.getLimit() + Math.min(1, suspectCalls.size()));
-        // One more slot is reserved for workspaces without a suspect call, because one page can have many inputs that
-        // hang.
-        boolean reservedSlot =
-                callCount >= limit && callCount < maxCallCount && reservedCall == null && !suspectCalls.isEmpty();
-        if (callCount >= limit && !reservedSlot) {
-            return null;
-        }
-        if (!health.isProbeDue()
-                && (queue.isEmpty() || health.isFailing() || (reservedSlot && !skipSuspectWorkspaces()))) {
+        if (!health.isProbeDue() && (queue.isEmpty() || health.isFailing())) {
             return null;
         }
         long nowMillis = clock.getMonotonicMillis();
+        boolean reserved = !slots.hasSharedSlot();
+        if (reserved && !slots.hasReservedSlot(nowMillis)) {
+            scheduleWakeUp(slots.findNextOverdueMillis(nowMillis), nowMillis);
+            return null;
+        }
         boolean full = queue.getSize() >= embedder.getMaxBatchInputs();
         long startMillis = full ? pausedUntilMillis : Math.max(pausedUntilMillis, lingerUntilMillis);
         if (startMillis > nowMillis) {
-            if (startMillis < wakeUpMillis) {
-                wakeUpMillis = startMillis;
-                timer.schedule(Duration.ofMillis(startMillis - nowMillis), this::wakeUp);
-            }
+            scheduleWakeUp(startMillis, nowMillis);
             return null;
         }
+        List<EmbeddingTask> batch = List.of();
         if (health.isProbeDue()) {
             health.startProbe();
-            return new Call(List.of(), nowMillis, ++callCount, true, false);
+        } else {
+            batch = takeBatch(reserved, nowMillis);
+            if (batch.isEmpty()) {
+                return null;
+            }
+            if (full) {
+                lingerUntilMillis = nowMillis + LINGER_MILLIS;
+            }
         }
-        if (full) {
-            lingerUntilMillis = nowMillis + LINGER_MILLIS;
-        }
-        List<EmbeddingTask> batch = takeBatch(reservedSlot);
-        boolean suspect = batch.stream().anyMatch(task -> task.ambiguousFailureCount > 0 || task.chunk.isRetry());
-        Call call = new Call(batch, nowMillis, ++callCount, batch.getFirst().isProbing(), suspect);
-        if (suspect) {
-            suspectCalls.add(call);
-        }
-        if (reservedSlot) {
-            reservedCall = call;
-        }
+        Call call = new Call(
+                batch,
+                nowMillis,
+                slots.getCallCount() + 1,
+                batch.isEmpty() || batch.getFirst().isProbing(),
+                batch.stream().anyMatch(this::isSuspect),
+                reserved,
+                lastCallSucceeded,
+                new AtomicLong(nowMillis));
+        slots.addCall(call);
         return call;
     }
 
-    /** Returns false if every workspace in the queue has a suspect call in flight. */
-    private boolean skipSuspectWorkspaces() {
-        return queue.skipWorkspaces(suspectCalls.stream()
-                .flatMap(call -> call.tasks.stream())
-                .map(EmbeddingTask::getWorkspaceKey)
-                .collect(Collectors.toSet()));
+    private boolean isSuspect(EmbeddingTask task) {
+        return task.ambiguousFailureCount > 0 || task.chunk.isRetry() || isInSuspectDocument(task);
+    }
+
+    private boolean isInSuspectDocument(EmbeddingTask task) {
+        return !suspectDocumentKeys.isEmpty()
+                && suspectDocumentKeys.contains(task.chunk.getDocument().getKey());
+    }
+
+    /** Returns true if {@code task} must not share a call with another workspace. */
+    private boolean needsIsolation(EmbeddingTask task, Set<ByteString> blockingKeys) {
+        return task.isolationSize > 0
+                || task.chunk.isRetry()
+                || isInSuspectDocument(task)
+                || blockingKeys.contains(task.getWorkspaceKey())
+                || crashBackoff.hasRecentCrash(task.getWorkspaceKey());
+    }
+
+    private void scheduleWakeUp(long dueMillis, long nowMillis) {
+        if (dueMillis < wakeUpMillis) {
+            wakeUpMillis = dueMillis;
+            timer.schedule(Duration.ofMillis(dueMillis - nowMillis), this::wakeUp);
+        }
     }
 
     private void wakeUp() {
@@ -210,17 +239,56 @@ public final class EmbeddingScheduler {
         startCalls();
     }
 
-    private List<EmbeddingTask> takeBatch(boolean oneWorkspace) {
-        EmbeddingTask first = queue.takeNext();
-        first.inFlight = true;
-        boolean isolated = first.isolationSize > 0 || oneWorkspace;
+    /** Takes the next task outside {@code skippedKeys} that {@link CrashBackoff} lets be sent, or returns null. */
+    private @Nullable EmbeddingTask takeFirstTask(Set<ByteString> skippedKeys, long nowMillis) {
+        crashBackoff.removeExpiredCrashes(nowMillis);
+        while (queue.skipWorkspaces(skippedKeys)) {
+            EmbeddingTask task = queue.takeNext();
+            ByteString workspaceKey = task.getWorkspaceKey();
+            long resumeMillis = crashBackoff.getResumeMillis(workspaceKey);
+            if (task.chunk.isRetry() && crashBackoff.hasRecentCrash(workspaceKey)) {
+                task.inFlight = true;
+                task.rejected = true;
+                workers.execute(() -> task.client.returnTasks(List.of(task)));
+            } else if (resumeMillis > nowMillis && (isSuspect(task) || task.isolationSize > 0)) {
+                if (heldTasks.countElements(workspaceKey) == 0) {
+                    timer.schedule(Duration.ofMillis(resumeMillis - nowMillis), () -> releaseHeldTasks(workspaceKey));
+                }
+                heldTasks.addLast(task);
+            } else {
+                task.inFlight = true;
+                return task;
+            }
+        }
+        return null;
+    }
+
+    private void releaseHeldTasks(ByteString workspaceKey) {
+        synchronized (this) {
+            heldTasks.removeWorkspace(workspaceKey).forEach(queue::addLast);
+        }
+        startCalls();
+    }
+
+    /** Returns an empty list if no task may use the slot. */
+    private List<EmbeddingTask> takeBatch(boolean reserved, long nowMillis) {
+        Set<ByteString> blockingKeys = slots.listBlockingWorkspaces(nowMillis);
+        Set<ByteString> skippedKeys = reserved
+                ? blockingKeys
+                : blockingKeys.stream().filter(crashBackoff::hasRecentCrash).collect(Collectors.toSet());
+        EmbeddingTask first = takeFirstTask(skippedKeys, nowMillis);
+        if (first == null) {
+            return List.of();
+        }
+        boolean isolated = needsIsolation(first, blockingKeys);
         int maxSize = first.isolationSize > 0 ? first.isolationSize : embedder.getMaxBatchInputs();
         List<EmbeddingTask> batch = new ArrayList<>(List.of(first));
         long batchBytes = first.getNextInput().size();
-        while (batch.size() < maxSize && !queue.isEmpty()) {
+        while (batch.size() < maxSize && (isolated || queue.skipWorkspaces(skippedKeys))) {
             EmbeddingTask task = isolated ? queue.peekWorkspace(first.getWorkspaceKey()) : queue.peekNext();
             if (task == null
                     || task.isolationSize != first.isolationSize
+                    || (isolated ? isSuspect(task) != isSuspect(first) : needsIsolation(task, blockingKeys))
                     || batchBytes + task.getNextInput().size() > batchBytesLimit) {
                 break;
             }
@@ -245,25 +313,36 @@ public final class EmbeddingScheduler {
         startCalls();
     }
 
-    private synchronized List<EmbeddingTask> recordSuccess(Call call) {
+    private synchronized List<EmbeddingTask> recordSuccess(Call call, boolean sizeFailedBefore) {
+        long nowMillis = clock.getMonotonicMillis();
+        slots.recordSuccess(call, nowMillis);
         releaseSlot(call);
         health.recordSuccess();
+        lastCallSucceeded = true;
+        lastSuccessMillis = nowMillis;
+        if (slots.isOverdue(call, nowMillis)) {
+            crashBackoff.recordOverdueResponse(call.startMillis);
+        }
+        crashBackoff.recordSuccess(nowMillis);
+        if (sizeFailedBefore) {
+            lastInconsistencyMillis = nowMillis;
+        }
+        if (call.suspect && !call.probe) {
+            call.tasks.forEach(
+                    task -> suspectDocumentKeys.remove(task.chunk.getDocument().getKey()));
+        }
         if (call.tasks.isEmpty()) {
             return List.of();
         }
         consecutiveFailureCount = 0;
         batchBytesLimit = Math.min(embedder.getMaxBatchBytes(), batchBytesLimit + batchBytesLimit / 16);
-        concurrencyLimit.recordSuccess(call.startMillis, clock.getMonotonicMillis(), call.concurrentCount);
+        concurrencyLimit.recordSuccess(call.startMillis, nowMillis, call.concurrentCount);
         metrics.concurrencyLimit.set(concurrencyLimit.getLimit());
         return requeueTasks(call);
     }
 
     private void releaseSlot(Call call) {
-        callCount--;
-        suspectCalls.remove(call);
-        if (call.equals(reservedCall)) {
-            reservedCall = null;
-        }
+        slots.removeCall(call);
         if (call.tasks.isEmpty()) {
             health.finishProbe();
         }
@@ -286,6 +365,7 @@ public final class EmbeddingScheduler {
     /** Returns the finished tasks of {@code call}. */
     private synchronized List<EmbeddingTask> recordFailure(Call call, Throwable failure) {
         releaseSlot(call);
+        lastCallSucceeded = false;
         long nowMillis = clock.getMonotonicMillis();
         EmbeddingException exception = failure instanceof EmbeddingException known
                 ? known
@@ -300,19 +380,28 @@ public final class EmbeddingScheduler {
         }
         EmbeddingException.Kind kind = exception.getKind();
         boolean ambiguous = !kind.dependsOnInput() && !exception.isThrottling();
-        if (call.tasks.isEmpty() || (ambiguous && call.probe)) {
+        boolean unavailable = !kind.dependsOnInput() && !exception.isRateLimited();
+        if (call.tasks.isEmpty() || (unavailable && call.probe)) {
             return recordProbeFailure(call, exception, nowMillis);
         }
         if (call.probe && kind == EmbeddingException.Kind.INPUT) {
-            health.recordProbeFailure(nowMillis);
-        } else if (exception.isThrottling() && !exception.isRateLimited()) {
+            health.recordProbeFailure(nowMillis, nowMillis);
+        } else if (exception.isThrottling()) {
             health.recordThrottling(nowMillis);
+        }
+        if (ambiguous && slots.isOverdue(call, nowMillis)) {
+            checkSilence(call.startMillis, nowMillis);
+        } else if (unavailable && !ambiguous && deferThrottledTasks(call, exception, nowMillis)) {
+            return call.tasks.stream().filter(task -> task.withdrawn).toList();
         }
         boolean inputSuspected =
                 kind.dependsOnInput() || (ambiguous && (call.suspect || kind == EmbeddingException.Kind.CONFIGURATION));
         countFailure(call, kind, nowMillis);
         if (ambiguous) {
-            call.tasks.forEach(task -> task.ambiguousFailureCount++);
+            for (EmbeddingTask task : call.tasks) {
+                task.ambiguousFailureCount++;
+                task.chunk.failedCallCount += call.afterSuccess ? 1 : 0;
+            }
         }
         if (!ambiguous || !inputSuspected) {
             pauseCalls(call, exception, nowMillis);
@@ -326,27 +415,104 @@ public final class EmbeddingScheduler {
                     .sum();
             batchBytesLimit = Math.clamp(callBytes / 2, MIN_BATCH_BYTES, batchBytesLimit);
         }
-        EmbeddingTask first = call.tasks.getFirst();
-        if (inputSuspected) {
-            boolean oneWorkspace =
-                    call.tasks.stream().allMatch(task -> task.getWorkspaceKey().equals(first.getWorkspaceKey()));
-            call.tasks.forEach(
-                    task -> task.isolationSize = oneWorkspace ? (call.tasks.size() + 1) / 2 : call.tasks.size());
+        if (inputSuspected || (ambiguous && slots.isOverdue(call, nowMillis))) {
+            if (isolateTasks(call) && !call.probe) {
+                recordSuspectFailure(call, ambiguous, exception, nowMillis);
+            }
         }
-        if (inputSuspected && call.tasks.size() == 1) {
-            boolean probeFailed = first.isProbing();
-            first.recordRefusal(kind);
-            if (probeFailed && !first.withdrawn) {
-                deferTask(first, RETRY_POLICY.getDelay(first.probeFailureCount));
+        EmbeddingTask first = call.tasks.getFirst();
+        if (inputSuspected && call.probe) {
+            first.recordProbeFailure(isLengthLimitPossible(first, exception, nowMillis));
+            if (!first.withdrawn) {
+                deferTasks(call, RETRY_POLICY.getDelay((long) first.probeFailureCount + first.paddedProbeFailureCount));
                 return List.of();
             }
+        } else if (inputSuspected && call.tasks.size() == 1) {
+            first.recordInputFailure(exception);
         }
         return requeueTasks(call);
     }
 
+    /** Sends only probes, and hands the shards over unless one succeeds soon. That must not wait for the timeout of a probe. */
+    private void checkSilence(long sinceMillis, long nowMillis) {
+        if (lastSuccessMillis > sinceMillis) {
+            return;
+        }
+        health.recordProbeFailure(nowMillis, nowMillis);
+        timer.schedule(PROBE_GRACE_PERIOD, () -> {
+            synchronized (this) {
+                if (lastSuccessMillis <= sinceMillis) {
+                    health.recordProbeFailure(sinceMillis, clock.getMonotonicMillis());
+                }
+            }
+            startCalls();
+        });
+    }
+
+    /**
+     * Handles a requested retry delay other than a rate limit. An input can cause that too, so a batch that gets it again is divided.
+     * Returns true if only the tasks of {@code call} wait, while a probe decides whether all calls pause.
+     */
+    private boolean deferThrottledTasks(Call call, EmbeddingException exception, long nowMillis) {
+        crashBackoff.recordOutage(nowMillis);
+        boolean repeated = call.tasks.stream().anyMatch(task -> task.throttled);
+        call.tasks.forEach(task -> task.throttled = true);
+        if (!repeated) {
+            return false;
+        }
+        health.requestProbe();
+        if (!call.afterSuccess && lastSuccessMillis < call.startMillis) {
+            // Only probes follow the pause, so the next attempt begins after a success.
+            health.recordProbeFailure(nowMillis, nowMillis);
+            return false;
+        }
+        isolateTasks(call);
+        Duration delay =
+                Collections.max(List.of(RETRY_POLICY.maxDelay(), Objects.requireNonNull(exception.getRetryDelay())));
+        deferTasks(call, delay);
+        return true;
+    }
+
+    /** Divides the batch of {@code call} by workspace, or halves it and returns true if it has one workspace. */
+    private static boolean isolateTasks(Call call) {
+        ByteString firstKey = call.tasks.getFirst().getWorkspaceKey();
+        boolean oneWorkspace =
+                call.tasks.stream().allMatch(task -> task.getWorkspaceKey().equals(firstKey));
+        call.tasks.forEach(task -> task.isolationSize = oneWorkspace ? (call.tasks.size() + 1) / 2 : call.tasks.size());
+        return oneWorkspace;
+    }
+
+    private void recordSuspectFailure(Call call, boolean ambiguous, EmbeddingException exception, long nowMillis) {
+        if (ambiguous) {
+            call.tasks.forEach(
+                    task -> suspectDocumentKeys.addLast(task.chunk.getDocument().getKey()));
+            while (suspectDocumentKeys.size() > MAX_SUSPECT_DOCUMENT_COUNT) {
+                suspectDocumentKeys.removeFirst();
+            }
+        }
+        if (call.afterSuccess && (ambiguous ? call.suspect : exception.isModelFailure())) {
+            crashBackoff.recordFailure(call.tasks, nowMillis);
+        }
+    }
+
+    /** Records that the probe of {@code task} got an input failure, and returns true if its size can be the lasting cause. */
+    private boolean isLengthLimitPossible(EmbeddingTask task, EmbeddingException exception, long nowMillis) {
+        if (!exception.isModelFailure()) {
+            return true;
+        }
+        if (task.getPaddedProbeBytes() == 0 || exception.isThrottling()) {
+            lastInconsistencyMillis = nowMillis;
+            return false;
+        }
+        task.paddedProbeFailureMillis = Math.min(task.paddedProbeFailureMillis, nowMillis);
+        return nowMillis - Math.max(task.paddedProbeFailureMillis, lastInconsistencyMillis)
+                >= LENGTH_LIMIT_DELAY_MILLIS;
+    }
+
     private List<EmbeddingTask> recordProbeFailure(Call call, EmbeddingException exception, long nowMillis) {
+        health.recordProbeFailure(nowMillis, nowMillis);
         if (!exception.isRateLimited()) {
-            health.recordProbeFailure(nowMillis);
+            crashBackoff.recordOutage(nowMillis);
         }
         consecutiveFailureCount++;
         pauseCalls(call, exception, nowMillis);
@@ -355,16 +521,16 @@ public final class EmbeddingScheduler {
         }
         EmbeddingTask task = call.tasks.getFirst();
         boolean padded = task.getPaddedProbeBytes() > 0;
-        task.recordRefusal(exception.getKind());
+        task.recordProbeFailure(false);
         if (padded) {
             // The short probe before it succeeded, so the server is overloaded and the input did not crash it.
-            deferTask(task, RETRY_POLICY.getDelay(task.ambiguousFailureCount));
+            deferTasks(call, RETRY_POLICY.getDelay(task.ambiguousFailureCount));
             return List.of();
         }
         // The delays differ, so that a harmless input is not always sent together with one that takes the server down.
-        Duration delay = SUSPECT_RETRY_POLICY.getDelay(task.probeFailureCount);
+        Duration delay = CrashBackoff.RETRY_POLICY.getDelay(task.probeFailureCount);
         long jitterMillis = Math.floorMod(HashCommon.mix(task.chunk.getHash().low() + nowMillis), delay.toMillis());
-        deferTask(task, delay.plusMillis(jitterMillis));
+        deferTasks(call, delay.plusMillis(jitterMillis));
         return List.of();
     }
 
@@ -397,19 +563,25 @@ public final class EmbeddingScheduler {
         metrics.concurrencyLimit.set(concurrencyLimit.getLimit());
     }
 
-    private void deferTask(EmbeddingTask task, Duration delay) {
-        task.inFlight = false;
+    /** The caller must return the tasks that are already withdrawn. */
+    private void deferTasks(Call call, Duration delay) {
+        call.tasks.forEach(task -> task.inFlight = task.withdrawn);
         timer.schedule(delay, () -> {
             synchronized (this) {
-                if (!task.withdrawn) {
-                    queue.addFirst(task);
-                }
+                call.tasks.reversed().stream().filter(task -> !task.withdrawn).forEach(queue::addFirst);
             }
             startCalls();
         });
     }
 
-    /** A {@code probe} has one task that needs it, or none if {@link EmbedderHealth} does. */
-    private record Call(
-            List<EmbeddingTask> tasks, long startMillis, int concurrentCount, boolean probe, boolean suspect) {}
+    /** A {@code probe} has one task that needs it, or none if {@link EmbedderHealth} does. {@code afterSuccess} is true if the server seemed to work when the call began. */
+    record Call(
+            List<EmbeddingTask> tasks,
+            long startMillis,
+            int concurrentCount,
+            boolean probe,
+            boolean suspect,
+            boolean reserved,
+            boolean afterSuccess,
+            AtomicLong progressMillis) {}
 }

@@ -22,6 +22,8 @@ final class EmbeddingTask {
     }
 
     private static final int MAX_UNPADDED_PROBE_BYTES = 32;
+    private static final int MAX_CRASH_COUNT = 3;
+    private static final long NEVER = Long.MAX_VALUE;
 
     final Client client;
     final PendingChunk chunk;
@@ -38,7 +40,15 @@ final class EmbeddingTask {
     /** The failures of this task's probes. */
     int probeFailureCount;
 
-    /** True if the embedder works, and refuses the chunk in every form. */
+    int paddedProbeFailureCount;
+
+    /** True once a call with this task has got a retry delay other than a rate limit. */
+    boolean throttled;
+
+    /** When a padded probe first got a {@link EmbeddingException#isModelFailure model failure}. */
+    long paddedProbeFailureMillis = NEVER;
+
+    /** True if the embedder works, and refuses the chunk in every form or crashes on it. */
     boolean rejected;
 
     @Nullable
@@ -58,11 +68,25 @@ final class EmbeddingTask {
     private boolean paddedProbeDue;
     private boolean paddedProbeRefused;
 
+    /** True if the input last got a {@link EmbeddingException#isModelFailure model failure}. That needs padded probes too. */
+    private boolean modelFailed;
+
+    private boolean inputFailedLast;
+
+    /**
+     * The probes of the input's size that must succeed before the next crash counts. Their number grows, so a server that fails after
+     * a fixed number of calls does not pass.
+     */
+    private int remainingCrashProbeCount;
+
     EmbeddingTask(Client client, PendingChunk chunk, ChunkText source, boolean refined) {
         this.refined = refined;
         this.client = client;
         this.chunk = chunk;
         this.source = source;
+        // A long outage withdraws every task, also the one that caused it.
+        ambiguousFailureCount = chunk.failedCallCount;
+        isolationSize = chunk.failedCallCount > 1 ? 1 : 0;
     }
 
     ByteString getWorkspaceKey() {
@@ -73,10 +97,24 @@ final class EmbeddingTask {
     void resetInput() {
         input = new ChunkInput(source.decompressText());
         refusalCheck.resetOutcomes();
+        remainingCrashProbeCount = 0;
+        if (chunk.crashCount > 0) {
+            isolationSize = 1;
+            remainingCrashProbeCount = chunk.crashCount + 2;
+            paddedProbeDue = !paddedProbeRefused && getNextInput().size() > MAX_UNPADDED_PROBE_BYTES;
+        }
     }
 
     boolean isProbing() {
-        return refusalCheck.isProbeDue();
+        return remainingCrashProbeCount > 0 || refusalCheck.isProbeDue();
+    }
+
+    /** Returns true if a success of the next call would show that the size of a failed probe was not its cause. */
+    boolean isRepeatingFailedSize() {
+        return paddedProbeFailureMillis != NEVER
+                && !paddedProbeRefused
+                && !input.isDivided()
+                && (paddedProbeDue || !isProbing());
     }
 
     /** Returns the size to pad the due probe to, or 0 for a short probe. */
@@ -95,8 +133,14 @@ final class EmbeddingTask {
 
     /** Records the {@code vector} of {@link #getNextInput}. */
     void recordVector(float[] vector, AdaptiveEncoder encoder) {
+        inputFailedLast = false;
+        if (remainingCrashProbeCount > 0) {
+            rejected = --remainingCrashProbeCount == 0 && chunk.crashCount >= MAX_CRASH_COUNT;
+            return;
+        }
+        chunk.crashCount = 0;
         if (isProbing()) {
-            if (overloadPossible
+            if ((overloadPossible || modelFailed)
                     && !paddedProbeDue
                     && !paddedProbeRefused
                     && getNextInput().size() > MAX_UNPADDED_PROBE_BYTES) {
@@ -119,23 +163,43 @@ final class EmbeddingTask {
         }
     }
 
-    /** Records that a call with only {@link #getNextInput} or its probe failed, possibly because of the input. */
-    void recordRefusal(EmbeddingException.Kind kind) {
-        boolean refusedBefore = chunk.isRetry() || input.isDivided();
-        if (isProbing()) {
-            probeFailureCount += paddedProbeDue ? 0 : 1;
-            paddedProbeRefused |= paddedProbeDue && kind.dependsOnInput();
-            resetInput();
-            return;
-        }
-        overloadPossible = !kind.dependsOnInput();
+    /** Records that a call with only {@link #getNextInput} failed, possibly because of that input. */
+    void recordInputFailure(EmbeddingException exception) {
+        overloadPossible = !exception.getKind().dependsOnInput();
+        modelFailed = exception.isModelFailure();
         paddedProbeDue = false;
+        inputFailedLast = true;
+        boolean refusedBefore = input.isDivided() || (chunk.isRetry() && !modelFailed);
         if (refusedBefore && !overloadPossible && input.divideNextPart()) {
             refusalCheck.resetOutcomes();
         } else if (chunk.isRetry()) {
             rejected = true;
         } else {
-            refusalCheck.recordInputFailure(kind);
+            refusalCheck.recordInputFailure(exception.getKind());
         }
+    }
+
+    /** {@code lengthLimitPossible} is true if the model may never accept a probe of that size. */
+    void recordProbeFailure(boolean lengthLimitPossible) {
+        if (paddedProbeDue) {
+            paddedProbeFailureCount++;
+            paddedProbeRefused |= lengthLimitPossible;
+        } else {
+            probeFailureCount++;
+        }
+        if (!inputFailedLast || !overloadPossible) {
+            chunk.crashCount = 0;
+            resetInput();
+        }
+        recordOutage();
+    }
+
+    /** Records that the server fails a short probe. That counts as a crash if the last call of this task had its input. */
+    void recordOutage() {
+        if (inputFailedLast && overloadPossible) {
+            chunk.crashCount++;
+            resetInput();
+        }
+        inputFailedLast = false;
     }
 }

@@ -293,10 +293,22 @@ final class VectorPuller {
             retriedChunks.removeIf(chunk -> !chunk.isPending());
             if (origin.blocked) {
                 retriedChunks.reversed().forEach(chunk -> selectQueue(chunk).addFirst(chunk));
+                retriedChunks.stream()
+                        .map(PendingChunk::getWorkspaceKey)
+                        .distinct()
+                        .forEach(this::prioritizeFirstChunk);
             } else {
                 retriedChunks.forEach(VectorPuller.this::addChunk);
             }
             startPulls();
+        }
+
+        /** Earlier misses reorder the queue, so the polls might otherwise ask only for chunks that the owner embeds much later. */
+        private void prioritizeFirstChunk(ByteString workspaceKey) {
+            PendingChunk first = pendingSet.findFirstResidentChunk(workspaceKey);
+            if (first != null && blockedQueue.chunks.removeElement(first)) {
+                blockedQueue.chunks.addFirst(first);
+            }
         }
 
         private long getNowMillis() {

@@ -9,6 +9,12 @@ import org.jspecify.annotations.Nullable;
  * one is discarded. Mutable state belongs to the replica's loop.
  */
 public final class PendingChunk {
+    /** The consecutive times that the embedder went down just after this text. Its current embedding task owns it. */
+    public int crashCount;
+
+    /** The calls with this text that began while the embedder worked, and failed as in an outage. The task owns it too. */
+    public int failedCallCount;
+
     private final PendingDocument document;
 
     private final ChunkHash hash;

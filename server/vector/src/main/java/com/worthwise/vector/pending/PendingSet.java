@@ -434,6 +434,14 @@ public final class PendingSet {
         return null;
     }
 
+    /** Returns the chunk of the workspace that has been resident for longest, or null. */
+    public @Nullable PendingChunk findFirstResidentChunk(ByteString workspaceKey) {
+        return getBacklog(workspaceKey).residentDocuments.values().stream()
+                .flatMap(document -> document.chunks.stream())
+                .findFirst()
+                .orElse(null);
+    }
+
     /** Returns false if no chunk that the document had at {@code version} is spilled. */
     public boolean maySpillDocument(ByteString documentKey, long version) {
         WorkspaceBacklog backlog = backlogs.get(Keys.getWorkspaceKey(documentKey));
@@ -571,7 +579,7 @@ public final class PendingSet {
                     break;
                 }
                 if (!budget.mayAdmitChunks(row.chunkCount())) {
-                    refillQueue.awaitMemory(backlog);
+                    refillQueue.awaitMemory(backlog, row.chunkCount());
                     break;
                 }
                 removeSpilledRow(backlog, row, mutations);

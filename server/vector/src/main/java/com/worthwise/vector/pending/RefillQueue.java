@@ -16,6 +16,9 @@ final class RefillQueue {
     /** The workspaces whose first spilled document is long, and did not fit. They can be in another queue too. */
     private final SequencedSet<WorkspaceBacklog> longDocumentBacklogs = new LinkedHashSet<>();
 
+    /** The same for documents that need not wait for longer ones, because they fit the overflow share. */
+    private final SequencedSet<WorkspaceBacklog> overflowBacklogs = new LinkedHashSet<>();
+
     /** The workspaces whose first spilled document the owner has not applied. */
     private final SequencedSet<WorkspaceBacklog> deferredBacklogs =
             new TreeSet<>(Comparator.<WorkspaceBacklog>comparingLong(backlog -> backlog.awaitedVersion)
@@ -53,15 +56,19 @@ final class RefillQueue {
         }
     }
 
-    /** Refills {@code backlog} once a long document may become resident. */
-    void awaitMemory(WorkspaceBacklog backlog) {
-        longDocumentBacklogs.add(backlog);
+    /** Refills {@code backlog} once a long document of {@code chunkCount} chunks may become resident. */
+    void awaitMemory(WorkspaceBacklog backlog, int chunkCount) {
+        backlog.awaitedChunkCount = chunkCount;
+        boolean fitting = budget.fitsOverflowShare(chunkCount);
+        (fitting ? longDocumentBacklogs : overflowBacklogs).remove(backlog);
+        (fitting ? overflowBacklogs : longDocumentBacklogs).add(backlog);
     }
 
     /** Leaves {@code backlog} in the one queue that fits its state, or in none if nothing is spilled. */
     void updateWorkspace(WorkspaceBacklog backlog) {
         if (backlog.spilledCount == 0) {
             longDocumentBacklogs.remove(backlog);
+            overflowBacklogs.remove(backlog);
             cancelDeferral(backlog);
             readyBacklogs.remove(backlog);
             blockedBacklogs.remove(backlog);
@@ -77,8 +84,9 @@ final class RefillQueue {
         if (budget.isFull()) {
             return null;
         }
-        while (!longDocumentBacklogs.isEmpty() && budget.mayAdmitLongDocument()) {
-            WorkspaceBacklog waiting = longDocumentBacklogs.removeFirst();
+        while (mayAdmitFirst(longDocumentBacklogs) || mayAdmitFirst(overflowBacklogs)) {
+            WorkspaceBacklog waiting =
+                    (mayAdmitFirst(longDocumentBacklogs) ? longDocumentBacklogs : overflowBacklogs).removeFirst();
             if (!waiting.blocked && waiting.awaitedVersion == 0) {
                 readyBacklogs.remove(waiting);
                 return waiting;
@@ -98,6 +106,10 @@ final class RefillQueue {
         WorkspaceBacklog backlog = deferredBacklogs.getFirst();
         cancelDeferral(backlog);
         return backlog;
+    }
+
+    private boolean mayAdmitFirst(SequencedSet<WorkspaceBacklog> backlogs) {
+        return !backlogs.isEmpty() && budget.mayAdmitChunks(backlogs.getFirst().awaitedChunkCount);
     }
 
     private void cancelDeferral(WorkspaceBacklog backlog) {

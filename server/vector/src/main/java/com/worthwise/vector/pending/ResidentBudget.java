@@ -7,7 +7,8 @@ import java.util.function.IntSupplier;
  * other half keeps small workspaces moving beside them. Blocked workspaces together get a quarter.
  *
  * <p>A document is resident whole, so a long one can exceed the capacity. Only other long documents then wait: what workspaces
- * hold beyond a short document counts as a quarter of the capacity at most.
+ * hold beyond a short document counts as a quarter of the capacity at most. Another half of the capacity is then open to long documents
+ * that fit into it whole.
  */
 final class ResidentBudget {
     static final int MAX_WORKSPACE_SHARE = 8192;
@@ -26,12 +27,19 @@ final class ResidentBudget {
     /** The part of {@link #activeCount} that exceeds one short document in each workspace. */
     private int excessCount;
 
+    private int overflowCount;
+
     ResidentBudget(IntSupplier capacity) {
         this.capacity = capacity;
     }
 
     /** Adds {@code difference}, which can be negative, to the active chunks of {@code backlog}. */
     void countActiveChunks(WorkspaceBacklog backlog, int difference) {
+        int addedOverflowCount = difference > MAX_SHORT_DOCUMENT_CHUNK_COUNT && !mayAdmitLongDocument()
+                ? difference
+                : Math.min(0, backlog.activeCount + difference - backlog.overflowCount);
+        backlog.overflowCount += addedOverflowCount;
+        overflowCount += addedOverflowCount;
         excessCount -= Math.max(0, backlog.activeCount - MAX_SHORT_DOCUMENT_CHUNK_COUNT);
         backlog.activeCount += difference;
         excessCount += Math.max(0, backlog.activeCount - MAX_SHORT_DOCUMENT_CHUNK_COUNT);
@@ -84,7 +92,13 @@ final class ResidentBudget {
 
     /** The condition on a document of {@code chunkCount} chunks, in addition to {@link #hasCapacity}. */
     boolean mayAdmitChunks(int chunkCount) {
-        return chunkCount <= MAX_SHORT_DOCUMENT_CHUNK_COUNT || mayAdmitLongDocument();
+        return chunkCount <= MAX_SHORT_DOCUMENT_CHUNK_COUNT
+                || mayAdmitLongDocument()
+                || fitsOverflowShare(overflowCount + chunkCount);
+    }
+
+    boolean fitsOverflowShare(int chunkCount) {
+        return chunkCount <= capacity.getAsInt() / 2;
     }
 
     boolean isBlockedShareFull() {

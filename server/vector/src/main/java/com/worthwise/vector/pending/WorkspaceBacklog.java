@@ -14,6 +14,12 @@ final class WorkspaceBacklog {
     /** The resident chunks that count against the workspace's share of memory. */
     int activeCount;
 
+    /** The part of {@link #activeCount} that was admitted beyond the capacity, in long documents. */
+    int overflowCount;
+
+    /** The size of the spilled document that last did not fit. */
+    int awaitedChunkCount;
+
     int maxShare = ResidentBudget.MAX_WORKSPACE_SHARE;
 
     /** True from a pull that found none of the workspace's vectors until one is stored. */
