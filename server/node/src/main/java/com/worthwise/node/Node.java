@@ -81,6 +81,7 @@ public final class Node {
                 : null;
         if (gateway != null) {
             services.add(gateway);
+            context.controllerLink().addParticipant(context.router().getReachability());
         }
         List<ErasureTarget> unusedLogFiles =
                 roles.contains(Role.LOG) ? List.of() : UnusedReplicaFiles.findLogFiles(environment.getDisk());
@@ -120,7 +121,10 @@ public final class Node {
      * because a gateway serves every other partition while one is stalled.
      */
     public boolean isReadyForRequests() {
-        boolean routing = started && !stopping && (gateway == null || gateway.isReady());
+        boolean routing = started
+                && !stopping
+                && (gateway == null || gateway.isReady())
+                && !context.router().getReachability().isCutOff();
         return routing && (getNowMillis() - startMillis >= MAX_REPLICA_WAIT_MILLIS || areReplicasReady());
     }
 

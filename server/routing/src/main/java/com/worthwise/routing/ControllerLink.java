@@ -48,6 +48,8 @@ public final class ControllerLink {
         default void addToHeartbeat(HeartbeatRequest.Builder heartbeat) {}
 
         default void handleHeartbeatResponse(HeartbeatResponse response) {}
+
+        default void handleHeartbeatFailure() {}
     }
 
     /** {@code seedAddresses} are the first members of the controller group. */
@@ -57,7 +59,7 @@ public final class ControllerLink {
         this.seedAddresses = List.copyOf(seedAddresses);
         loop = environment.createEventLoop("heartbeat");
         controllerAddresses = loadControllerAddresses();
-        controller = new ReplicaGroupClient(environment, listCandidateAddresses(), () -> {});
+        controller = new ReplicaGroupClient(environment, listCandidateAddresses(), () -> {}, _ -> false);
     }
 
     public NodeDescriptor getNode() {
@@ -117,6 +119,7 @@ public final class ControllerLink {
                 },
                 failure -> {
                     reportFailure(RpcException.fromFailure(failure));
+                    participants.forEach(Participant::handleHeartbeatFailure);
                     loop.schedule(HEARTBEAT_INTERVAL, this::sendHeartbeat);
                 });
     }

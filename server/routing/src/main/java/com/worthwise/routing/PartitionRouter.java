@@ -40,6 +40,7 @@ public final class PartitionRouter implements ControllerLink.Participant {
 
     private final NodeEnvironment environment;
     private final ReplicaGroupClient controller;
+    private final LogReachability reachability;
     private volatile LongFunction<ReadConfirmation> confirmationSource = _ -> ReadConfirmation.getDefaultInstance();
     private final Map<Long, PartitionRoute> routesById = new ConcurrentHashMap<>();
     private final PartitionIndex<PartitionRoute> routeIndex =
@@ -48,6 +49,16 @@ public final class PartitionRouter implements ControllerLink.Participant {
     public PartitionRouter(NodeEnvironment environment, ReplicaGroupClient controller) {
         this.environment = environment;
         this.controller = controller;
+        reachability = new LogReachability(
+                environment,
+                () -> routesById.values().stream()
+                        .map(route -> route.getClient().getMemberAddresses())
+                        .toList());
+    }
+
+    /** Returns a participant that a gateway adds to its heartbeats. */
+    public LogReachability getReachability() {
+        return reachability;
     }
 
     /** Registers the log replicas of this node. {@code source} takes a partition ID. */
@@ -174,7 +185,10 @@ public final class PartitionRouter implements ControllerLink.Participant {
                 partitionId -> new PartitionRoute(
                         partitionId,
                         new ReplicaGroupClient(
-                                environment, location.getMemberAddressesList(), () -> refreshLocation(partitionId))));
+                                environment,
+                                location.getMemberAddressesList(),
+                                () -> refreshLocation(partitionId),
+                                reachability::isSilent)));
         route.getClient().updateMembers(location.getMemberAddressesList());
         // A redirect is more recent than the controller's view, so the hint only replaces a missing or removed leader.
         if (!location.getMemberAddressesList().contains(route.getClient().getLeaderAddress())) {

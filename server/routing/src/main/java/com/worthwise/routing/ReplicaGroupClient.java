@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -20,13 +21,22 @@ public final class ReplicaGroupClient {
 
     private final NodeEnvironment environment;
     private final Runnable onUnreachable;
+    private final Predicate<String> isSilent;
     private final LeaderFinder leaderFinder;
     private volatile List<String> memberAddresses;
     private volatile String leaderAddress = "";
     private volatile String replicaAddress = "";
 
-    /** {@code onUnreachable} runs after each round of attempts in which no member answered. */
-    ReplicaGroupClient(NodeEnvironment environment, List<String> memberAddresses, Runnable onUnreachable) {
+    /**
+     * {@code onUnreachable} runs after each round of attempts in which no member answered. A request that must not
+     * be applied twice is not sent to an address that {@code isSilent} accepts.
+     */
+    ReplicaGroupClient(
+            NodeEnvironment environment,
+            List<String> memberAddresses,
+            Runnable onUnreachable,
+            Predicate<String> isSilent) {
+        this.isSilent = isSilent;
         this.environment = environment;
         this.memberAddresses = List.copyOf(memberAddresses);
         this.onUnreachable = onUnreachable;
@@ -154,6 +164,11 @@ public final class ReplicaGroupClient {
 
         @Override
         public CompletableFuture<?> sendCopy(String address) {
+            if (mode == Mode.LEADER_ONCE && isSilent.test(address)) {
+                // The connection can still be open, and the outcome would then be unknown.
+                return CompletableFuture.failedFuture(
+                        new RpcException(RpcStatus.UNREACHABLE, "cannot reach " + address + " or the controller"));
+            }
             Duration timeout = Duration.ofNanos(Math.max(1, Math.min(attemptTimeoutNanos, getRemainingNanos())));
             return environment
                     .getTransport()
