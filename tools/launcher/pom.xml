@@ -20,6 +20,10 @@
       <artifactId>worthwise-runtime</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
   </dependencies>
   <build>
     <resources>

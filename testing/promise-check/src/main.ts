@@ -70,7 +70,10 @@ const isPassed = options.record
   : await recordAndCheck({
       seed: parseInteger("seed"),
       nodes: options.nodes,
-      settings: [...DEFAULT_SETTINGS, ...options.set],
+      settings: [
+        ...DEFAULT_SETTINGS.filter((text) => !options.set.some((other) => other.split("=")[0] === text.split("=")[0])),
+        ...options.set,
+      ],
       roundCount: parseInteger("rounds"),
       fullRestartCount: parseInteger("full-restarts"),
       flipsBits: options["flip-bits"],

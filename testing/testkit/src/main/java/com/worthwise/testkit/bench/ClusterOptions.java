@@ -4,9 +4,9 @@ import com.worthwise.embedder.EmbedderSettings;
 import com.worthwise.launcher.ClusterFile;
 import com.worthwise.launcher.ClusterSpec;
 import com.worthwise.launcher.LocalCluster;
+import com.worthwise.launcher.SettingArgument;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -46,10 +46,11 @@ public final class ClusterOptions {
 
     @Option(
             names = "--set",
+            converter = SettingArgument.Converter.class,
             showDefaultValue = Visibility.NEVER,
             paramLabel = "KEY=VALUE",
             description = "A setting of the temporary cluster.")
-    private Map<String, String> settings = new LinkedHashMap<>();
+    private List<SettingArgument> settingArguments = new ArrayList<>();
 
     @Option(
             names = "--pre-touch",
@@ -71,7 +72,7 @@ public final class ClusterOptions {
         if (dataDirectory == null && gatewayUrls.isEmpty()) {
             return null;
         }
-        if (nodes != null || !settings.isEmpty() || (dataDirectory != null && !gatewayUrls.isEmpty())) {
+        if (nodes != null || !settingArguments.isEmpty() || (dataDirectory != null && !gatewayUrls.isEmpty())) {
             throw new IllegalArgumentException("give only one of --data-dir, --url, and --nodes with --set");
         }
         if (dataDirectory != null) {
@@ -95,6 +96,7 @@ public final class ClusterOptions {
     }
 
     public ClusterSpec createSpec(String defaultNodes, Map<String, String> defaultSettings) {
+        Map<String, String> settings = SettingArgument.toMap(settingArguments);
         if (settings.containsKey(EmbedderSettings.DIMENSIONS.key())) {
             throw new IllegalArgumentException(
                     "give --dimensions instead of --set " + EmbedderSettings.DIMENSIONS.key());

@@ -2,6 +2,7 @@ package com.worthwise.cli.cluster;
 
 import com.worthwise.cli.terminal.CommandException;
 import com.worthwise.cli.terminal.TextInput;
+import com.worthwise.launcher.SettingArgument;
 import com.worthwise.node.NodeSettings;
 import com.worthwise.runtime.settings.Settings;
 import java.io.IOException;
@@ -10,7 +11,8 @@ import java.io.StringReader;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.TreeMap;
@@ -22,8 +24,12 @@ final class SettingOptions {
     @Option(names = "--config", paramLabel = "FILE", description = "Configuration file of KEY=VALUE lines.")
     private @Nullable Path configFile;
 
-    @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting, which overrides the file. Repeatable.")
-    private Map<String, String> overrides = new LinkedHashMap<>();
+    @Option(
+            names = "--set",
+            converter = SettingArgument.Converter.class,
+            paramLabel = "KEY=VALUE",
+            description = "A setting, which overrides the file. Repeatable.")
+    private List<SettingArgument> overrides = new ArrayList<>();
 
     boolean isGiven() {
         return configFile != null || !overrides.isEmpty();
@@ -40,7 +46,8 @@ final class SettingOptions {
                 throw new CommandException(configFile + ": " + e.getMessage());
             }
         }
-        settings.putAll(validateSettings(overrides, Path.of("").toAbsolutePath()));
+        settings.putAll(
+                validateSettings(SettingArgument.toMap(overrides), Path.of("").toAbsolutePath()));
         return settings;
     }
 
