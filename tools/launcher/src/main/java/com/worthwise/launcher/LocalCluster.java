@@ -130,9 +130,18 @@ public final class LocalCluster {
         }
     }
 
-    /** Starts every process that is down, and returns when the cluster serves. */
+    /** Starts every process that is down, restarts the gateways that have a former administrator key, and returns when the cluster serves. */
     public void startCluster() {
         ClusterLayout layout = readLayout();
+        for (String name : layout.listProcessNames()) {
+            if (findProcess(name)
+                    .filter(process -> processes.isMoved(name, process))
+                    .isPresent()) {
+                throw new LaunchException(name
+                        + " still runs with the former path of this directory; first run: worthwise cluster stop --data-dir "
+                        + directory);
+            }
+        }
         new ProcessCommands(directory, layout).declareEmptyClusterNew();
         Set<String> startedNames = new HashSet<>();
         List<String> unreadyNames = layout.listProcessNames();
@@ -157,6 +166,7 @@ public final class LocalCluster {
                         name + " was not ready after " + timeout.toSeconds() + " s; " + processes.formatLogTail(name));
             }
         }
+        restartOutdatedGateways(layout);
         // A replica that is being rebuilt can take hours, and the cluster serves without it.
         if (!waitUntilHealthy(FULL_HEALTH_TIMEOUT) && !waitForStatus(START_TIMEOUT, LocalCluster::isEveryShardServed)) {
             throw new LaunchException("the nodes are ready, but not every shard has a serving replica; the logs are in "
@@ -261,6 +271,21 @@ public final class LocalCluster {
             throw new LaunchException("cannot delete the data of " + name + ": it is running");
         }
         StateFiles.deleteRecursively(ProcessCommands.resolveDataDirectory(directory, name));
+    }
+
+    /** The file {@code api-key} has one key, which every gateway must accept. */
+    private void restartOutdatedGateways(ClusterLayout layout) {
+        ProcessCommands commands = new ProcessCommands(directory, layout);
+        int keyVersion = new Settings(layout.settings()).get(RuntimeSettings.ADMINISTRATOR_KEY_VERSION);
+        for (ClusterLayout.Node node : layout.listActiveNodes()) {
+            if (node.roles().contains("gateway")
+                    && commands.readStartSettings(node.name()).get(RuntimeSettings.ADMINISTRATOR_KEY_VERSION)
+                            != keyVersion) {
+                stopNode(node.name());
+                startNode(node.name());
+                waitUntilReady(node.name(), START_TIMEOUT);
+            }
+        }
     }
 
     private void writeApiKey(ClusterLayout layout) {

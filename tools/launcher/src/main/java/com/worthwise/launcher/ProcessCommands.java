@@ -6,9 +6,11 @@ import com.worthwise.runtime.memory.MemoryPlan;
 import com.worthwise.runtime.settings.Settings;
 import java.io.File;
 import java.io.IOException;
+import java.io.Reader;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -99,7 +101,7 @@ final class ProcessCommands {
                 .filter(option -> !option.isEmpty())
                 .forEach(javaOptions::add);
         // Settings can hold keys, which a command line would show to every user of the machine.
-        Path configFile = directory.resolve("config").resolve(name + ".properties");
+        Path configFile = resolveConfigFile(name);
         StateFiles.writeText(configFile, formatSettings(settings.values()));
         List<String> arguments = new ArrayList<>(List.of("node", "--name", name, "--failure-domain", name));
         arguments.addAll(List.of("--roles", String.join(",", node.roles())));
@@ -110,6 +112,22 @@ final class ProcessCommands {
         arguments.addAll(List.of(
                 "--seeds", String.join(",", layout.listSeedAddresses(node)), "--config", configFile.toString()));
         return new Command(javaOptions, NODE_MAIN_CLASS, arguments);
+    }
+
+    /** Returns the settings of the latest start of node {@code name}. */
+    Settings readStartSettings(String name) {
+        Properties properties = new Properties();
+        try (Reader reader = Files.newBufferedReader(resolveConfigFile(name))) {
+            properties.load(reader);
+        } catch (IOException e) {
+            throw new LaunchException("cannot read " + resolveConfigFile(name), e);
+        }
+        return new Settings(properties.stringPropertyNames().stream()
+                .collect(Collectors.toMap(key -> key, properties::getProperty)));
+    }
+
+    private Path resolveConfigFile(String name) {
+        return directory.resolve("config").resolve(name + ".properties");
     }
 
     /** Lets the seeds found the cluster again if the data directory of every node is empty or missing. */

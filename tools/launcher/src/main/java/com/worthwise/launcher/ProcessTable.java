@@ -74,12 +74,26 @@ final class ProcessTable {
             // A child's command line is empty for a moment during exec.
             return child.isAlive() ? Optional.of(child.toHandle()) : Optional.empty();
         }
-        String marker = formatMarker(name) + " ";
         return pid <= 0
                 ? Optional.empty()
                 : ProcessHandle.of(pid)
-                        .filter(process ->
-                                process.info().commandLine().orElse("").contains(marker));
+                        .filter(process -> hasArgument(process, formatMarker(name) + " ") || isMoved(name, process));
+    }
+
+    /** Returns true if {@code process} was started in this directory under another path. A copy's processes are not. */
+    boolean isMoved(String name, ProcessHandle process) {
+        if (hasArgument(process, formatMarker(name)) || !hasArgument(process, formatMarkerPrefix(name))) {
+            return false;
+        }
+        Path workingDirectory = Path.of("/proc", Long.toString(process.pid()), "cwd");
+        try {
+            // A move to another file system deletes the original.
+            return Files.readSymbolicLink(workingDirectory).toString().endsWith(" (deleted)")
+                    || Files.isSameFile(workingDirectory, directory);
+        } catch (IOException _) {
+            // The process has exited, or belongs to another user.
+            return false;
+        }
     }
 
     /** Sends a signal that the JDK has no method for, such as STOP. Returns false if the process has exited. */
@@ -117,8 +131,16 @@ final class ProcessTable {
         }
     }
 
+    private static boolean hasArgument(ProcessHandle process, String text) {
+        return process.info().commandLine().orElse("").contains(text);
+    }
+
+    private static String formatMarkerPrefix(String name) {
+        return "-Dworthwise.process=" + name + "@";
+    }
+
     private String formatMarker(String name) {
-        return "-Dworthwise.process=" + name + "@"
+        return formatMarkerPrefix(name)
                 + UUID.nameUUIDFromBytes(directory.toString().getBytes(StandardCharsets.UTF_8));
     }
 }
