@@ -3,14 +3,19 @@ package com.worthwise.control;
 import com.worthwise.control.message.ControllerCommand;
 import com.worthwise.control.message.NodeRecord;
 import com.worthwise.protocol.ApiKeys;
+import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.message.ApiKey;
 import com.worthwise.protocol.message.ApiKeyHolders;
 import com.worthwise.protocol.message.NodeDescriptor;
+import com.worthwise.protocol.message.Role;
+import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -22,6 +27,8 @@ final class ApiKeyRegistry {
     private static final long MAX_API_KEY_BYTES = 4 << 20;
     /** A drained node that has been silent for this long counts as stopped. */
     private static final long UNREGISTERED_TIMEOUT_MILLIS = 10_000;
+
+    private static final Duration DRAINED_CALL_TIMEOUT = Duration.ofSeconds(1);
 
     private final LeaderContext context;
     /** Nodes that get the keys without being in the stored registry: they have just joined, or were drained and still run. */
@@ -60,11 +67,34 @@ final class ApiKeyRegistry {
                 .findFirst()
                 .orElse(key);
         return context.proposeCommand(ControllerCommand.newBuilder().setApiKey(stored))
-                .thenApply(_ -> listHolders());
+                .thenCompose(_ -> sendToDrainedGateways(stored))
+                .thenApply(this::listHolders);
     }
 
-    private ApiKeyHolders listHolders() {
+    /** A new leader has not yet heard which drained gateways still run. Returns those that may run without {@code key}. */
+    private CompletableFuture<List<NodeDescriptor>> sendToDrainedGateways(ApiKey key) {
+        if (context.getNowMillis() > UNREGISTERED_TIMEOUT_MILLIS) {
+            return CompletableFuture.completedFuture(List.of());
+        }
+        return Futures.collectResults(context.state.getNodes().stream()
+                        .filter(record -> record.getDrained() && !record.getLost())
+                        .map(NodeRecord::getNode)
+                        .filter(node -> node.getRolesList().contains(Role.GATEWAY))
+                        .map(node -> context.callNode(
+                                        node.getAddress(), ControlMethods.CACHE_API_KEY, key, DRAINED_CALL_TIMEOUT)
+                                .handle((_, failure) -> failure == null
+                                                || RpcException.fromFailure(failure)
+                                                                .getStatus()
+                                                        == RpcStatus.UNREACHABLE
+                                        ? Optional.<NodeDescriptor>empty()
+                                        : Optional.of(node)))
+                        .toList())
+                .thenApply(nodes -> nodes.stream().flatMap(Optional::stream).toList());
+    }
+
+    private ApiKeyHolders listHolders(List<NodeDescriptor> drainedGateways) {
         Map<String, NodeDescriptor> nodesByAddress = new TreeMap<>();
+        drainedGateways.forEach(node -> nodesByAddress.put(node.getAddress(), node));
         context.state.getNodes().stream()
                 .filter(record -> !record.getDrained())
                 .forEach(record -> nodesByAddress.put(record.getNode().getAddress(), record.getNode()));

@@ -91,6 +91,29 @@ class ApiKeySimulationTest {
     }
 
     @Test
+    void revocationAfterAnElectionReachesADrainedGatewayThatStillRuns() {
+        JsonNode key = createKey();
+        api.waitForOperation(api.client.sendRequest("POST", "/v1/admin/drains", Map.of("node", OTHER_GATEWAY)));
+        api.dropMessages(message -> ControlMethods.HEARTBEAT.equals(message.method())
+                && message.sender().startsWith(OTHER_GATEWAY));
+        replaceControllerLeader();
+
+        api.client.waitForReply(startRevocation(key)).requireSuccess();
+
+        putAtOtherGateway(key).requireProblem(401, "unauthorized");
+    }
+
+    @Test
+    void revocationAfterAnElectionDoesNotWaitForADrainedGatewayThatHasStopped() {
+        JsonNode key = createKey();
+        api.waitForOperation(api.client.sendRequest("POST", "/v1/admin/drains", Map.of("node", OTHER_GATEWAY)));
+        api.cluster.stopNodes(List.of(OTHER_GATEWAY));
+        replaceControllerLeader();
+
+        api.client.waitForReply(startRevocation(key)).requireSuccess();
+    }
+
+    @Test
     void revokedKeysDoNotUseUpTheLimit() {
         Map<String, Object> largeKey = Map.of(
                 "scopes",
@@ -145,6 +168,11 @@ class ApiKeySimulationTest {
                 .containsExactly(created.path("key_id"));
         api.client.waitForReply(startRevocation(created)).requireSuccess();
         putAtOtherGateway(created).requireProblem(401, "unauthorized");
+    }
+
+    private void replaceControllerLeader() {
+        JsonNode status = api.client.sendRequest("GET", "/v1/admin/cluster", "").requireSuccess();
+        api.cluster.stopNodes(List.of(status.path("controller_leader").asText()));
     }
 
     private JsonNode createKey() {
