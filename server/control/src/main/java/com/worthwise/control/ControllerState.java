@@ -279,11 +279,19 @@ final class ControllerState {
                                 .setStartIndex(known.getStartIndex())
                                 .setUpdateIndex(index)));
         if (!isRunning(updated)) {
+            // ErasureRequests derives from the last two compactions what a returning node has missed.
+            List<OperationRecord> lastCompactions = operations.values().stream()
+                    .filter(operation -> operation.hasCompaction() && !isRunning(operation))
+                    .sorted(Comparator.comparingLong(OperationRecord::getStartIndex)
+                            .reversed())
+                    .limit(2)
+                    .toList();
             operations.values().stream()
                     .filter(operation -> !isRunning(operation) && operation.getAutomatic() == updated.getAutomatic())
                     .sorted(Comparator.comparingLong(OperationRecord::getUpdateIndex)
                             .reversed())
                     .skip(MAX_FINISHED_OPERATIONS)
+                    .filter(operation -> !lastCompactions.contains(operation))
                     .toList()
                     .forEach(expired -> {
                         operations.remove(expired.getStatus().getOperationId());
