@@ -11,6 +11,7 @@ import com.worthwise.control.message.PartitionRecord;
 import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.message.CreatePartitionReplicaResponse;
+import com.worthwise.protocol.message.GetClusterStatusRequest;
 import com.worthwise.protocol.message.HeartbeatRequest;
 import com.worthwise.protocol.message.HeartbeatResponse;
 import com.worthwise.protocol.message.LocatePartitionRequest;
@@ -33,6 +34,7 @@ import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcMethod;
 import com.worthwise.runtime.rpc.RpcStatus;
 import com.worthwise.runtime.rpc.Transport;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -247,6 +249,7 @@ public final class ControllerService implements RoleService {
 
     /** Reports the local replica, recreates it after a lost disk, and deletes it after its removal from the group. */
     private final class MembershipFollower implements ControllerLink.Participant {
+        private long nextDatabaseCheckMillis = Long.MIN_VALUE;
         private long lastConfirmedMillis = environment.getClock().getMonotonicMillis();
 
         @Override
@@ -266,6 +269,7 @@ public final class ControllerService implements RoleService {
             getReplicas().recoverReplica(GROUP_ID, members);
             List<ReplicaStatus> statuses = getReplicas().listStatuses();
             long nowMillis = environment.getClock().getMonotonicMillis();
+            checkUnrecordedDatabase(nowMillis);
             if (statuses.isEmpty()
                     || members.stream()
                             .anyMatch(member ->
@@ -275,6 +279,30 @@ public final class ControllerService implements RoleService {
                 lastConfirmedMillis = nowMillis;
                 getReplicas().deleteReplicaIfRemoved(GROUP_ID, response.getControllerAddressesList());
             }
+        }
+
+        /** Corrupt records leave such a database. Unlike a heartbeat response, the status is a linearizable read. */
+        private void checkUnrecordedDatabase(long nowMillis) {
+            if (nowMillis < nextDatabaseCheckMillis
+                    || !getReplicas().listUnrecordedGroupIds().contains(GROUP_ID)) {
+                return;
+            }
+            nextDatabaseCheckMillis = nowMillis + MEMBERSHIP_CHECK_DELAY_MILLIS;
+            ControllerLink link = context.controllerLink();
+            link.getController()
+                    .callLeader(
+                            ControlMethods.GET_CLUSTER_STATUS,
+                            GetClusterStatusRequest.getDefaultInstance(),
+                            LeaderContext.CALL_TIMEOUT,
+                            LeaderContext.CALL_TIMEOUT)
+                    .thenAccept(status -> {
+                        // The status names an unregistered node by its address.
+                        if (Collections.disjoint(
+                                status.getControllerVoterNamesList(),
+                                List.of(link.getNode().getName(), environment.getAddress()))) {
+                            getReplicas().deleteUnrecordedDatabase(GROUP_ID);
+                        }
+                    });
         }
     }
 }
