@@ -33,6 +33,12 @@ final class ShardBacklog {
     private final Map<ByteString, Long> reportedCountsByWorkspace = new HashMap<>();
     private final CongestionWindow window = new CongestionWindow(0);
     private final long minLargeChunkCount;
+    /** The additions up to this version are unknown, because an earlier leader accepted them. */
+    private final long assumedVersion;
+
+    /** A report below this version can lack chunks that the inherited summary counts. */
+    private long summaryVersion;
+
     private ShardDescriptor shard;
     private long addedCount;
     private long reportedCount;
@@ -54,6 +60,7 @@ final class ShardBacklog {
     ShardBacklog(ShardDescriptor shard, long assumedVersion, long minLargeChunkCount) {
         this.minLargeChunkCount = minLargeChunkCount;
         this.shard = shard;
+        this.assumedVersion = assumedVersion;
         appliedVersion = assumedVersion;
     }
 
@@ -100,6 +107,7 @@ final class ShardBacklog {
     /** Continues from what an earlier leader knew. Call it before any report or addition. */
     void adoptSummary(BacklogSummary.Shard summary) {
         appliedVersion -= summary.getLagVersionCount();
+        summaryVersion = appliedVersion;
         reportedCount = summary.getChunkCount();
         putReportedCounts(summary.getWorkspacesList());
     }
@@ -148,8 +156,9 @@ final class ShardBacklog {
     /** Adopts {@code report} if it is from the best replica: the one that is furthest and has the least backlog. */
     void handleReport(ReportBacklogRequest report, long nowMillis) {
         if (reportingReplicaId != null) {
-            boolean replaceable =
-                    reportingReplicaId == report.getReplicaId() || nowMillis - reportMillis > REPORT_LIFETIME_MILLIS;
+            boolean replaceable = reportingReplicaId == report.getReplicaId()
+                    || nowMillis - reportMillis > REPORT_LIFETIME_MILLIS
+                    || appliedVersion < Math.min(assumedVersion, report.getAppliedVersion());
             if (report.getAppliedVersion() < appliedVersion
                     || (!replaceable && report.getPendingCount() > estimatePendingCount(report.getAppliedVersion()))) {
                 return;
@@ -158,6 +167,9 @@ final class ShardBacklog {
         reportingReplicaId = report.getReplicaId();
         reportMillis = nowMillis;
         appliedVersion = report.getAppliedVersion();
+        if (appliedVersion < summaryVersion && report.getPendingCount() < reportedCount) {
+            return;
+        }
         reportedCount = report.getPendingCount();
         long maxUnlistedCount = computeMaxUnlistedCount(report);
         List<Map.Entry<ByteString, Long>> estimates = maxUnlistedCount >= minLargeChunkCount
