@@ -9,10 +9,7 @@ been shown are in the [README](../README.md#known-issues).
 - The repeat of a restriction that was undone before the upgrade can still get 200.
 - A partition without any complete replica stays at 503. If an earlier release split it off, it can also block copies of its parent.
 - A child that is created during a graceful stop gets no seal, and so waits for a lost node that is not fenced.
-- A controller database without a record is not deleted, and a drain has no stall timeout.
-- An election can forget the last second of a silent shard's backlog, and a report of a replica that is far behind replaces the inherited one.
-- The controller drops old operation records, so a node that missed a compaction may not learn of it.
-- A revocation just after a controller election does not know a drained gateway that still runs.
+- An election can forget the last second of a silent shard's backlog, because its summary is logged once a second.
 
 ## Stores, search and embedder
 

@@ -1,6 +1,5 @@
 package com.worthwise.consensus;
 
-import com.worthwise.runtime.disk.CheckpointSource;
 import com.google.protobuf.ByteString;
 import com.worthwise.consensus.message.ConfirmTermRequest;
 import com.worthwise.consensus.message.DiskStatus;
@@ -33,6 +32,7 @@ import com.worthwise.protocol.message.Replica;
 import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.NodeEnvironment;
+import com.worthwise.runtime.disk.CheckpointSource;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.rpc.RpcException;

@@ -1,12 +1,12 @@
 package com.worthwise.consensus;
 
-import com.worthwise.runtime.disk.CheckpointSource;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.worthwise.consensus.message.PendingChild;
 import com.worthwise.consensus.replica.LogContent;
 import com.worthwise.consensus.replica.Memberships;
 import com.worthwise.consensus.replica.Positions;
 import com.worthwise.consensus.replica.ReplicaContext;
+import com.worthwise.runtime.disk.CheckpointSource;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import java.util.List;
