@@ -98,6 +98,11 @@ final class CrashBackoff {
         return crashesByWorkspace.containsKey(workspaceKey);
     }
 
+    /** Returns true if {@code task} may just have crashed the server again, which no other call has shown yet. */
+    boolean isOutcomeUnknown(EmbeddingTask task) {
+        return hasRecentCrash(task.getWorkspaceKey()) && failedTasks.contains(task);
+    }
+
     /** Returns the time before which no suspect task of the workspace should be sent. */
     long getResumeMillis(ByteString workspaceKey) {
         Crashes crashes = crashesByWorkspace.get(workspaceKey);

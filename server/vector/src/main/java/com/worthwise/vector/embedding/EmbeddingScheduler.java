@@ -246,6 +246,10 @@ public final class EmbeddingScheduler {
             EmbeddingTask task = queue.takeNext();
             ByteString workspaceKey = task.getWorkspaceKey();
             long resumeMillis = crashBackoff.getResumeMillis(workspaceKey);
+            if (!task.isProbing() && crashBackoff.isOutcomeUnknown(task)) {
+                health.requestProbe();
+                resumeMillis = nowMillis + MAX_INPUT_BACKOFF_MILLIS;
+            }
             if (task.chunk.isRetry() && crashBackoff.hasRecentCrash(workspaceKey)) {
                 task.inFlight = true;
                 task.rejected = true;
