@@ -49,7 +49,7 @@ final class Checkpointer {
                                 .setTerm(context.getContent().getTerm()))
                         .build());
         ReplicaLog.Checkpoint checkpoint = context.log().beginCheckpoint(snapshot);
-        context.host().environment.getBackgroundExecutor().execute(() -> {
+        context.host().environment.getFlushExecutor().execute(() -> {
             try {
                 state.database.flush();
             } catch (DiskException e) {

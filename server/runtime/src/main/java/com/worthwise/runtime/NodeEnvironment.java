@@ -46,6 +46,11 @@ public interface NodeEnvironment {
     /** Returns the pool for long or blocking work, such as flushes, compactions and index builds. */
     Executor getBackgroundExecutor();
 
+    /** The same for the routine flushes of databases, which wait for each other, so that only a few get a thread at a time. */
+    default Executor getFlushExecutor() {
+        return getBackgroundExecutor();
+    }
+
     /** Returns the shared loop for timeouts and retry delays. Its tasks must not block. */
     EventLoop getTimer();
 

@@ -40,6 +40,9 @@ public final class ProcessEnvironment implements NodeEnvironment {
 
     private static final int MAX_HTTP_CONNECTION_COUNT = 512;
 
+    /** Twice the most flush threads of the storage engine. */
+    private static final int FLUSH_THREAD_COUNT = 12;
+
     private final String address;
     private final MemoryPlan memoryPlan;
     private final MemoryGovernor memoryGovernor;
@@ -60,6 +63,7 @@ public final class ProcessEnvironment implements NodeEnvironment {
     private final Executor workerPool = createWorkerPool(2);
     // Callers bound their own number of background tasks, and a limit here would let a compaction delay an fsync.
     private final Executor backgroundPool = Executors.newCachedThreadPool(new DefaultThreadFactory("background", true));
+    private final Executor flushPool = new WorkerPool(backgroundPool, timer, clock, FLUSH_THREAD_COUNT);
 
     public ProcessEnvironment(String address, MemoryPlan memoryPlan, Disk disk, ClusterSecret nodeSecret) {
         this.address = address;
@@ -134,6 +138,11 @@ public final class ProcessEnvironment implements NodeEnvironment {
         int threadCount = (int) (coreShare * Runtime.getRuntime().availableProcessors());
         Executor pool = new WorkerPool(this::wakeWorker, timer, clock, Math.max(2, threadCount));
         return task -> pool.execute(() -> runTask(task));
+    }
+
+    @Override
+    public Executor getFlushExecutor() {
+        return task -> flushPool.execute(() -> runTask(task));
     }
 
     @Override

@@ -23,12 +23,22 @@ final class WorkerPool implements Executor {
     private static final int SAMPLE_WEIGHT_DIVISOR = 32;
     private static final Duration MAX_QUEUE_DELAY = Duration.ofMillis(3);
 
+    /**
+     * Beyond this count the pool grows slowly. Tasks also seem long when the cores are busy, and then a thread for each
+     * would only take memory.
+     */
+    static final int EAGER_THREAD_COUNT = Math.max(16, 2 * Runtime.getRuntime().availableProcessors());
+
+    /** The growth at a check if no task has started since the previous one, so that all threads may be blocked. */
+    private static final int STALLED_GROWTH_COUNT = 4;
+
     private final Executor threads;
     private final EventLoop timer;
     private final Clock clock;
     private final int maxThreadCount;
     private final Queue<Runnable> tasks = new ArrayDeque<>();
     private int activeThreadCount;
+    private int wakingThreadCount;
     private long startedCount;
     private long meanTaskNanos;
     private boolean checkScheduled;
@@ -48,7 +58,7 @@ final class WorkerPool implements Executor {
             tasks.add(task);
             boolean threadNeeded = tasks.size() > activeThreadCount * QUEUED_TASKS_PER_THREAD
                     || tasks.size() * meanTaskNanos > activeThreadCount * MAX_EXPECTED_WAIT_NANOS;
-            newThreadCount = threadNeeded ? reserveThreads(1) : 0;
+            newThreadCount = threadNeeded && activeThreadCount < EAGER_THREAD_COUNT ? reserveThreads(1) : 0;
             if (newThreadCount == 0 || tasks.size() > 1) {
                 scheduleCheck();
             }
@@ -60,16 +70,22 @@ final class WorkerPool implements Executor {
         if (!checkScheduled) {
             checkScheduled = true;
             long expectedStartedCount = startedCount + tasks.size();
-            timer.schedule(MAX_QUEUE_DELAY, () -> checkProgress(expectedStartedCount));
+            long earlierStartedCount = startedCount;
+            timer.schedule(MAX_QUEUE_DELAY, () -> checkProgress(earlierStartedCount, expectedStartedCount));
         }
     }
 
     /** Wakes a thread for each task that was already queued when the check was scheduled. */
-    private void checkProgress(long expectedStartedCount) {
+    private void checkProgress(long earlierStartedCount, long expectedStartedCount) {
         int newThreadCount;
         synchronized (this) {
             checkScheduled = false;
-            newThreadCount = reserveThreads(expectedStartedCount - startedCount);
+            // A thread that was woken and has not run yet is waiting for a core.
+            int growthCount =
+                    wakingThreadCount > 0 ? 0 : startedCount == earlierStartedCount ? STALLED_GROWTH_COUNT : 1;
+            newThreadCount = reserveThreads(Math.min(
+                    expectedStartedCount - startedCount,
+                    Math.max(growthCount, EAGER_THREAD_COUNT - activeThreadCount)));
             if (!tasks.isEmpty()) {
                 scheduleCheck();
             }
@@ -80,6 +96,7 @@ final class WorkerPool implements Executor {
     private int reserveThreads(long requestedCount) {
         int count = Math.clamp(requestedCount, 0, maxThreadCount - activeThreadCount);
         activeThreadCount += count;
+        wakingThreadCount += count;
         return count;
     }
 
@@ -91,13 +108,18 @@ final class WorkerPool implements Executor {
 
     private void runTasks() {
         long startNanos = clock.getMonotonicNanos();
-        Runnable task = takeTask();
+        Runnable task = takeFirstTask();
         while (task != null) {
             task.run();
             long endNanos = clock.getMonotonicNanos();
             task = recordAndTakeTask(endNanos - startNanos);
             startNanos = endNanos;
         }
+    }
+
+    private synchronized @Nullable Runnable takeFirstTask() {
+        wakingThreadCount--;
+        return takeTask();
     }
 
     private synchronized @Nullable Runnable recordAndTakeTask(long finishedTaskNanos) {

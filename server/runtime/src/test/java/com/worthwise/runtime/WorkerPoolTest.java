@@ -2,6 +2,7 @@ package com.worthwise.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -55,6 +56,37 @@ class WorkerPoolTest {
         }
 
         assertThat(wokenThreads).hasSize(expectedWakeCount);
+    }
+
+    @Test
+    void stopsGrowingWhileWokenThreadsWaitForACore() {
+        AtomicInteger wakeCount = new AtomicInteger();
+        WorkerPool starvedPool =
+                new WorkerPool(_ -> wakeCount.incrementAndGet(), timer, new SystemClock(), Integer.MAX_VALUE);
+        for (int index = 0; index < 10 * WorkerPool.EAGER_THREAD_COUNT; index++) {
+            starvedPool.execute(() -> {});
+        }
+
+        Futures.createDelay(timer, Duration.ofMillis(100)).join();
+
+        assertThat(wakeCount.get()).isBetween(1, WorkerPool.EAGER_THREAD_COUNT);
+    }
+
+    @Test
+    void runsAnyNumberOfBlockedTasks() throws InterruptedException {
+        WorkerPool unlimitedPool = new WorkerPool(threads, timer, new SystemClock(), Integer.MAX_VALUE);
+        CompletableFuture<Boolean> release = new CompletableFuture<>();
+        int taskCount = 3 * WorkerPool.EAGER_THREAD_COUNT;
+        CountDownLatch started = new CountDownLatch(taskCount);
+        for (int index = 0; index < taskCount; index++) {
+            unlimitedPool.execute(() -> {
+                started.countDown();
+                release.join();
+            });
+        }
+
+        assertThat(started.await(30, TimeUnit.SECONDS)).isTrue();
+        release.complete(true);
     }
 
     private static final class ManualClock implements Clock {

@@ -470,7 +470,7 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
         }
         if (!cutOverFlushStarted) {
             cutOverFlushStarted = true;
-            flushDatabase(() -> {
+            flushDatabase(context.environment().getBackgroundExecutor(), () -> {
                 cutOverFlushFinished = true;
                 updateState(false);
             });
@@ -494,15 +494,19 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
 
     private void flushIfSpaceAllows(Runnable onCompletion) {
         if (hasSpaceForFlush()) {
-            flushDatabase(onCompletion);
+            flushDatabase(context.environment().getFlushExecutor(), onCompletion);
         } else {
             onCompletion.run();
         }
     }
 
-    private void flushDatabase(Runnable onCompletion) {
+    private void flushDatabase(Executor executor, Runnable onCompletion) {
         database.writeCheckpoint();
-        loop.runInBackground(getDatabase()::flush, onCompletion);
+        Runnable flush = getDatabase()::flush;
+        loop.runOnExecutor(executor, () -> {
+            flush.run();
+            loop.execute(onCompletion);
+        });
     }
 
     /** Repeats {@code task}, which takes its completion callback, at random times so that replicas do not coincide. */

@@ -4,6 +4,7 @@ import com.worthwise.runtime.ProcessResources;
 import com.worthwise.runtime.RuntimeSettings;
 import com.worthwise.runtime.settings.Setting;
 import com.worthwise.runtime.settings.Settings;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
@@ -36,6 +37,8 @@ public record MemoryPlan(Settings settings, long totalBytes, long heapBytes, Set
 
     private static final long MIN_OFF_HEAP_BYTES = 96 * MIB;
     private static final long SMALL_NODE_BYTES = 3400 * MIB;
+    /** Below this, the cache that {@link MemoryGovernor} can withhold does not cover the peaks of the overhead. */
+    private static final long MINIMAL_NODE_BYTES = 1400 * MIB;
 
     /** Returns the plan of this process, whose heap is already fixed. */
     public static MemoryPlan forProcess(Settings settings, Set<OffHeapBudget> offHeapBudgets) {
@@ -72,10 +75,11 @@ public record MemoryPlan(Settings settings, long totalBytes, long heapBytes, Set
         }
         // More threads would only wait for each other on so small a heap, and each compiler thread needs native memory.
         int threadCount = Math.min(8, coreCount);
-        return List.of(
+        boolean minimal = totalBytes < MINIMAL_NODE_BYTES;
+        List<String> options = new ArrayList<>(List.of(
                 heapOption,
                 "-XX:ParallelGCThreads=" + threadCount,
-                "-XX:CICompilerCount=" + Math.max(2, Math.ceilDiv(threadCount, 2)),
+                "-XX:CICompilerCount=" + (minimal ? 2 : Math.max(2, Math.ceilDiv(threadCount, 2))),
                 // An import fills the heap before the default quarter of the cores has marked it.
                 "-XX:ConcGCThreads=" + Math.ceilDiv(threadCount, 2),
                 // The adaptive threshold reserves the whole young generation, so that marking never stops.
@@ -88,7 +92,13 @@ public record MemoryPlan(Settings settings, long totalBytes, long heapBytes, Set
                 "-XX:G1ReservePercent=15",
                 "-XX:G1HeapRegionSize=2m",
                 // For memory that is freed while the process does not grow. NativeHeapTrimmer handles growth.
-                "-XX:TrimNativeHeapInterval=30000");
+                "-XX:TrimNativeHeapInterval=30000"));
+        if (minimal) {
+            // Otherwise each thread keeps a native buffer of the size of its largest read or write.
+            options.add("-Djdk.nio.maxCachedBufferSize=32768");
+            options.add("-XX:-UseTransparentHugePages");
+        }
+        return options;
     }
 
     static boolean isSmallNode(long totalBytes) {

@@ -12,7 +12,13 @@ import org.slf4j.LoggerFactory;
 /** Reads many ranges around the page cache with one submission and one wake-up. Thread-safe. */
 final class DirectReads {
     private static final Logger LOGGER = LoggerFactory.getLogger(DirectReads.class);
-    private static final int MAX_CONTEXT_COUNT = 8 * Runtime.getRuntime().availableProcessors();
+    /** A context holds 512 KiB for good, which no budget counts. */
+    private static final long HEAP_BYTES_PER_CONTEXT = 32 << 20;
+
+    private static final int MAX_CONTEXT_COUNT = Math.clamp(
+            Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CONTEXT,
+            1,
+            8 * Runtime.getRuntime().availableProcessors());
     private static final Deque<AioContext> IDLE_CONTEXTS = new ConcurrentLinkedDeque<>();
 
     private static int remainingContextCount = AioCalls.isAvailable() ? MAX_CONTEXT_COUNT : 0;

@@ -22,7 +22,6 @@ import org.rocksdb.DBOptions;
 import org.rocksdb.DataBlockIndexType;
 import org.rocksdb.Env;
 import org.rocksdb.IndexType;
-import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Priority;
@@ -43,6 +42,9 @@ final class RocksResources {
     /** Blocks that are read only once cannot evict this part. */
     private static final double PROTECTED_CACHE_SHARE = 0.35;
 
+    /** Below this, the fixed cost of hundreds of databases exceeds the memory, so the options minimize that cost. */
+    private static final long SMALL_ENGINE_BYTES = 96 * MIB;
+
     static {
         loadNativeLibrary();
     }
@@ -55,6 +57,9 @@ final class RocksResources {
     final DBOptions databaseOptions;
     final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
     final ReadOptions readOptions = new ReadOptions();
+
+    /** A log file would take 170 KiB for each database: a buffer, and a copy of all options for its next rotation. */
+    private final RocksLogger logger = new RocksLogger();
 
     private final Map<Table.Layout, ColumnFamilyOptions> tableOptions = new EnumMap<>(Table.Layout.class);
 
@@ -87,9 +92,9 @@ final class RocksResources {
                 .setTableCacheNumshardbits(0)
                 .setBytesPerSync(MIB)
                 .setAllowFAllocate(false)
-                .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
-                .setMaxLogFileSize(MIB)
-                .setKeepLogFileNum(2)
+                // Each database holds two such buffers, of at most 64 KiB, for its manifest and its unused WAL.
+                .setWritableFileMaxBufferSize(memoryBytes < SMALL_ENGINE_BYTES ? 8 << 10 : MIB)
+                .setLogger(logger)
                 .setStatsDumpPeriodSec(0)
                 .setStatsPersistPeriodSec(0);
         for (Table.Layout layout : Table.Layout.values()) {
@@ -167,6 +172,14 @@ final class RocksResources {
                 tuneForPointReads(options, format, memoryBytes);
                 format.setBlockSize(16_384).setBlockRestartInterval(8);
             }
+        }
+        if (memoryBytes < SMALL_ENGINE_BYTES) {
+            // The filters and first blocks of empty memtables would exceed their budget, and each write would cause a
+            // flush.
+            options.setMemtablePrefixBloomSizeRatio(0)
+                    .setArenaBlockSize(4 << 10)
+                    // Each open file takes about 12 KiB outside the cache.
+                    .setLevel0FileNumCompactionTrigger(4);
         }
         return options.setTableFormatConfig(format);
     }
