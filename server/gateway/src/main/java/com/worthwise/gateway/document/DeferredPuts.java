@@ -65,7 +65,8 @@ final class DeferredPuts {
         if (puts.isEmpty()) {
             scheduleRound();
         }
-        refused.reversed().forEach(puts::addFirst);
+        // A put expires only in the answer to an attempt, so each must get its turn while new ones keep arriving.
+        refused.forEach(puts::addLast);
     }
 
     private void scheduleRound() {

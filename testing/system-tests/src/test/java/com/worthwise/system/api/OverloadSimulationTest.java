@@ -54,6 +54,17 @@ class OverloadSimulationTest {
     }
 
     @Test
+    void lastingOverloadHoldsNoPutBeyondTheWriteTimeout() {
+        limitTextStore();
+        List<CompletableFuture<Reply>> puts =
+                sendTraffic(2 * CAPACITY_PER_SECOND, 8).puts();
+
+        sendTraffic(2 * CAPACITY_PER_SECOND, 12);
+
+        assertThat(puts.stream().filter(put -> !put.isDone()).count()).isZero();
+    }
+
+    @Test
     void slowLogLimitsPutsToItsRate() {
         workspace.putText("first", "apple");
         limitLog(WriteRequest.class, request -> request.getOperationsCount() * OPERATION_NANOS);
