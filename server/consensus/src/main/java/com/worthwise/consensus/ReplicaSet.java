@@ -44,6 +44,9 @@ final class ReplicaSet<S extends StateMachine> implements LocalReplicas<S> {
     private final NavigableMap<Long, LocalReplica<S>> replicasByGroupId = new ConcurrentSkipListMap<>();
     private final Map<Long, LocalReplica<?>> nodeReplicasByGroupId;
     private final Set<Long> locallySplitGroupIds = ConcurrentHashMap.newKeySet();
+    /** The trusted children that splits have created during the graceful stop. */
+    private final Map<Long, LogContent> unopenedChildrenByLogId = new ConcurrentHashMap<>();
+
     private boolean stopped;
 
     ReplicaSet(
@@ -224,7 +227,7 @@ final class ReplicaSet<S extends StateMachine> implements LocalReplicas<S> {
     }
 
     private void sealLogs() {
-        Map<Long, LogContent> contentsByLogId = new TreeMap<>();
+        Map<Long, LogContent> contentsByLogId = new TreeMap<>(unopenedChildrenByLogId);
         for (LocalReplica<S> replica : replicasByGroupId.values()) {
             if (replica.isTrusted() && replica.context.usesNodeEpochs()) {
                 contentsByLogId.put(replica.record.getLogId(), replica.context.getContent());
@@ -319,6 +322,8 @@ final class ReplicaSet<S extends StateMachine> implements LocalReplicas<S> {
             LOGGER.info("created the child of a split: group={} trusted={}", groupId, trustedStart);
             if (!stopped) {
                 openReplica(groupId, record, log, trustedStart);
+            } else if (trustedStart) {
+                unopenedChildrenByLogId.put(record.getLogId(), log.getContent());
             }
         }
     }
