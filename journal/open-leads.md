@@ -7,9 +7,7 @@ been shown are in the [README](../README.md#known-issues).
 
 - Damage to the last WAL write, within a second before a power loss and on every disk that has it, still looks like a torn write.
 - The repeat of a restriction that was undone before the upgrade can still get 200.
-- A partition without any complete replica stays at 503. If an earlier release split it off, it can also block copies of its parent.
-- A child that is created during a graceful stop gets no seal, and so waits for a lost node that is not fenced.
-- An election can forget the last second of a silent shard's backlog, because its summary is logged once a second.
+- A partition that an earlier release split off, and that has no complete replica, can block copies of its parent.
 
 ## Stores, search and embedder
 

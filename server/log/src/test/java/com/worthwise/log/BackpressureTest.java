@@ -36,6 +36,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class BackpressureTest {
     private LogCluster cluster;
@@ -170,6 +171,18 @@ final class BackpressureTest {
         }
         Stream.of(Role.VECTOR, Role.TEXT, Role.METADATA).forEach(store -> report(store, 0, 20, 0));
         assertThat(write(createNewPage(0))).containsExactly(APPLIED);
+    }
+
+    @Test
+    @ExpectedToFail("The summary of a backlog is logged once a second")
+    void electionRightAfterThePutsDoesNotResetABound() {
+        startCluster(LogSettings.MAX_CHUNKS_PER_WORKSPACE, "20");
+        assertThat(countAcceptedPages(0, 20)).isEqualTo(20);
+
+        cluster.crashNode(cluster.waitForLeader(PARTITION_ID));
+        cluster.checkVersion(PARTITION_ID, createKey(0, "page"));
+
+        assertThat(write(createNewPage(0))).containsExactly(BACKLOG_FULL);
     }
 
     @Test
