@@ -134,7 +134,8 @@ final class Leadership {
     }
 
     void runMaintenance(RaftEngine engine) {
-        proposals.expireProposals(!getLeaderAddress().isEmpty());
+        proposals.expireProposals(
+                getLeaderAddress().isEmpty() ? contacts.getLastMessageMillis() : context.getNowMillis());
         if (transfer != null && context.getNowMillis() >= transfer.startMillis + TRANSFER_TIMEOUT_MILLIS) {
             failTransfer("it did not finish within " + TRANSFER_TIMEOUT_MILLIS + " ms");
         } else if (transfer != null

@@ -23,7 +23,7 @@ final class Proposals {
     private final ReplicaContext context;
     private final Supplier<RpcException> notLeaderSupplier;
     private final Deque<Proposal> pending = new ArrayDeque<>();
-    private long leaderKnownMillis = Long.MIN_VALUE;
+    private long lastContactMillis = Long.MIN_VALUE;
 
     Proposals(ReplicaContext context, Supplier<RpcException> notLeaderSupplier) {
         this.context = context;
@@ -47,12 +47,11 @@ final class Proposals {
         }
     }
 
-    /** Abandons old proposals. The shorter timeout applies only if no leader, which would settle them, was known for as long. */
-    void expireProposals(boolean leaderKnown) {
-        if (leaderKnown) {
-            leaderKnownMillis = context.getNowMillis();
-        }
-        long timeoutMillis = leaderKnownMillis > context.getNowMillis() - TIMEOUT_WITHOUT_LEADERSHIP_MILLIS
+    /** Abandons old proposals. The shorter timeout applies only if the replica has neither known a leader, which would settle
+     * them, nor heard of an election for as long. {@code contactMillis} is a time at which it did. */
+    void expireProposals(long contactMillis) {
+        lastContactMillis = Math.max(lastContactMillis, contactMillis);
+        long timeoutMillis = lastContactMillis > context.getNowMillis() - TIMEOUT_WITHOUT_LEADERSHIP_MILLIS
                 ? TIMEOUT_MILLIS
                 : TIMEOUT_WITHOUT_LEADERSHIP_MILLIS;
         while (!pending.isEmpty() && context.getNowMillis() - pending.getFirst().appendMillis() >= timeoutMillis) {

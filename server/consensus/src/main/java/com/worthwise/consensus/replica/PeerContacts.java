@@ -37,6 +37,7 @@ public final class PeerContacts {
     private volatile @Nullable Role role;
     private volatile long replicatedIndex;
     private volatile long loopProgressMillis;
+    private volatile long lastMessageMillis = Long.MIN_VALUE;
 
     public PeerContacts(ReplicaContext context) {
         this.context = context;
@@ -108,6 +109,15 @@ public final class PeerContacts {
             }
         }
         return diskStatuses;
+    }
+
+    public void recordMessage() {
+        lastMessageMillis = context.getNowMillis();
+    }
+
+    /** Returns when any peer last sent a Raft message, such as a request for a vote. */
+    public long getLastMessageMillis() {
+        return lastMessageMillis;
     }
 
     public void recordLeaderContact() {

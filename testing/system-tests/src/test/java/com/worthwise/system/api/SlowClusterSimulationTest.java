@@ -86,6 +86,21 @@ class SlowClusterSimulationTest {
     }
 
     @Test
+    void writeIsSettledAfterALongElection() {
+        String leader = api.findLogLeader();
+        List<String> nodes = api.cluster.listNodes("log");
+        // Only the leader receives messages, so it sees its followers campaign in vain.
+        nodes.stream()
+                .filter(receiver -> !receiver.equals(leader))
+                .forEach(receiver -> nodes.forEach(sender -> api.cluster.blockLink(sender, receiver)));
+        CompletableFuture<Reply> put = startPut("acme");
+        api.simulation.runFor(Duration.ofSeconds(6));
+        api.cluster.healPartitions();
+
+        api.client.waitForReply(put).requireSuccess();
+    }
+
+    @Test
     void putsWaitForAStoreThatIsSlightlyTooSlow() {
         limitTextStore();
 
