@@ -7,6 +7,7 @@ import com.worthwise.gateway.http.ErrorCode;
 import com.worthwise.gateway.http.Identifiers;
 import com.worthwise.gateway.http.JsonInput;
 import com.worthwise.gateway.http.JsonOutput;
+import com.worthwise.gateway.partition.PartitionReader;
 import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.ShardTables;
@@ -27,9 +28,11 @@ public final class ClusterApi {
     private static final List<Role> SPLITTABLE_ROLES = List.of(Role.LOG, Role.TEXT, Role.METADATA, Role.VECTOR);
 
     private final ControllerCalls controller;
+    private final PartitionReader reader;
 
     public ClusterApi(NodeContext context) {
         controller = new ControllerCalls(context);
+        reader = new PartitionReader(context);
     }
 
     public CompletableFuture<HttpResponse> getCluster(ApiRequest request) {
@@ -68,15 +71,17 @@ public final class ClusterApi {
     }
 
     public CompletableFuture<HttpResponse> startVerification(ApiRequest request) {
-        return startOperation(StartOperationRequest.newBuilder()
-                .setVerification(
-                        StartOperationRequest.Verification.newBuilder().setWorkspaceKey(parseWorkspaceKey(request))));
+        return requireWrittenWorkspace(parseWorkspaceKey(request))
+                .thenCompose(workspaceKey -> startOperation(StartOperationRequest.newBuilder()
+                        .setVerification(
+                                StartOperationRequest.Verification.newBuilder().setWorkspaceKey(workspaceKey))));
     }
 
     public CompletableFuture<HttpResponse> startCompaction(ApiRequest request) {
-        return startOperation(StartOperationRequest.newBuilder()
-                .setCompaction(
-                        StartOperationRequest.Compaction.newBuilder().setWorkspaceKey(parseWorkspaceKey(request))));
+        return requireWrittenWorkspace(parseWorkspaceKey(request))
+                .thenCompose(workspaceKey -> startOperation(StartOperationRequest.newBuilder()
+                        .setCompaction(
+                                StartOperationRequest.Compaction.newBuilder().setWorkspaceKey(workspaceKey))));
     }
 
     public CompletableFuture<HttpResponse> startDrain(ApiRequest request) {
@@ -93,6 +98,23 @@ public final class ClusterApi {
                         request.setOperationId(controller.generateId()).build())
                 .thenApply(status -> JsonOutput.createResponse(
                         202, json -> json.writeStringField("operation_id", status.getOperationId())));
+    }
+
+    /** An operation on a mistyped ID would succeed. A deleted workspace passes, and so does the empty key, which means all. */
+    private CompletableFuture<ByteString> requireWrittenWorkspace(ByteString workspaceKey) {
+        if (workspaceKey.isEmpty()) {
+            return CompletableFuture.completedFuture(workspaceKey);
+        }
+        return reader.checkVersions(workspaceKey, List.of(), List.of(), PartitionReader.DEFAULT_TIMEOUT_MILLIS)
+                .thenApply(check -> {
+                    if (check.getWorkspace().getLatestVersion() == 0) {
+                        throw new ApiException(
+                                ErrorCode.NOT_FOUND,
+                                "workspace " + ApiException.quoteInput(Keys.getWorkspaceId(workspaceKey))
+                                        + " does not exist");
+                    }
+                    return workspaceKey;
+                });
     }
 
     private static ByteString parseWorkspaceKey(ApiRequest request) {

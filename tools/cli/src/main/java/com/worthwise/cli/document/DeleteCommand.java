@@ -1,7 +1,9 @@
 package com.worthwise.cli.document;
 
+import com.worthwise.cli.terminal.CommandException;
 import com.worthwise.cli.terminal.WorkspaceCommand;
 import com.worthwise.client.WorthwiseClient;
+import com.worthwise.client.WorthwiseException;
 import com.worthwise.client.model.WriteOperation;
 import com.worthwise.client.model.WriteResult;
 import java.util.Map;
@@ -30,6 +32,9 @@ public final class DeleteCommand extends WorkspaceCommand {
         if (entireWorkspace && versions.hasCondition()) {
             throw createUsageError("--if-version and --source-version apply to a document, not to --entire-workspace");
         }
+        if (entireWorkspace && isNeverWritten(client)) {
+            throw new CommandException("workspace \"" + workspaceId + "\" does not exist, so nothing was deleted");
+        }
         WriteResult result = documentId == null
                 ? client.deleteWorkspace(workspaceId)
                 : client.writeDocument(versions.addConditions(WriteOperation.delete(workspaceId, documentId)));
@@ -38,5 +43,15 @@ public final class DeleteCommand extends WorkspaceCommand {
                 () -> "Deleted " + (documentId == null ? "workspace " + workspaceId : documentId) + " at version "
                         + result.version() + ".");
         return 0;
+    }
+
+    /** Returns false if that is unknown, because a refused read must not prevent a deletion. */
+    private boolean isNeverWritten(WorthwiseClient client) {
+        try {
+            client.listDocuments(workspaceId, 1, null);
+            return false;
+        } catch (WorthwiseException e) {
+            return e.getProblem().code().equals("not_found");
+        }
     }
 }

@@ -1,0 +1,48 @@
+package com.worthwise.system.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.worthwise.client.WorthwiseClient;
+import com.worthwise.launcher.LocalCluster;
+import com.worthwise.system.ClusterExtension;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The commands with which an operator erases a workspace, given an ID that was never written. */
+@ExtendWith(ClusterExtension.class)
+@Timeout(300)
+final class UnknownWorkspaceTest {
+    private final String workspaceId = ClusterExtension.createWorkspaceId();
+    private final LocalCluster cluster;
+    private final WorthwiseClient client;
+
+    UnknownWorkspaceTest(LocalCluster cluster, WorthwiseClient client) {
+        this.cluster = cluster;
+        this.client = client;
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"delete --entire-workspace", "compact", "compact --no-wait", "verify"})
+    void commandFailsForAnUnknownWorkspace(String command) {
+        CommandResult result = runCommand(command);
+
+        assertThat(result.exitCode()).isEqualTo(1);
+        assertThat(result.errors()).contains("workspace \"" + workspaceId + "\" does not exist");
+        assertThat(client.getWorkspace(workspaceId)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"delete --entire-workspace", "verify"})
+    void commandAcceptsAnEmptyAndADeletedWorkspace(String command) {
+        client.createWorkspace(workspaceId);
+        runCommand(command).requireOutput();
+        client.deleteWorkspace(workspaceId);
+        runCommand(command).requireOutput();
+    }
+
+    private CommandResult runCommand(String command) {
+        return CommandResult.runOnCluster(cluster, (command + " --workspace " + workspaceId).split(" "));
+    }
+}
