@@ -10,4 +10,4 @@
 
 **Test:** `WorthwiseClientTest.sendsSmallerRequestsAfterATimeout` and its counterpart in `client.test.ts`.
 
-**Cost:** The size stays lower for the life of the client, also if the cause was a paused gateway.
+**Cost:** The size stayed lower for the life of the client, until `bug-batch-size-never-grows.md`.

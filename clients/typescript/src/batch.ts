@@ -3,8 +3,6 @@ import { encodeJson } from "./json.js";
 import type { BatchResult, Problem, WriteOperation } from "./types.js";
 
 const MAX_OPERATION_COUNT = 1000;
-const MIN_BATCH_LENGTH = 64 << 10;
-const MIN_TIMED_OUT_BATCH_LENGTH = 256 << 10;
 /** Versions only rise, so every attempt that arrives later fails the same condition. */
 const PERMANENT_CONDITION_CODES = new Set([
   "version_mismatch",
@@ -53,7 +51,17 @@ class UnsettledDocuments {
 
 export function classifyWrite(conditions: { op?: string; if_version?: number; source_version?: number }): Effect {
   if (conditions.op === "restore") return "write";
-  return conditions.if_version === undefined && conditions.source_version === undefined ? "write" : "idempotent_write";
+  if (conditions.source_version !== undefined) return "idempotent_write";
+  return conditions.if_version === undefined ? "write" : "conditional_write";
+}
+
+function classifyBatch(entries: Entry[]): Effect {
+  if (entries.some(({ effect }) => effect === "write")) return "write";
+  // The resend of an operation that a later one has superseded gets 409.
+  const repeatsDocument = new Set(entries.map(({ documentKey }) => documentKey)).size < entries.length;
+  return !repeatsDocument && entries.every(({ hasSourceVersion }) => hasSourceVersion)
+    ? "idempotent_write"
+    : "conditional_write";
 }
 
 /** Divides `operations` into requests, sends those in order, and resends the operations for which that is safe. */
@@ -67,7 +75,7 @@ export async function writeOperations(
   let batchLength = 0;
   for (const operation of operations) {
     const entry = createEntry(operation);
-    if (batch.length === MAX_OPERATION_COUNT || batchLength + entry.json.length > gateways.maxBatchLength) {
+    if (batch.length === MAX_OPERATION_COUNT || batchLength + entry.json.length > gateways.batchSizeLimit.maxLength) {
       results.push(...(await sendBatch(gateways, batch, unsettled)));
       batch = [];
       batchLength = 0;
@@ -109,16 +117,16 @@ async function sendWithRetries(gateways: GatewayPool, batch: Entry[], unsettled:
   const backoff = gateways.createBackoff();
   for (let pending = batch.filter((entry) => !unsettled.refuseIfUnsafe(entry)); pending.length > 0;) {
     const body = `{"operations":[${pending.map(encodeEntry).join(",")}]}`;
-    const effect = pending.some((entry) => entry.effect === "write") ? "write" : "idempotent_write";
+    const effect = classifyBatch(pending);
+    const startMs = performance.now();
     const attempt = await gateways.sendOnce<{ results?: BatchResult[] } | undefined>(
       { method: "POST", path: "/v1/batch", effect, body },
       backoff,
     );
     const failure = "problem" in attempt ? attempt : undefined;
-    const minLength = failure?.timedOut ? MIN_TIMED_OUT_BATCH_LENGTH : MIN_BATCH_LENGTH;
-    if ((failure?.timedOut || failure?.problem.status === 413) && body.length > minLength) {
-      gateways.maxBatchLength = Math.min(gateways.maxBatchLength, Math.max(minLength, body.length / 2));
-    }
+    if (!failure) gateways.batchSizeLimit.recordSuccess(body.length, performance.now() - startMs);
+    else if (failure.timedOut) gateways.batchSizeLimit.recordTimeout(body.length);
+    else if (failure.problem.status === 413) gateways.batchSizeLimit.recordTooLarge(body.length);
     // Either refusal of a whole request can be caused by one operation.
     if ((failure?.problem.status === 413 || failure?.problem.code === "invalid_request") && pending.length > 1) {
       await sendWithRetries(gateways, pending.slice(0, pending.length >> 1), unsettled);
@@ -128,7 +136,7 @@ async function sendWithRetries(gateways: GatewayPool, batch: Entry[], unsettled:
     const results = "value" in attempt ? (attempt.value?.results ?? []) : pending.map(() => attempt.problem);
     pending = recordResults(pending, results);
     if (correctDeletionConditions(gateways, pending)) continue;
-    if (pending.length === 0 || failure?.permanent || !(await backoff.sleepBeforeRetry(failure?.retryAfterMs))) break;
+    if (pending.length === 0 || failure?.permanent || !(await backoff.sleepBeforeRetry(attempt.retryAfterMs))) break;
   }
   for (const entry of batch) unsettled.addIfUnsettled(entry);
 }
@@ -139,7 +147,7 @@ function encodeEntry({ json, ifDeletedVersion }: Entry): string {
 
 /** All operations of a workspace get the same condition, so that its refusal cannot reorder them. */
 function addDeletionConditions({ deletedVersions }: GatewayPool, batch: Entry[]): void {
-  const resendable = batch.filter(({ effect }) => effect === "idempotent_write");
+  const resendable = batch.filter(({ effect }) => effect !== "write");
   const workspaceIds = new Set(resendable.map(({ workspaceId }) => workspaceId));
   for (const entry of batch) {
     const { workspaceId } = entry;

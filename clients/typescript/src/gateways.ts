@@ -1,3 +1,4 @@
+import { BatchSizeLimit } from "./batch-size-limit.js";
 import { DeletedVersions } from "./deleted-versions.js";
 import { decodeJson } from "./json.js";
 import type { Problem } from "./types.js";
@@ -21,8 +22,11 @@ export class WorthwiseError extends Error {
   }
 }
 
-/** Determines what may be resent after an unknown outcome. */
-export type Effect = "read" | "idempotent_write" | "write";
+/**
+ * Determines what may be resent after an unknown outcome. The resend of a conditional write is safe, but is refused if an
+ * earlier attempt has applied, which leaves the outcome unknown.
+ */
+export type Effect = "read" | "idempotent_write" | "conditional_write" | "write";
 
 export interface ApiRequest {
   method: string;
@@ -36,7 +40,8 @@ export interface ApiRequest {
 }
 
 export type Attempt<T> =
-  { value: T } | { problem: Problem; retryAfterMs?: number; permanent?: boolean; timedOut?: boolean };
+  | { value: T; retryAfterMs: number }
+  | { problem: Problem; retryAfterMs?: number; permanent?: boolean; timedOut?: boolean };
 
 const AVOIDANCE_PERIOD_MS = 5000;
 const SLOW_FAILURE_MS = 1000;
@@ -73,7 +78,7 @@ export function describeFailedResend(problem: Problem): Problem {
 function describeLostResponse(effect: Effect, detail: string): Problem {
   return effect === "read"
     ? { status: 503, code: "unavailable", detail, retryable: true }
-    : { status: 504, code: "outcome_unknown", detail, retryable: effect === "idempotent_write" };
+    : { status: 504, code: "outcome_unknown", detail, retryable: effect !== "write" };
 }
 
 /** Returns undefined unless `body` has a gateway's fields. The media type is a standard, which proxies use too. */
@@ -126,11 +131,16 @@ export class Backoff {
   /**
    * Returns the timeout of the next attempt. A silent gateway must not use up the total timeout, so a request that can be
    * resent gets half of it, then a quarter and so on, until all gateways but one have timed out. A single
-   * URL may be a load balancer's, and counts as two.
+   * URL may be a load balancer's, and counts as two. A conditional write is abandoned only just before the total timeout, and
+   * not at all if `requestTimeoutMs` is longer than that.
    */
   computeAttemptTimeoutMs(request: ApiRequest, requestTimeoutMs: number, gatewayCount: number): number {
     const { effect, serverWaitMs = 0 } = request;
-    const shareMs = Math.floor((this.#retryTimeoutMs - serverWaitMs) / 2 ** (this.#timeoutCount + 1));
+    const conditional = effect === "conditional_write";
+    if (conditional && requestTimeoutMs > this.#retryTimeoutMs) return requestTimeoutMs;
+    const shareMs = conditional
+      ? Math.floor(this.#retryTimeoutMs - MIN_SHARE_MS)
+      : Math.floor((this.#retryTimeoutMs - serverWaitMs) / 2 ** (this.#timeoutCount + 1));
     const shortened =
       effect !== "write" &&
       this.#timeoutCount < Math.max(1, gatewayCount - 1) &&
@@ -162,8 +172,8 @@ export class Backoff {
 /** Sends requests to the gateways in turn, avoids those that failed recently, and applies the retry rules. */
 export class GatewayPool {
   readonly deletedVersions = new DeletedVersions();
-  /** In UTF-16 code units, each of which takes at most 3 bytes. It falls when a request is too large for a proxy, or times out. */
-  maxBatchLength = 4 << 20;
+  readonly batchSizeLimit: BatchSizeLimit;
+  readonly #requestTimeoutMs: number;
   readonly #options: ClientOptions;
   readonly #urls: string[];
   readonly #avoidedUntilMs = new Map<string, number>();
@@ -179,6 +189,8 @@ export class GatewayPool {
     if (!/^[!-~]+$/.test(this.#options.apiKey)) {
       throw new RangeError("an API key of printable ASCII characters is required");
     }
+    this.#requestTimeoutMs = options.requestTimeoutMs ?? 30_000;
+    this.batchSizeLimit = new BatchSizeLimit(this.#requestTimeoutMs);
     this.#urls = options.gateways.map((url) => url.replace(/\/+$/, ""));
   }
 
@@ -202,10 +214,9 @@ export class GatewayPool {
 
   /** Delivers `request` at most once. Gateways that accept no connection are skipped. */
   async sendOnce<T>(request: ApiRequest, backoff: Backoff): Promise<Attempt<T>> {
-    const requestTimeoutMs = this.#options.requestTimeoutMs ?? 30_000;
     let code = "";
     for (const url of this.#orderGateways(backoff)) {
-      const timeoutMs = backoff.computeAttemptTimeoutMs(request, requestTimeoutMs, this.#urls.length);
+      const timeoutMs = backoff.computeAttemptTimeoutMs(request, this.#requestTimeoutMs, this.#urls.length);
       const startMs = performance.now();
       try {
         const attempt = await this.#sendTo<T>(url, request, timeoutMs);
@@ -263,9 +274,12 @@ export class GatewayPool {
     // A gateway that is stopping closes its connections.
     if (response.headers.get("Connection") === "close") this.#avoidGateway(url);
     const text = await response.text();
-    if (response.ok)
-      return { value: response.status === 204 ? (undefined as T) : decodeJson<T>(text, request.keepsNumberNotation) };
     const retryAfterMs = 1000 * (Number(response.headers.get("Retry-After")) || 0);
+    if (response.ok)
+      return {
+        value: response.status === 204 ? (undefined as T) : decodeJson<T>(text, request.keepsNumberNotation),
+        retryAfterMs,
+      };
     if (response.headers.get("Content-Type")?.startsWith("application/problem+json")) {
       const problem = parseGatewayProblem(response.status, text);
       if (problem) return { problem, retryAfterMs };

@@ -331,3 +331,44 @@ test("sends smaller requests after a timeout", async (context) => {
     [200, 200],
   );
 });
+
+test("requests grow again after a timeout, but not beyond the limit of a proxy", async (context) => {
+  context.mock.method(performance, "now", () => 1);
+  const operationCounts: number[] = [];
+  const { mock } = context.mock.method(globalThis, "fetch", async (_: string, { body }: { body: string }) => {
+    const { length } = JSON.parse(body).operations;
+    operationCounts.push(length);
+    const results = Array(length).fill({ status: 200, version: 1 });
+    return new Response(JSON.stringify({ results }), { status: length > 8 ? 413 : 200 });
+  });
+  const client = new WorthwiseClient({ gateways: ["http://a.invalid"], apiKey: "key" });
+  const writePuts = (count: number) =>
+    client.writeBatch(Array(count).fill({ ...createPut("d"), text: "x".repeat(200_000) }));
+  await writePuts(16);
+  mock.mockImplementationOnce(() => Promise.reject(new DOMException("", "TimeoutError")));
+  await writePuts(4);
+  await writePuts(22);
+  assert.deepEqual(operationCounts, [16, 8, 8, 2, 4, 8, 8]);
+});
+
+test("retries a refused operation after the Retry-After of its batch", async (context) => {
+  const sleepFor = context.mock.method(timers, "sleepFor", async (_delayMs: number) => {});
+  const replies = [{ status: 200, body: { results: [createProblem(429)] }, retryAfter: "1" }, createBatchAck(1)];
+  assert.deepEqual(await writeAndListStatuses(context, replies, [DELETE]), [200]);
+  assert.equal(Math.floor(Number(sleepFor.mock.calls[0]?.arguments[0]) / 1000), 1);
+});
+
+test("a write whose resend would be refused times out as late as a retry allows", async (context) => {
+  context.mock.method(performance, "now", () => 1);
+  const { mock } = context.mock.method(AbortSignal, "timeout");
+  const { client } = await startGateway(context, [ACK, ACK, createBatchAck(1), createBatchAck(1), createBatchAck(2)]);
+  await client.deleteDocument("w", "d", { source_version: 1, if_version: 1 });
+  await client.deleteDocument("w", "d", { if_version: 1 });
+  await client.writeBatch([{ ...DELETE, source_version: 1 }]);
+  await client.writeBatch([{ ...DELETE, if_version: 1 }]);
+  await client.writeBatch([1, 2].map((source_version) => ({ ...DELETE, source_version })));
+  assert.deepEqual(
+    mock.calls.map((call) => call.arguments[0]),
+    [15_000, 29_000, 15_000, 29_000, 29_000],
+  );
+});

@@ -21,6 +21,8 @@ record ApiRequest(
     enum Effect {
         READ,
         IDEMPOTENT_WRITE,
+        /** A resend is safe, but is refused if an earlier attempt has applied, which leaves the outcome unknown. */
+        CONDITIONAL_WRITE,
         WRITE
     }
 
@@ -37,6 +39,10 @@ record ApiRequest(
                 ifVersion,
                 idempotent ? Effect.IDEMPOTENT_WRITE : Effect.WRITE,
                 Duration.ZERO);
+    }
+
+    ApiRequest withEffect(Effect newEffect) {
+        return new ApiRequest(method, path, body, ifVersion, newEffect, serverWait);
     }
 
     /** Percent-encodes a path segment or query value. */

@@ -31,10 +31,17 @@ final class Backoff {
     /**
      * Returns the timeout of the next attempt. A silent gateway must not use up the total timeout, so a request that can be
      * resent gets half of it, then a quarter and so on, until all gateways but one have timed out. A single
-     * URL may be a load balancer's, and counts as two.
+     * URL may be a load balancer's, and counts as two. A conditional write is abandoned only just before the total timeout, and
+     * not at all if {@code requestTimeout} is longer than that.
      */
     Duration computeAttemptTimeout(ApiRequest request, Duration requestTimeout, int gatewayCount) {
-        Duration share = retryTimeout.minus(request.serverWait()).dividedBy(2L << Math.min(timeoutCount, 32));
+        boolean conditional = request.effect() == ApiRequest.Effect.CONDITIONAL_WRITE;
+        if (conditional && requestTimeout.compareTo(retryTimeout) > 0) {
+            return requestTimeout;
+        }
+        Duration share = conditional
+                ? retryTimeout.minusMillis(MIN_SHARE_MILLIS)
+                : retryTimeout.minus(request.serverWait()).dividedBy(2L << Math.min(timeoutCount, 32));
         Duration retryStart = request.serverWait().plus(share).plusMillis(delayMillis);
         boolean shortened = request.effect() != ApiRequest.Effect.WRITE
                 && timeoutCount < Math.max(1, gatewayCount - 1)

@@ -19,23 +19,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** Divides operations into batch requests, sends those in order, and resends the operations for which that is safe. */
 final class BatchWriter {
     private static final int MAX_OPERATION_COUNT = 1000;
-    private static final int MAX_BATCH_BYTES = 4 << 20;
-    private static final int MIN_BATCH_BYTES = 64 << 10;
-    private static final int MIN_TIMED_OUT_BATCH_BYTES = 256 << 10;
 
     record BatchResponse(List<BatchResult> results) {}
 
     private final GatewayPool gateways;
-    /** Falls when a proxy refuses a request as too large, or when a request times out, as it does on a slow link. */
-    private final AtomicLong maxBatchBytes = new AtomicLong(MAX_BATCH_BYTES);
+    private final BatchSizeLimit sizeLimit;
 
     BatchWriter(GatewayPool gateways) {
         this.gateways = gateways;
+        sizeLimit = new BatchSizeLimit(gateways.getRequestTimeout());
     }
 
     List<BatchResult> writeOperations(List<WriteOperation> operations) {
@@ -67,7 +63,7 @@ final class BatchWriter {
         long batchBytes = 0;
         while (entries.hasNext()) {
             BatchEntry entry = entries.next();
-            if (batch.size() == MAX_OPERATION_COUNT || batchBytes + entry.json.length > maxBatchBytes.get()) {
+            if (batch.size() == MAX_OPERATION_COUNT || batchBytes + entry.json.length > sizeLimit.getMaxBytes()) {
                 results.addAll(sendBatch(batch, unsettled));
                 batch.clear();
                 batchBytes = 0;
@@ -93,13 +89,18 @@ final class BatchWriter {
         List<BatchEntry> pending = new ArrayList<>(batch);
         pending.removeIf(unsettled::refuseIfUnsafe);
         while (!pending.isEmpty()) {
+            long requestBytes =
+                    pending.stream().mapToLong(entry -> entry.json.length).sum();
+            long startNanos = System.nanoTime();
             GatewayPool.Attempt<BatchResponse> attempt =
                     gateways.sendOnce(buildRequest(pending), BatchResponse.class, backoff);
             Problem problem = attempt.problem();
-            if (attempt.cause() instanceof HttpTimeoutException) {
-                halveBatchSize(pending, MIN_TIMED_OUT_BATCH_BYTES);
-            } else if (problem != null && problem.status() == 413) {
-                halveBatchSize(pending, MIN_BATCH_BYTES);
+            if (problem == null) {
+                sizeLimit.recordSuccess(requestBytes, Duration.ofNanos(System.nanoTime() - startNanos));
+            } else if (attempt.cause() instanceof HttpTimeoutException) {
+                sizeLimit.recordTimeout(requestBytes);
+            } else if (problem.status() == 413) {
+                sizeLimit.recordTooLarge(requestBytes);
             }
             // Either refusal of a whole request can be caused by one operation.
             if (problem != null
@@ -120,14 +121,6 @@ final class BatchWriter {
             }
         }
         batch.forEach(unsettled::addIfUnsettled);
-    }
-
-    private void halveBatchSize(List<BatchEntry> failedEntries, int minBytes) {
-        long failedBytes =
-                failedEntries.stream().mapToLong(entry -> entry.json.length).sum();
-        if (failedBytes > minBytes) {
-            maxBatchBytes.accumulateAndGet(Math.max(minBytes, failedBytes / 2), Math::min);
-        }
     }
 
     /** All operations of a workspace get the same condition, so that its refusal cannot reorder them. */
@@ -210,7 +203,18 @@ final class BatchWriter {
             body.write(index < entries.size() - 1 ? ',' : ']');
         }
         body.write('}');
-        Effect effect = entries.stream().allMatch(entry -> entry.idempotent) ? Effect.IDEMPOTENT_WRITE : Effect.WRITE;
-        return new ApiRequest("POST", "/v1/batch", body.toByteArray(), null, effect, Duration.ZERO);
+        return new ApiRequest("POST", "/v1/batch", body.toByteArray(), null, classifyBatch(entries), Duration.ZERO);
+    }
+
+    private static Effect classifyBatch(List<BatchEntry> entries) {
+        if (!entries.stream().allMatch(entry -> entry.idempotent)) {
+            return Effect.WRITE;
+        }
+        // The resend of an operation that a later one has superseded gets 409.
+        boolean repeatsDocument =
+                entries.stream().map(entry -> entry.key).distinct().count() < entries.size();
+        return !repeatsDocument && entries.stream().allMatch(entry -> entry.hasSourceVersion)
+                ? Effect.IDEMPOTENT_WRITE
+                : Effect.CONDITIONAL_WRITE;
     }
 }

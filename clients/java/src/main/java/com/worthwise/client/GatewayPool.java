@@ -87,6 +87,10 @@ final class GatewayPool implements AutoCloseable {
         return deletedVersions;
     }
 
+    Duration getRequestTimeout() {
+        return requestTimeout;
+    }
+
     Backoff createBackoff() {
         return backoffFactory.get();
     }
@@ -207,15 +211,15 @@ final class GatewayPool implements AutoCloseable {
             String url, ApiRequest request, HttpResponse<?> response, byte[] body, Class<T> responseType)
             throws IOException {
         int status = response.statusCode();
-        if (status / 100 == 2) {
-            byte[] json = status == 204 ? new byte[] {'{', '}'} : body;
-            return new Attempt<>(responseReader.readValue(json, responseType), null, Duration.ZERO, null);
-        }
         Duration retryAfter = response.headers()
                 .firstValue("Retry-After")
                 .filter(value -> value.matches("\\d{1,6}"))
                 .map(value -> Duration.ofSeconds(Long.parseLong(value)))
                 .orElse(Duration.ZERO);
+        if (status / 100 == 2) {
+            byte[] json = status == 204 ? new byte[] {'{', '}'} : body;
+            return new Attempt<>(responseReader.readValue(json, responseType), null, retryAfter, null);
+        }
         if (response.headers().firstValue("Content-Type").orElse("").startsWith("application/problem+json")) {
             Problem problem = parseGatewayProblem(status, body);
             if (problem != null) {
@@ -260,6 +264,6 @@ final class GatewayPool implements AutoCloseable {
     private static Problem describeLostResponse(ApiRequest request, String detail) {
         return request.effect() == Effect.READ
                 ? Problem.ofUnavailable(detail)
-                : Problem.ofUnknownOutcome(detail, request.effect() == Effect.IDEMPOTENT_WRITE);
+                : Problem.ofUnknownOutcome(detail, request.effect() != Effect.WRITE);
     }
 }

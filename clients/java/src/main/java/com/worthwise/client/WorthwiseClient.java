@@ -82,14 +82,15 @@ public final class WorthwiseClient implements AutoCloseable {
         if (sourceVersion != null) {
             path += (delete ? "?source_version=" + sourceVersion + "&" : "?") + "if_deleted_version=" + deletedVersion;
         }
+        ApiRequest request = ApiRequest.ofWrite(
+                operation.op().toUpperCase(Locale.ROOT),
+                path,
+                delete ? null : operation.fields(),
+                operation.ifVersion(),
+                sourceVersion != null);
+        boolean conditional = sourceVersion == null && operation.isIdempotent();
         return gateways.sendRequest(
-                ApiRequest.ofWrite(
-                        operation.op().toUpperCase(Locale.ROOT),
-                        path,
-                        delete ? null : operation.fields(),
-                        operation.ifVersion(),
-                        operation.isIdempotent()),
-                WriteResult.class);
+                conditional ? request.withEffect(ApiRequest.Effect.CONDITIONAL_WRITE) : request, WriteResult.class);
     }
 
     /**

@@ -95,6 +95,36 @@ final class WorthwiseClientTest {
     }
 
     @Test
+    void retriesRefusedOperationAfterTheRetryAfterOfItsBatch() {
+        replies.add(new Reply(200, "application/json", "{\"results\": [" + formatProblem(429) + "]}", 1));
+        replies.add(createBatchAck(1));
+        assertThat(client.writeBatch(List.of(PUT))).allMatch(BatchResult::isAcknowledged);
+        assertThat(retryDelays.getFirst()).isBetween(Duration.ofMillis(1000), Duration.ofMillis(1050));
+    }
+
+    @Test
+    void waitsForASlowWriteWhoseResendWouldBeRefused() throws IOException {
+        HttpServer slow = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0, "/", exchange -> {
+            new CompletableFuture<Boolean>()
+                    .completeOnTimeout(true, 1300, TimeUnit.MILLISECONDS)
+                    .join();
+            handleRequest(exchange);
+        });
+        slow.start();
+        replies.addAll(List.of(ACK, createBatchAck(1), createBatchAck(2)));
+        try (WorthwiseClient waiting = createBuilder(slow.getAddress().getPort())
+                .setRetryTimeout(Duration.ofSeconds(2))
+                .build()) {
+            assertThat(waiting.writeDocument(PUT.withIfVersion(1)).version()).isEqualTo(7);
+            assertThat(waiting.writeBatch(List.of(PUT.withIfVersion(1)))).allMatch(BatchResult::isAcknowledged);
+            assertThat(waiting.writeBatch(List.of(PUT.withSourceVersion(1), PUT.withSourceVersion(2))))
+                    .allMatch(BatchResult::isAcknowledged);
+        } finally {
+            slow.stop(0);
+        }
+    }
+
+    @Test
     void doesNotResendUnconditionalWriteAfterUnknownOutcome() {
         for (Reply reply : List.of(DISCONNECT, createProblem(504, 0), new Reply(503, "text/html", "from a proxy", 0))) {
             requests.clear();

@@ -28,6 +28,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -77,11 +78,19 @@ public final class BatchApi {
                             .replaceAll(operation ->
                                     operation.toBuilder().setBulk(false).build()));
         }
-        return batch.writeSlices()
-                .thenApply(_ -> JsonOutput.createResponse(
-                        200,
-                        json -> JsonOutput.writeObjectsField(
-                                json, "results", batch.listOutcomes(), this::writeOutcome)));
+        return batch.writeSlices().thenApply(_ -> createResponse(batch.listOutcomes()));
+    }
+
+    private HttpResponse createResponse(List<WriteOutcome> outcomes) {
+        HttpResponse response = JsonOutput.createResponse(
+                200, json -> JsonOutput.writeObjectsField(json, "results", outcomes, this::writeOutcome));
+        Map<String, String> headers = new TreeMap<>(response.headers());
+        for (WriteOutcome outcome : outcomes) {
+            if (outcome instanceof WriteOutcome.Failed failed) {
+                headers.putAll(failed.error().getRetryHeaders());
+            }
+        }
+        return new HttpResponse(200, headers, response.body());
     }
 
     private void writeOutcome(JsonGenerator json, WriteOutcome outcome) throws IOException {

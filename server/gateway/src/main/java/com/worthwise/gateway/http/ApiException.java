@@ -126,12 +126,15 @@ public final class ApiException extends RuntimeException {
         extraFields.writeFields(json);
     }
 
+    /** Returns the header that says when to retry a refusal, or no header. */
+    public Map<String, String> getRetryHeaders() {
+        return code.isRetryableRefusal() ? Map.of("retry-after", "1") : Map.of();
+    }
+
     public HttpResponse toResponse() {
-        Map<String, String> headers = new TreeMap<>();
+        Map<String, String> headers = new TreeMap<>(getRetryHeaders());
         headers.put("content-type", "application/problem+json");
-        if (code.isRetryableRefusal()) {
-            headers.put("retry-after", "1");
-        } else if (code == ErrorCode.UNAUTHORIZED) {
+        if (code == ErrorCode.UNAUTHORIZED) {
             headers.put("www-authenticate", "Bearer");
         }
         return new HttpResponse(code.getStatus(), headers, JsonOutput.encodeObject(this::writeFields));
