@@ -6,7 +6,11 @@ import com.worthwise.embedder.EmbeddingException;
 import com.worthwise.embedder.EmbeddingException.Kind;
 import com.worthwise.runtime.settings.Settings;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -187,6 +191,34 @@ class DegradedEmbedderTest {
         cluster.runFor(900_000);
 
         assertThat(cluster.readFreshness(2, "w").getRejectedChunkCount()).isOne();
+    }
+
+    @Test
+    void responsesToEarlierCallsHideNoCrash() {
+        List<Long> crashTimes = new ArrayList<>(List.of(-10_000L));
+        Set<List<String>> failingCalls = Collections.newSetFromMap(new IdentityHashMap<>());
+        cluster.embedder.workerCount = 1000;
+        cluster.embedder.serviceTime = () -> {
+            long nowMillis = cluster.log.getTimeMillis();
+            if (nowMillis >= crashTimes.getLast() + 3000 && hasFailingInput(cluster.embedder.calls.getLast())) {
+                crashTimes.add(nowMillis);
+            }
+            if (nowMillis >= crashTimes.getLast() + 3000) {
+                return Duration.ofMillis(200);
+            }
+            failingCalls.add(cluster.embedder.calls.getLast());
+            return Duration.ZERO;
+        };
+        cluster.embedder.faults =
+                inputs -> failingCalls.remove(inputs) ? new EmbeddingException(Kind.RETRYABLE, "502") : null;
+        putFailingPage(40);
+
+        for (int index = 0; index < 1800; index++) {
+            cluster.log.putDocument("tenant" + index % 10, "page" + index, "edit " + index);
+            cluster.runFor(100);
+        }
+
+        assertThat(crashTimes).hasSizeLessThan(14);
     }
 
     @Test

@@ -72,7 +72,11 @@ final class CrashBackoff {
         }
     }
 
-    void recordSuccess(long nowMillis) {
+    void recordSuccess(long startMillis, long nowMillis) {
+        if (startMillis < lastFailureMillis) {
+            // The server may have accepted that call before it crashed.
+            return;
+        }
         if (outageStartMillis <= nowMillis - MIN_OUTAGE_MILLIS) {
             failedTasks.stream().map(EmbeddingTask::getWorkspaceKey).distinct().forEach(workspaceKey -> {
                 Crashes previous = crashesByWorkspace.get(workspaceKey);

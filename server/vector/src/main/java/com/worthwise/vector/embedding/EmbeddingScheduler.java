@@ -87,6 +87,7 @@ public final class EmbeddingScheduler {
     private final SequencedSet<ByteString> suspectDocumentKeys = new LinkedHashSet<>();
 
     private boolean lastCallSucceeded = true;
+    private long lastFailureMillis = Long.MIN_VALUE;
     private long lastSuccessMillis = Long.MIN_VALUE;
     private long lastInconsistencyMillis = Long.MIN_VALUE;
     private long batchBytesLimit;
@@ -322,12 +323,12 @@ public final class EmbeddingScheduler {
         slots.recordSuccess(call, nowMillis);
         releaseSlot(call);
         health.recordSuccess();
-        lastCallSucceeded = true;
+        lastCallSucceeded |= call.startMillis >= lastFailureMillis;
         lastSuccessMillis = nowMillis;
         if (slots.isOverdue(call, nowMillis)) {
             crashBackoff.recordOverdueResponse(call.startMillis);
         }
-        crashBackoff.recordSuccess(nowMillis);
+        crashBackoff.recordSuccess(call.startMillis, nowMillis);
         if (sizeFailedBefore) {
             lastInconsistencyMillis = nowMillis;
         }
@@ -371,6 +372,7 @@ public final class EmbeddingScheduler {
         releaseSlot(call);
         lastCallSucceeded = false;
         long nowMillis = clock.getMonotonicMillis();
+        lastFailureMillis = nowMillis;
         EmbeddingException exception = failure instanceof EmbeddingException known
                 ? known
                 : new EmbeddingException(EmbeddingException.Kind.RETRYABLE, failure.toString());
