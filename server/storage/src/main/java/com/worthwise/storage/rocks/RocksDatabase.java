@@ -56,11 +56,13 @@ final class RocksDatabase implements Database {
     private final RocksHandle handle;
     private final RocksReader reader;
     private final RocksEraser eraser;
+    private final WriteStallLimits stallLimits = new WriteStallLimits();
     private final Map<String, Integer> familyIds = new HashMap<>();
     private final BufferBudget.Buffer memtables;
     /** Guards the two totals. */
     private final Object sizeLock = new Object();
 
+    private volatile boolean stallLimitsChecked;
     private long writtenBytes;
     private long flushedBytes;
 
@@ -102,6 +104,9 @@ final class RocksDatabase implements Database {
 
     @Override
     public void write(WriteBatch batch) {
+        if (!stallLimitsChecked) {
+            updateStallLimits();
+        }
         waitForMemtableBudget();
         byte[] encodedBatch =
                 RocksBatchEncoder.encodeBatch(batch, table -> Objects.requireNonNull(familyIds.get(table.name())));
@@ -124,8 +129,18 @@ final class RocksDatabase implements Database {
                 database -> database.getAggregatedLongProperty("rocksdb.num-immutable-mem-table") > 0);
     }
 
+    private void updateStallLimits() {
+        handle.runGuarded(database -> {
+            for (ColumnFamilyHandle family : handle.getFamilies()) {
+                stallLimits.updateLimits(database, family, volume.getSpace());
+            }
+        });
+        stallLimitsChecked = true;
+    }
+
     @Override
     public void flush() {
+        updateStallLimits();
         long flushingBytes = updateSize(0, 0);
         handle.runGuarded(database -> {
             try (FlushOptions options = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {

@@ -148,8 +148,8 @@ final class RocksResources {
                 .setMaxWriteBufferNumber(4)
                 // Keys are random, so each compaction of level 0 rewrites the whole next level.
                 .setLevel0FileNumCompactionTrigger(12)
-                .setLevel0SlowdownWritesTrigger(30)
-                .setLevel0StopWritesTrigger(50)
+                .setLevel0SlowdownWritesTrigger(WriteStallLimits.SLOWDOWN_FILE_COUNT)
+                .setLevel0StopWritesTrigger(WriteStallLimits.STOP_FILE_COUNT)
                 // Small memtables make level 0 small, so the next level must be small too.
                 .setMaxBytesForLevelBase(memoryBytes < 1024 * MIB ? memoryBytes / 2 : 1024 * MIB);
         switch (layout) {
