@@ -35,6 +35,15 @@ public final class NodeEraser implements ControllerLink.Participant {
     /** A received replica waits for this share of the delay, so that its rewrite avoids the load that moved it. */
     private static final int RECEIPT_DELAY_DIVISOR = 48;
 
+    /**
+     * Each move would restart that wait. So it also ends at each multiple of this share of the delay, which is the same instant on
+     * all nodes, once the replica has waited for the minimum share.
+     */
+    private static final int RECEIPT_PERIOD_DIVISOR = 24;
+
+    private static final int MIN_RECEIPT_DELAY_DIVISOR = 288;
+    private static final long WAIT_LOG_INTERVAL_MILLIS = Duration.ofMinutes(10).toMillis();
+
     private static final int PERIODIC_CONCURRENCY = 2;
     private static final int REQUESTED_CONCURRENCY = 4;
 
@@ -49,6 +58,7 @@ public final class NodeEraser implements ControllerLink.Participant {
     private volatile @Nullable RequestedPass requested;
     private @Nullable ErasurePass periodicPass;
     private @Nullable ErasurePass receiptPass;
+    private long nextWaitLogMillis = Long.MIN_VALUE;
     private ReceivedReplicas receivedReplicas = new ReceivedReplicas(List.of(), 0, 0);
 
     private record RequestedPass(String operationId, ErasurePass pass) {}
@@ -77,6 +87,7 @@ public final class NodeEraser implements ControllerLink.Participant {
             advanceRequestedPass();
             advancePeriodicPass();
             advanceReceiptPass();
+            logWaitReason();
         });
     }
 
@@ -163,13 +174,12 @@ public final class NodeEraser implements ControllerLink.Participant {
 
     private void advanceReceiptPass() {
         receivedReplicas.updateTargets(targetSource.get(), getNowMillis());
-        long delayMillis = maxDelayMillis / RECEIPT_DELAY_DIVISOR;
         if (receiptPass == null
-                && receivedReplicas.findOldestReceiptMillis().orElse(Long.MAX_VALUE) <= getNowMillis() - delayMillis) {
+                && receivedReplicas.findOldestReceiptMillis().orElse(Long.MAX_VALUE) <= computeDueReceiptMillis()) {
             receiptPass = new ErasurePass(
                     environment.getClock(),
                     loop,
-                    () -> receivedReplicas.listTargets(getNowMillis() - delayMillis),
+                    () -> receivedReplicas.listTargets(computeDueReceiptMillis()),
                     KeyRanges.ALL_KEYS,
                     PERIODIC_CONCURRENCY);
         }
@@ -185,6 +195,35 @@ public final class NodeEraser implements ControllerLink.Participant {
         if (receiptMillis != record.getReceiptWallClockMillis()) {
             record = record.toBuilder().setReceiptWallClockMillis(receiptMillis).build();
             saveRecord();
+        }
+    }
+
+    /** Returns the time up to which received replicas are due. */
+    private long computeDueReceiptMillis() {
+        long nowMillis = getNowMillis();
+        long periodElapsedMillis = Math.floorMod(nowMillis, Math.max(1, maxDelayMillis / RECEIPT_PERIOD_DIVISOR));
+        return nowMillis
+                - Math.clamp(
+                        periodElapsedMillis,
+                        maxDelayMillis / MIN_RECEIPT_DELAY_DIVISOR,
+                        maxDelayMillis / RECEIPT_DELAY_DIVISOR);
+    }
+
+    /** A pass starts long before its deadline, so the operator has time to remove the cause. */
+    private void logWaitReason() {
+        ErasurePass pass = periodicPass != null ? periodicPass : receiptPass;
+        long intervalMillis = Math.min(WAIT_LOG_INTERVAL_MILLIS, maxDelayMillis / 8);
+        long nowMillis = environment.getClock().getMonotonicMillis();
+        if (pass == null || getElapsedMillis(pass) < intervalMillis || nowMillis < nextWaitLogMillis) {
+            return;
+        }
+        nextWaitLogMillis = nowMillis + intervalMillis;
+        String reason = pass.getWaitReason();
+        if (!reason.isEmpty()) {
+            LOGGER.warn(
+                    "an erasure is blocked, and may miss erasure.max_delay: overdueMillis={} {}",
+                    getOverdueMillis(),
+                    reason);
         }
     }
 

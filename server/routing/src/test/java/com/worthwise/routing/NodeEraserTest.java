@@ -107,6 +107,20 @@ class NodeEraserTest {
         assertThat(replica.erasureCount).isEqualTo(restarting ? 1 : 0);
     }
 
+    @Test
+    void erasesAReplicaThatKeepsMovingBeforeItsReceiptPass() {
+        int erasureCount = 0;
+        for (int moveIndex = 0; moveIndex < 12; moveIndex++) {
+            Target received = new Target("move " + moveIndex, false);
+            targets.add(received);
+            simulation.runFor(MAX_DELAY.dividedBy(50));
+            erasureCount += received.erasureCount;
+            targets.remove(received);
+        }
+
+        assertThat(erasureCount).isPositive();
+    }
+
     private ErasureStatus getStatus() {
         HeartbeatRequest.Builder heartbeat = HeartbeatRequest.newBuilder();
         eraser.addToHeartbeat(heartbeat);
