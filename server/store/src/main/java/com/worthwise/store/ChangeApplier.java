@@ -15,6 +15,7 @@ import com.worthwise.runtime.disk.WriteBatch;
 import com.worthwise.store.ChangeBatch.DocumentChange;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -37,6 +38,9 @@ final class ChangeApplier {
     private final WorkspaceDeleter deleter;
     private final StoreMetrics metrics;
     private long appliedChangeCount;
+
+    /** The workspace deletions above the applied version that have already taken effect. */
+    private final Map<ByteString, Long> earlyDeletionVersions = new HashMap<>();
 
     /** The last change of one document in a batch, and the first one. */
     private record ChangeSpan(Change first, Change last) {
@@ -77,6 +81,40 @@ final class ChangeApplier {
         for (int startIndex = 0; startIndex < batch.getChangesCount(); ) {
             startIndex = applyPart(batch, startIndex);
         }
+        earlyDeletionVersions.values().removeIf(version -> version <= batch.getThroughVersion());
+    }
+
+    /**
+     * Applies only the workspace deletions of {@code batch}, which may start above the applied version. As after a copy, the rows
+     * are then newer than that version, up to the barrier. Returns false if another change replaces a stored row.
+     */
+    boolean applyDeletionsEarly(FetchChangesResponse batch) {
+        Map<ByteString, Long> deletionVersions = new LinkedHashMap<>();
+        Collection<ChangeSpan> spans = collapseChanges(batch.getChangesList(), deletionVersions);
+        deletionVersions.entrySet().removeIf(deletion -> isDeletedEarly(deletion.getKey(), deletion.getValue()));
+        if (!deletionVersions.isEmpty()) {
+            ReplicaCheckpoint previous = database.getCheckpoint();
+            commitChanges(
+                    List.copyOf(deletionVersions.keySet()),
+                    List.of(),
+                    previous.toBuilder()
+                            .clearCompleteVersion()
+                            .setBarrierVersion(
+                                    Math.max(previous.getBarrierVersion(), Collections.max(deletionVersions.values()))),
+                    true);
+            earlyDeletionVersions.putAll(deletionVersions);
+        }
+        return spans.stream()
+                .allMatch(span -> database.getDatabase()
+                                .getValue(
+                                        database.getDocumentTable(),
+                                        span.last().getKey().toByteArray())
+                        == null);
+    }
+
+    private boolean isDeletedEarly(ByteString key, long version) {
+        return !earlyDeletionVersions.isEmpty()
+                && version <= earlyDeletionVersions.getOrDefault(Keys.getWorkspaceKey(key), 0L);
     }
 
     /** Applies changes from {@code startIndex} on, and returns the index after the last. */
@@ -98,7 +136,16 @@ final class ChangeApplier {
                                 .build());
         List<DocumentChange> changes =
                 selectChanges(collapseChanges(part, deletionVersions), deletionVersions, previousRows);
-        List<ByteString> deletedWorkspaceKeys = List.copyOf(deletionVersions.keySet());
+        commitChanges(List.copyOf(deletionVersions.keySet()), changes, next, catchingUp);
+        return endIndex;
+    }
+
+    private void commitChanges(
+            List<ByteString> deletedWorkspaceKeys,
+            List<DocumentChange> changes,
+            ReplicaCheckpoint.Builder next,
+            boolean catchingUp) {
+        ReplicaCheckpoint previous = database.getCheckpoint();
         WriteBatch mutations = new WriteBatch();
         Runnable afterDeletion = deleter.deleteWorkspaces(deletedWorkspaceKeys, mutations, next);
         next.setChunkCount(next.getChunkCount() + countAddedChunks(changes));
@@ -110,7 +157,6 @@ final class ChangeApplier {
         appliedChangeCount += changeCount;
         metrics.appliedChanges.increment(changeCount);
         metrics.appliedBatches.increment();
-        return endIndex;
     }
 
     /**
@@ -192,6 +238,9 @@ final class ChangeApplier {
         List<DocumentChange> changes = new ArrayList<>(spans.size());
         for (ChangeSpan span : spans) {
             Change change = span.last();
+            if (isDeletedEarly(change.getKey(), change.getVersion())) {
+                continue;
+            }
             byte[] row = previousRows.get(change.getKey());
             PreviousDocument previous = previousRows.containsKey(change.getKey())
                     ? null

@@ -54,6 +54,16 @@ final class FeedFollower implements FeedFetch.Listener {
     private int failureCount;
     private int timeoutCount;
     private volatile boolean lackingSpace;
+
+    /** While the disk lacks space for the next batch: the version through which workspace deletions are applied. Otherwise -1. */
+    private long lookAheadVersion = -1;
+
+    /** True if a change up to {@link #lookAheadVersion} replaces a row that is still stored. */
+    private boolean replacementSkipped;
+
+    /** Until the end of the feed, a batch can omit a change that a later one supersedes. */
+    private boolean lookAheadComplete;
+
     private long nextSpaceCheckMillis = Long.MIN_VALUE;
     private long lastInSyncMillis;
     private long lastResponseMillis;
@@ -102,6 +112,10 @@ final class FeedFollower implements FeedFetch.Listener {
 
     /** Starts the next fetch. Call it once from outside. */
     void fetchChanges() {
+        if (lookAheadVersion >= 0 && !checkLackOfSpace()) {
+            lookAheadVersion = -1;
+            replacementSkipped = false;
+        }
         fetchChanges(database.getCheckpoint());
     }
 
@@ -123,6 +137,11 @@ final class FeedFollower implements FeedFetch.Listener {
     /** Thread-safe. */
     boolean isLackingSpace() {
         return lackingSpace;
+    }
+
+    /** Returns true if the replica lacks space, and no change up to {@code version} that it has yet to apply removes content. */
+    boolean hasSkippedOnlyAdditions(long version) {
+        return lookAheadComplete && lookAheadVersion >= version && !replacementSkipped && checkLackOfSpace();
     }
 
     long getAppliedChangeCount() {
@@ -149,14 +168,14 @@ final class FeedFollower implements FeedFetch.Listener {
         PartitionRoute route = tracker.getRoute();
         Role role = context.factory().getRole();
         int waitMillis = idle ? IDLE_WAIT_MILLIS : BUSY_WAIT_MILLIS;
-        long afterVersion = checkpoint.getAppliedVersion();
+        long afterVersion = Math.max(checkpoint.getAppliedVersion(), lookAheadVersion);
         boolean hasEveryDocument = afterVersion >= checkpoint.getBarrierVersion();
         FetchChangesRequest request = FetchChangesRequest.newBuilder()
                 .setPartitionId(route.getPartitionId())
                 .setStore(role)
                 .setRange(tracker.getRange())
                 .setAfterVersion(afterVersion)
-                .setIncludeText(store.needsPageText())
+                .setIncludeText(store.needsPageText() && lookAheadVersion < 0)
                 .setOmitUnchangedText(hasEveryDocument)
                 .setCompleteVersion(checkpoint.getCompleteVersion())
                 .setMaxBytes(
@@ -197,9 +216,8 @@ final class FeedFollower implements FeedFetch.Listener {
         if (tracker.isRetired()) {
             return;
         }
-        if (lacksSpaceFor(response)) {
-            behindSource = true;
-            loop.schedule(DiskSpace.RETRY_DELAY, this::fetchChanges);
+        if (lookAheadVersion >= 0 || lacksSpaceFor(response)) {
+            lookAhead(response);
             return;
         }
         behindSource = response.getThroughVersion() < response.getSourceAppliedVersion();
@@ -230,6 +248,22 @@ final class FeedFollower implements FeedFetch.Listener {
         }
     }
 
+    /** Applies the workspace deletions behind the puts that do not fit, because those can free the disk. */
+    private void lookAhead(FetchChangesResponse response) {
+        behindSource = true;
+        if (response.getAfterVersion() == Math.max(database.getCheckpoint().getAppliedVersion(), lookAheadVersion)
+                && response.getRange().equals(tracker.getRange())) {
+            replacementSkipped |= !applier.applyDeletionsEarly(response);
+            lookAheadVersion = response.getThroughVersion();
+            lookAheadComplete = lookAheadVersion
+                    >= Math.max(
+                            response.getSourceAppliedVersion(),
+                            database.getCheckpoint().getBarrierVersion());
+        }
+        loop.schedule(
+                lookAheadComplete ? DiskSpace.RETRY_DELAY : RetryPolicy.FOREGROUND.firstDelay(), this::fetchChanges);
+    }
+
     /**
      * A replica that filled its disk could not flush, and would stop serving. So it falls behind instead, which makes the log refuse
      * puts. One that must catch up before it serves may use more of the disk. So may one that an erasure waits for, because
@@ -239,22 +273,25 @@ final class FeedFollower implements FeedFetch.Listener {
         if (response.getChangesList().stream().noneMatch(change -> change.getKind() == Change.Kind.DOCUMENT)) {
             return false;
         }
-        if (context.getNowMillis() >= nextSpaceCheckMillis
-                || response.getSerializedSize() > MAX_UNCHECKED_BATCH_BYTES) {
-            nextSpaceCheckMillis = context.getNowMillis() + SPACE_CHECK_INTERVAL_MILLIS;
-            DiskSpace space = context.environment().getDisk().getSpace();
-            int servingDivisor = listener.hasErasureWaitingForFeed() ? 2 : 1;
-            long requiredBytes = space.getMinimumBytes() / (listener.hasCaughtUp() ? servingDivisor : 4);
-            long freeBytes = space.getFreeBytesAfterFlush();
-            if (freeBytes < requiredBytes && !lackingSpace) {
-                LOGGER.warn(
-                        "a replica applies no changes until its disk has space: replicaId={} freeBytes={} requiredBytes={}",
-                        tracker.getManifest().getReplicaId(),
-                        freeBytes,
-                        requiredBytes);
-            }
-            lackingSpace = freeBytes < requiredBytes;
+        boolean checkDue = context.getNowMillis() >= nextSpaceCheckMillis
+                || response.getSerializedSize() > MAX_UNCHECKED_BATCH_BYTES;
+        return checkDue ? checkLackOfSpace() : lackingSpace;
+    }
+
+    private boolean checkLackOfSpace() {
+        nextSpaceCheckMillis = context.getNowMillis() + SPACE_CHECK_INTERVAL_MILLIS;
+        DiskSpace space = context.environment().getDisk().getSpace();
+        int servingDivisor = listener.hasErasureWaitingForFeed() ? 2 : 1;
+        long requiredBytes = space.getMinimumBytes() / (listener.hasCaughtUp() ? servingDivisor : 4);
+        long freeBytes = space.getFreeBytesAfterFlush();
+        if (freeBytes < requiredBytes && !lackingSpace) {
+            LOGGER.warn(
+                    "a replica applies no changes until its disk has space: replicaId={} freeBytes={} requiredBytes={}",
+                    tracker.getManifest().getReplicaId(),
+                    freeBytes,
+                    requiredBytes);
         }
+        lackingSpace = freeBytes < requiredBytes;
         return lackingSpace;
     }
 

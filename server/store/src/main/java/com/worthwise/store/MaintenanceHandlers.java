@@ -100,7 +100,9 @@ final class MaintenanceHandlers {
             ScanDocumentsRequest scanRequest = ScanDocumentsRequest.newBuilder()
                     .setPartitionId(route.getPartitionId())
                     .setRange(request.getRange())
-                    .setMinVersion(view.checkpoint().getAppliedVersion())
+                    .setMinVersion(Math.max(
+                            view.checkpoint().getAppliedVersion(),
+                            view.checkpoint().getBarrierVersion()))
                     .setIncludeText(store.needsPageTextToCompare())
                     .setMaxBytes(batchBytes)
                     .build();

@@ -92,7 +92,7 @@ final class ReplicaEraser implements ErasureTarget {
                         POLL_INTERVAL,
                         CATCH_UP_TIMEOUT,
                         () -> replica.getState() == State.RETIRED
-                                || replica.getFreshness().getVersion() >= leader.getAppliedVersion())
+                                || replica.hasAppliedRemovals(leader.getAppliedVersion()))
                 .whenComplete((_, _) -> waitingErasureCount.decrementAndGet());
     }
 

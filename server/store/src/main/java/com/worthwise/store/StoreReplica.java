@@ -483,6 +483,13 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
         return eraser.isWaitingForFeed();
     }
 
+    /** Returns true if the rows lack everything that changes up to {@code version} have removed. Call it on the loop. */
+    boolean hasAppliedRemovals(long version) {
+        FeedFollower follower = feed;
+        return getFreshness().getVersion() >= version
+                || (follower != null && follower.hasSkippedOnlyAdditions(version));
+    }
+
     boolean isFeedLackingSpace() {
         FeedFollower follower = feed;
         return follower != null && follower.isLackingSpace();

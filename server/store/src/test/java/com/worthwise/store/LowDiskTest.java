@@ -13,7 +13,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LowDiskTest {
     private static final List<ByteString> KEYS = StoreCluster.createKeys(StoreCluster.WORKSPACE, 500);
@@ -77,25 +76,37 @@ class LowDiskTest {
     }
 
     @Test
-    void erasureThatCannotReachADeletionNamesTheDisk() {
-        assertThat(eraseAfterWorkspaceDeletion(15_000).exceptionNow())
+    void erasureThatCannotApplyAReplacementNamesTheDisk() {
+        assertThat(eraseAfterRemoval(15_000, () -> cluster.log.putDocument(KEYS.getFirst(), "new text"))
+                        .exceptionNow())
                 .hasMessageContaining("not enough free disk space to apply");
     }
 
     @Test
-    @ExpectedToFail("The feed is ordered, and the puts before the deletion need half of the minimum of free space")
     void erasureReachesADeletionBelowHalfOfTheMinimum() {
         assertThat(eraseAfterWorkspaceDeletion(15_000)).isCompleted();
+        assertThat(cluster.getStatus(1).getChunkCount()).isZero();
+
+        cluster.simulation.getDisk(StoreCluster.getAddress(1)).setTotalBytes(Long.MAX_VALUE);
+        cluster.assertConverged();
+        cluster.getNode(1).crash();
+        cluster.startNode(1);
+        cluster.assertConverged();
+        assertThat(cluster.getCounter(1, "rebuilds")).isZero();
     }
 
     private CompletableFuture<?> eraseAfterWorkspaceDeletion(long freeBytes) {
+        return eraseAfterRemoval(freeBytes, () -> cluster.log.deleteWorkspace(StoreCluster.WORKSPACE));
+    }
+
+    private CompletableFuture<?> eraseAfterRemoval(long freeBytes, Runnable removal) {
         cluster.log.putDocument(KEYS.getFirst(), "early text");
         cluster.waitUntilInSync();
         SimulatedDisk disk = fillDisk();
         disk.setTotalBytes(disk.getUsedBytes() + freeBytes);
         cluster.simulation.runFor(Duration.ofSeconds(1));
         cluster.log.putDocument(KEYS.get(1), "text");
-        cluster.log.deleteWorkspace(StoreCluster.WORKSPACE);
+        removal.run();
         cluster.log.putDocument(KEYS.getLast(), "later text");
         cluster.simulation.runFor(Duration.ofSeconds(5));
 
