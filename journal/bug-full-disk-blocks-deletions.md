@@ -14,4 +14,4 @@ the quarter that a starting replica may use, so that a restart still has space.
 
 **Cost.** A periodic erasure can use that space even if no deletion is pending.
 
-**Open.** If the puts before the deletion do not fit either, the disk must grow. `LowDiskTest` has an expected failure for it.
+Puts that do not fit that space either needed [a second fix](bug-deletion-waits-behind-puts.md).

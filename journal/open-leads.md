@@ -11,10 +11,6 @@ been shown are in the [README](../README.md#known-issues).
 
 ## Stores, search and embedder
 
-- RocksDB compactions that stay postponed for space can stall writes. A nearly full disk also postpones the rebuild of keyword postings, and a rewrite
-  for erasure, even past `erasure.max_delay`.
-- About twelve moves of one replica, each within 30 minutes of the last, could exceed `erasure.max_delay`.
-- `RowExporter` sends a document in one message, which 19,000 chunks at 3,072 dimensions could take above 64 MiB.
 - Under faults, a history check of `e4d6857` noted `lag_ms` over 5 s too high 33 times and 1,305 chunks that were embedded again. Nobody has compared
   those with the documented exceptions.
 
