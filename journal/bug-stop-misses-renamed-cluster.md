@@ -10,6 +10,8 @@
 to another file system. `cluster start` refuses while such a process runs, since that uses paths which no longer exist. An ID in `launcher.json` was
 rejected: stopping a copy of the directory would then stop the original.
 
+The first fix stopped them gracefully, and on real processes they then wrote files under the former path. They are now killed, which their logs survive.
+
 **Test.** `RunningClusterChangeTest.stopsTheProcessesOfARenamedDirectoryButNotOfACopy`.
 
 **Cost.** None.

@@ -134,9 +134,7 @@ public final class LocalCluster {
     public void startCluster() {
         ClusterLayout layout = readLayout();
         for (String name : layout.listProcessNames()) {
-            if (findProcess(name)
-                    .filter(process -> processes.isMoved(name, process))
-                    .isPresent()) {
+            if (isMoved(name)) {
                 throw new LaunchException(name
                         + " still runs with the former path of this directory; first run: worthwise cluster stop --data-dir "
                         + directory);
@@ -303,7 +301,15 @@ public final class LocalCluster {
         }
     }
 
+    private boolean isMoved(String name) {
+        return findProcess(name)
+                .filter(process -> processes.isMoved(name, process))
+                .isPresent();
+    }
+
     private void stopProcesses(List<String> names) {
+        // A graceful stop would flush to the former path.
+        killProcesses(names.stream().filter(this::isMoved).toList());
         List<ProcessHandle> running = findProcesses(names);
         running.forEach(ProcessHandle::destroy);
         // A paused process handles SIGTERM only after it resumes.
