@@ -5,14 +5,13 @@ import com.worthwise.cli.terminal.CommandException;
 import com.worthwise.cli.terminal.ProgressBar;
 import com.worthwise.cli.terminal.TextInput;
 import com.worthwise.client.WorthwiseClient;
+import com.worthwise.client.WorthwiseException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.Map;
 import org.apache.commons.compress.archivers.zip.ZipArchiveInputStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -70,12 +69,12 @@ public final class ImportCommand extends ClientCommand {
                 uploader.waitUntilWritten();
             }
             if (waitUntilSearchable) {
-                for (Map.Entry<String, Long> imported :
-                        report.getVersionsByWorkspaceId().entrySet()) {
-                    while (readSearchableVersion(client, imported.getKey()) < imported.getValue()) {
-                        report.showProgress(", waiting for the embedder");
-                        Thread.sleep(Duration.ofMillis(200));
-                    }
+                try {
+                    writer.waitUntilSearchable();
+                } catch (WorthwiseException e) {
+                    printResult(report.getSummary(), report::formatSummary);
+                    throw new CommandException(
+                            "cannot wait until the imported documents are searchable: " + e.getMessage());
                 }
             }
         }
@@ -85,12 +84,6 @@ public final class ImportCommand extends ClientCommand {
             throw new CommandException(path + " has no .md or .txt file that could be imported");
         }
         return summary.failedCount() == 0 ? 0 : 1;
-    }
-
-    private static long readSearchableVersion(WorthwiseClient client, String workspaceId) {
-        return client.getWorkspace(workspaceId)
-                .map(workspace -> workspace.freshness().searchableVersion())
-                .orElse(0L);
     }
 
     private ImportSource selectSource() throws IOException {

@@ -184,6 +184,12 @@ final class ImportedWorkspaces {
         return result.isPresent();
     }
 
+    long readSearchableVersion(String workspaceId) throws InterruptedException {
+        return callWithRetries(() -> client.getWorkspace(workspaceId))
+                .map(workspace -> workspace.freshness().searchableVersion())
+                .orElse(0L);
+    }
+
     private boolean mayChangeState(String workspaceId) {
         return overwrite || createdIds.contains(workspaceId);
     }

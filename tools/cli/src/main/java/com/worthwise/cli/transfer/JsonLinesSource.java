@@ -38,6 +38,7 @@ final class JsonLinesSource implements ImportSource {
     private final Path file;
     private final Charset encoding;
     private final @Nullable String workspaceId;
+    private final UnappliedReaders unappliedReaders = new UnappliedReaders();
     private boolean hasSeenWorkspaceId;
 
     /** With a null {@code workspaceId}, each line names its workspace. */
@@ -147,6 +148,25 @@ final class JsonLinesSource implements ImportSource {
         // Concatenated files can have a byte order mark at the start of any line.
         Map<String, Object> object =
                 JsonObjects.parseObject("the line", line.charAt(0) == 0xFEFF ? line.substring(1) : line);
+        ImportRecord record;
+        try {
+            record = parseRecord(location, line, object);
+        } catch (IllegalArgumentException e) {
+            if (object.containsKey("readers") && object.containsKey("document_id")) {
+                unappliedReaders.addFailedLine(
+                        Objects.toString(object.get("workspace_id"), String.valueOf(workspaceId)),
+                        String.valueOf(object.get("document_id")),
+                        location);
+            }
+            throw e;
+        }
+        if (record instanceof ImportRecord.OfDocument document) {
+            unappliedReaders.checkRecord(document);
+        }
+        return record;
+    }
+
+    private ImportRecord parseRecord(String location, String line, Map<String, Object> object) {
         boolean workspaceLine = object.containsKey("workspace_id")
                 && object.containsKey("deleted")
                 && WORKSPACE_LINE_FIELD_NAMES.containsAll(object.keySet());

@@ -33,6 +33,9 @@ final class PageFiles {
     /** The bytes of a long path that its ID keeps before, and again after, the hash. */
     private static final int KEPT_PATH_BYTES = 110;
 
+    /** Each equivalent path costs a probe, so the directories above the last five accented names share one form. */
+    private static final int MAX_SUFFIX_COUNT = 32;
+
     private final String workspaceId;
     private final Charset encoding;
     private final Map<String, ReadPage> pagesByNormalizedPath = new HashMap<>();
@@ -92,14 +95,21 @@ final class PageFiles {
         }
     }
 
-    /** macOS decomposes accented letters in names, and other systems compose them. A directory can differ from its file. */
+    /** macOS decomposes accented letters in names, and other systems compose them. Each name of a path can differ. */
     private static List<String> listEquivalentIds(String path) {
-        int nameIndex = path.lastIndexOf('/') + 1;
-        return Stream.of(Form.NFC, Form.NFD)
-                .map(form -> Normalizer.normalize(path.substring(0, nameIndex), form))
-                .flatMap(directory -> Stream.of(Form.NFC, Form.NFD)
-                        .map(form -> directory + Normalizer.normalize(path.substring(nameIndex), form)))
-                .distinct()
+        List<String> suffixes = List.of("");
+        for (int endIndex = path.length(); endIndex > 0; ) {
+            int startIndex = suffixes.size() < MAX_SUFFIX_COUNT ? Math.max(0, path.lastIndexOf('/', endIndex - 1)) : 0;
+            String name = path.substring(startIndex, endIndex);
+            List<String> shorterSuffixes = suffixes;
+            suffixes = Stream.of(Form.NFC, Form.NFD)
+                    .map(form -> Normalizer.normalize(name, form))
+                    .distinct()
+                    .flatMap(normalized -> shorterSuffixes.stream().map(normalized::concat))
+                    .toList();
+            endIndex = startIndex;
+        }
+        return suffixes.stream()
                 .filter(equivalent -> !equivalent.equals(path))
                 .map(PageFiles::createDocumentId)
                 .toList();

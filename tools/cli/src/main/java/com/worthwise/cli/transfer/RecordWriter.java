@@ -33,6 +33,7 @@ final class RecordWriter {
     private final boolean overwrite;
     private final Duration retryTimeout;
     private final ImportedWorkspaces workspaces;
+    private final UnappliedReaders unappliedReaders = new UnappliedReaders();
     /** Statuses that every later record would get too. */
     private final Set<Integer> fatalStatuses;
 
@@ -77,7 +78,14 @@ final class RecordWriter {
         List<PendingRecord> documents = new ArrayList<>();
         for (ImportRecord record : records) {
             switch (record) {
-                case ImportRecord.OfDocument document -> documents.add(new PendingRecord(document));
+                case ImportRecord.OfDocument document -> {
+                    try {
+                        unappliedReaders.checkRecord(document);
+                        documents.add(new PendingRecord(document));
+                    } catch (IllegalArgumentException e) {
+                        report.recordFailure(document.location(), String.valueOf(e.getMessage()));
+                    }
+                }
                 case ImportRecord.OfWorkspace workspace -> {
                     try {
                         workspaces.writeWorkspace(workspace);
@@ -90,6 +98,16 @@ final class RecordWriter {
             }
         }
         writeDocuments(documents);
+    }
+
+    void waitUntilSearchable() throws InterruptedException {
+        for (Map.Entry<String, Long> imported :
+                report.getVersionsByWorkspaceId().entrySet()) {
+            while (workspaces.readSearchableVersion(imported.getKey()) < imported.getValue()) {
+                report.showProgress(", waiting for the embedder");
+                Thread.sleep(Duration.ofMillis(200));
+            }
+        }
     }
 
     private void writeDocuments(List<PendingRecord> records) throws InterruptedException {
@@ -221,6 +239,13 @@ final class RecordWriter {
         String reason = problem.detail() + " (" + problem.status() + " " + problem.code() + ")";
         if (isUnavailable(problem) || fatalStatuses.contains(problem.status())) {
             throw new CommandException(reason);
+        }
+        // After a 409, the stored document is at least as new as the line.
+        if (record instanceof ImportRecord.OfDocument refused
+                && refused.document().readers() != null
+                && problem.status() != 409) {
+            unappliedReaders.addFailedLine(
+                    record.workspaceId(), refused.document().documentId(), record.location());
         }
         if (mayHaveApplied) {
             report.recordFailure(

@@ -6,7 +6,10 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -23,6 +26,12 @@ import org.apache.commons.io.input.ChecksumInputStream;
 
 /** The pages in a zip archive. If it holds nothing but further archives, as a large export of Notion does, those in these. */
 final class ZipSource implements ImportSource {
+    private static final int END_RECORD_BYTES = 22;
+    /** The Zip64 end record and its locator. */
+    private static final int ZIP64_END_BYTES = 76;
+    /** Covers the end records and the longest comment. */
+    private static final int MAX_TAIL_BYTES = 65 << 10;
+
     private final Path file;
     private final Charset nameEncoding;
     private final PageFiles pages;
@@ -48,6 +57,12 @@ final class ZipSource implements ImportSource {
         try (ZipFile archive =
                 ZipFile.builder().setPath(archiveFile).setCharset(nameEncoding).get()) {
             List<ZipArchiveEntry> entries = Collections.list(archive.getEntries());
+            if (!hasEntryCount(archiveFile, entries.size())) {
+                report.recordFailure(
+                        archiveLocation,
+                        "the central directory of the zip archive is damaged, so files after entry " + entries.size()
+                                + " are not imported");
+            }
             entries.removeIf(entry -> getPath(entry).isEmpty() || getPath(entry).endsWith("/"));
             boolean hasParts = archiveFile.equals(file)
                     && entries.stream()
@@ -69,6 +84,25 @@ final class ZipSource implements ImportSource {
         } catch (IOException e) {
             reportUnreadable(archiveLocation, e, report);
         }
+    }
+
+    /** Compares with the end record. The library does not, and ends its list at the first damaged header. */
+    private static boolean hasEntryCount(Path archiveFile, int entryCount) throws IOException {
+        byte[] tail;
+        try (InputStream input = Files.newInputStream(archiveFile)) {
+            input.skipNBytes(Math.max(0, Files.size(archiveFile) - MAX_TAIL_BYTES));
+            tail = input.readAllBytes();
+        }
+        String signatures = new String(tail, StandardCharsets.ISO_8859_1);
+        ByteBuffer fields = ByteBuffer.wrap(tail).order(ByteOrder.LITTLE_ENDIAN);
+        int endOffset = signatures.lastIndexOf("PK\5\6", tail.length - END_RECORD_BYTES);
+        // Some archivers store the count modulo 2^16.
+        short declaredCount = fields.getShort(endOffset + 10);
+        if (declaredCount != -1) {
+            return declaredCount == (short) entryCount;
+        }
+        int zip64Offset = signatures.lastIndexOf("PK\6\6", endOffset - ZIP64_END_BYTES);
+        return zip64Offset < 0 ? entryCount >= 0xFFFF : fields.getLong(zip64Offset + 32) == entryCount;
     }
 
     private static void reportUnreadable(String location, IOException error, ImportReport report) {

@@ -1,0 +1,132 @@
+package com.worthwise.system.cli;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.worthwise.client.WorthwiseClient;
+import com.worthwise.client.model.DocumentPage;
+import com.worthwise.client.model.DocumentWrite;
+import com.worthwise.launcher.LocalCluster;
+import com.worthwise.system.ClusterExtension;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.commons.compress.archivers.zip.Zip64Mode;
+import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
+import org.apache.commons.compress.archivers.zip.ZipArchiveOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Imports that must neither lose a page silently nor widen its readers. */
+@ExtendWith(ClusterExtension.class)
+@Timeout(300)
+final class ImportFailureTest {
+    private final String workspaceId = ClusterExtension.createWorkspaceId();
+    private final LocalCluster cluster;
+    private final WorthwiseClient client;
+
+    @TempDir
+    Path directory;
+
+    ImportFailureTest(LocalCluster cluster, WorthwiseClient client) {
+        this.cluster = cluster;
+        this.client = client;
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"Never", "Always"})
+    void reportsADamagedCentralDirectory(Zip64Mode mode) throws IOException {
+        Path archive = createArchive(mode, "a.md", "b.md");
+        importPath(archive).requireOutput();
+        byte[] bytes = Files.readAllBytes(archive);
+        if (mode == Zip64Mode.Always) {
+            // Leaves the entry count to the Zip64 end record.
+            bytes[bytes.length - 12] = -1;
+            bytes[bytes.length - 11] = -1;
+            importPath(Files.write(archive, bytes)).requireOutput();
+        }
+        bytes[new String(bytes, ISO_8859_1).lastIndexOf("PK\1\2")] = 0;
+
+        CommandResult result = importPath(Files.write(archive, bytes));
+
+        assertThat(result.exitCode()).isEqualTo(1);
+        assertThat(result.errors()).contains("central directory of the zip archive is damaged");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"'attributes': {'a': null}", "'title': 7"})
+    void refusesALineThatReliesOnTheReadersOfAFailedOne(String invalidField) throws IOException {
+        String lines = """
+                {'document_id': 'a', 'text': 'one', 'readers': ['hr'], %1$s}
+                {'document_id': 'a', 'text': 'two'}
+                {'document_id': 'b', 'text': 'one', 'readers': ['hr'], %1$s}
+                {'document_id': 'b', 'text': 'two', 'readers': ['hr']}
+                {'document_id': 'b', 'text': 'three'}
+                """.formatted(invalidField);
+
+        CommandResult result = importPath(Files.writeString(directory.resolve("in.jsonl"), lines.replace('\'', '"')));
+
+        assertThat(client.getDocument(workspaceId, "a")).isEmpty();
+        assertThat(client.getDocument(workspaceId, "b").orElseThrow().text()).isEqualTo("three");
+        assertThat(result.errors()).contains("in.jsonl:2: not imported", "in.jsonl:1 were not applied");
+    }
+
+    @Test
+    void updatesThePageWhoseDirectoriesHaveMixedNormalForms() throws IOException {
+        String storedId = "Büro/Vertra\u0308ge/a.md";
+        client.putDocument(workspaceId, storedId, DocumentWrite.ofText("outdated"));
+
+        importPath(createArchive(Zip64Mode.Never, "Büro/Verträge/a.md")).requireOutput();
+
+        assertThat(client.listDocuments(workspaceId, 10, null).documents())
+                .extracting(DocumentPage.Entry::documentId)
+                .containsExactly(storedId);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, Integer.MAX_VALUE})
+    void waitOutlastsAShortOutageAndReportsAfterALongOne(int failedReadCount) throws IOException {
+        Path page = Files.writeString(directory.resolve("a.md"), "text");
+        AtomicInteger readCount = new AtomicInteger();
+
+        CommandResult result = ScriptedProxy.runCommand(
+                cluster,
+                directory,
+                (request, forwarder) -> request.startsWith("GET ") && readCount.incrementAndGet() <= failedReadCount
+                        ? ScriptedProxy.Reply.BAD_GATEWAY
+                        : forwarder.get(),
+                "import",
+                "--wait",
+                "--retry-timeout",
+                "10ms",
+                "--workspace",
+                workspaceId,
+                page.toString());
+
+        assertThat(result.output()).contains("1 applied");
+        assertThat(result.exitCode()).isEqualTo(failedReadCount == 3 ? 0 : 1);
+    }
+
+    private Path createArchive(Zip64Mode mode, String... names) throws IOException {
+        Path file = directory.resolve("pages.zip");
+        try (ZipArchiveOutputStream archive = new ZipArchiveOutputStream(file)) {
+            archive.setUseZip64(mode);
+            for (String name : names) {
+                archive.putArchiveEntry(new ZipArchiveEntry(name));
+                archive.write('x');
+                archive.closeArchiveEntry();
+            }
+        }
+        return file;
+    }
+
+    private CommandResult importPath(Path path) {
+        return CommandResult.runOnCluster(cluster, "import", "--workspace", workspaceId, path.toString());
+    }
+}
