@@ -115,6 +115,7 @@ final class PartitionReads {
         if (applied.partition().getEpoch() > request.getKnownEpoch()) {
             response.setPartition(applied.partition());
         }
+        logClock.observeWallClock(request.getWallClockMillis());
         return response.setLogTimeMillis(logClock.getLogTimeMillis()).build();
     }
 

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Writes with source versions give one document, in whatever order and however often they arrive. */
 final class SourceOrderTest {
@@ -103,6 +104,27 @@ final class SourceOrderTest {
 
     @Test
     void repeatOfAnUndoneRestrictionIsStaleBelowAnotherFieldsSourceVersion() {
+        assertThat(replica.write(writeAndUndoRestriction()).getOutcome()).isEqualTo(Outcome.STALE_SOURCE_VERSION);
+    }
+
+    @Test
+    @ExpectedToFail("A row of an earlier release does not record that a write without a source version set its readers")
+    void repeatOfARestrictionThatWasUndoneBeforeTheUpgradeIsStale() {
+        WriteOperation restriction = writeAndUndoRestriction();
+        ByteString value = replica.state.readStoredRow(restriction.getKey());
+        ByteString oldValue = value.substring(0, Long.BYTES)
+                .concat(LogTables.decodeDocument(value).toBuilder()
+                        .clearReadersUnversioned()
+                        .build()
+                        .toByteString());
+        WriteBatch batch = new WriteBatch();
+        batch.put(LogTables.ALL.getFirst(), restriction.getKey().toByteArray(), oldValue.toByteArray());
+        replica.database.write(batch);
+
+        assertThat(replica.write(restriction).getOutcome()).isEqualTo(Outcome.STALE_SOURCE_VERSION);
+    }
+
+    private WriteOperation writeAndUndoRestriction() {
         ByteString key = Operations.createKey(0, "page");
         WriteOperation.Builder restriction = addSourceVersion(Operations.createPut(key, "text"), 1).toBuilder();
         restriction.getPutBuilder().setReaders(createReaders("hr"));
@@ -112,8 +134,7 @@ final class SourceOrderTest {
                 .setKey(key)
                 .setPatch(PatchDocument.newBuilder().setReaders(createReaders("*")))
                 .build());
-
-        assertThat(replica.write(restriction.build()).getOutcome()).isEqualTo(Outcome.STALE_SOURCE_VERSION);
+        return restriction.build();
     }
 
     @Test

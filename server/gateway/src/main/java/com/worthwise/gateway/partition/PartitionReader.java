@@ -61,6 +61,7 @@ public final class PartitionReader {
                             .addAllDocumentKeys(documentKeys)
                             .addAllCandidateVersions(candidateVersions)
                             .setConfirmation(confirmation)
+                            .setWallClockMillis(environment.getClock().getWallClockMillis())
                             .setKnownEpoch(route.getDescriptorEpoch())
                             .build();
                 })

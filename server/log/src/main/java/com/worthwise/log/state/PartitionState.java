@@ -398,6 +398,7 @@ public final class PartitionState {
                 .setAppliedIndex(index)
                 .setLogTimeMillis(Math.max(position.getLogTimeMillis(), command.getLogTimeMillis()))
                 .setWallClockMillis(command.getWallClockMillis())
+                .setWallClockOffsetMillis(command.getWallClockOffsetMillis())
                 .setNearBacklogBound(command.getNearBacklogBound());
     }
 

@@ -306,6 +306,7 @@ public final class LeaderWriter {
         lastProposalNanos = clock.getMonotonicNanos();
         command.setLogTimeMillis(logClock.getLogTimeMillis())
                 .setWallClockMillis(clock.getWallClockMillis())
+                .setWallClockOffsetMillis(logClock.getWallClockOffsetMillis())
                 .setNearBacklogBound(admission.isNearBound());
         return group.proposeCommand(command.build().toByteString(), resultType);
     }

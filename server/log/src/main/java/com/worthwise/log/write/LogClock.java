@@ -6,7 +6,7 @@ import com.worthwise.runtime.Clock;
 
 /**
  * Estimates a partition's log time as an offset from the monotonic clock. The offset never decreases. The group's event
- * loop updates it, and any thread reads it.
+ * loop updates it, and any thread reads it or calls {@link #observeWallClock}.
  *
  * <p>A command is applied after it was stamped, so each one gives a lower bound of the offset. That bound is tight only
  * if the replica has followed a leader in real time. Otherwise a new leader also consults the wall clock.
@@ -25,9 +25,6 @@ public final class LogClock {
     /** Covers the delays of the feed and of the report, by which a store's estimate is too low. */
     private static final long REPORT_DELAY_MARGIN_MILLIS = 1500;
 
-    /** How long after a downtime the clocks of store nodes can still lengthen its estimate. */
-    private static final long CORRECTION_WINDOW_MILLIS = 60_000;
-
     private final Clock clock;
     private volatile long offsetMillis;
     private boolean followedInRealTime;
@@ -35,10 +32,8 @@ public final class LogClock {
     private long lastStepMillis;
     private int stepCount;
 
-    /** The last command before a downtime that this replica estimated from its wall clock, and when it did. */
-    private PositionRow positionBeforeDowntime = PositionRow.getDefaultInstance();
-
-    private long downtimeEndMillis;
+    /** The log time minus the wall clock before the latest downtime, or 0. Entries carry it to later leaders. */
+    private volatile long wallClockOffsetMillis;
 
     public LogClock(Clock clock) {
         this.clock = clock;
@@ -49,6 +44,10 @@ public final class LogClock {
 
     public long getLogTimeMillis() {
         return clock.getMonotonicMillis() + offsetMillis;
+    }
+
+    public long getWallClockOffsetMillis() {
+        return wallClockOffsetMillis;
     }
 
     /** Returns the clock of a child partition, which continues this one. */
@@ -63,7 +62,7 @@ public final class LogClock {
     public void observePosition(PositionRow position) {
         long nowMillis = clock.getMonotonicMillis();
         long observedOffsetMillis = position.getLogTimeMillis() - nowMillis;
-        offsetMillis = Math.max(offsetMillis, observedOffsetMillis);
+        raiseOffset(observedOffsetMillis);
         if (Math.abs(observedOffsetMillis - spanOffsetMillis) > REAL_TIME_TOLERANCE_MILLIS) {
             spanOffsetMillis = observedOffsetMillis;
             lastStepMillis = nowMillis;
@@ -74,33 +73,45 @@ public final class LogClock {
         }
     }
 
-    /** Lengthens the estimate of a recent downtime, if the clocks of the store node that sent {@code report} show a longer one. */
+    /** Lengthens the estimate of the latest downtime, if the clocks of the store node that sent {@code report} show a longer one. */
     public void observeReport(ReportBacklogRequest report) {
-        long nowMillis = clock.getMonotonicMillis();
-        if (positionBeforeDowntime.getWallClockMillis() != 0
-                && nowMillis - downtimeEndMillis < CORRECTION_WINDOW_MILLIS) {
-            long elapsedMillis = report.getWallClockMillis() - positionBeforeDowntime.getWallClockMillis();
-            long logTimeMillis =
-                    Math.max(report.getMinLogTimeMillis(), positionBeforeDowntime.getLogTimeMillis() + elapsedMillis);
-            if (logTimeMillis - nowMillis > offsetMillis + TAKEOVER_MARGIN_MILLIS) {
-                offsetMillis = logTimeMillis - nowMillis + REPORT_DELAY_MARGIN_MILLIS;
+        lengthenDowntime(report.getWallClockMillis(), report.getMinLogTimeMillis());
+    }
+
+    /** The same for the wall clock of a gateway. */
+    public void observeWallClock(long wallClockMillis) {
+        lengthenDowntime(wallClockMillis, 0);
+    }
+
+    private void lengthenDowntime(long wallClockMillis, long minLogTimeMillis) {
+        if (wallClockOffsetMillis != 0) {
+            long observedOffsetMillis =
+                    Math.max(minLogTimeMillis, wallClockMillis + wallClockOffsetMillis) - clock.getMonotonicMillis();
+            if (observedOffsetMillis > offsetMillis + TAKEOVER_MARGIN_MILLIS) {
+                raiseOffset(observedOffsetMillis + REPORT_DELAY_MARGIN_MILLIS);
             }
         }
+    }
+
+    private synchronized void raiseOffset(long minOffsetMillis) {
+        offsetMillis = Math.max(offsetMillis, minOffsetMillis);
     }
 
     /** Accounts for the time since {@code position}, the last command of earlier leaders. */
     public void startLeading(PositionRow position) {
         long newOffsetMillis = offsetMillis + TAKEOVER_MARGIN_MILLIS;
+        // The difference is made odd, because 0 means that there was no downtime.
+        wallClockOffsetMillis = followedInRealTime || position.getWallClockMillis() == 0
+                ? position.getWallClockOffsetMillis()
+                : (position.getLogTimeMillis() - position.getWallClockMillis()) | 1;
         if (!followedInRealTime) {
-            positionBeforeDowntime = position;
-            downtimeEndMillis = clock.getMonotonicMillis();
             // A negative difference shows that a wall clock is wrong by more than the downtime. Its magnitude then
             // stands in for the downtime, because lag may be overstated but not understated.
             long elapsedMillis = Math.abs(clock.getWallClockMillis() - position.getWallClockMillis());
             newOffsetMillis =
                     Math.max(newOffsetMillis, position.getLogTimeMillis() + elapsedMillis - clock.getMonotonicMillis());
         }
-        offsetMillis = newOffsetMillis;
+        raiseOffset(newOffsetMillis);
         followedInRealTime = true;
     }
 }

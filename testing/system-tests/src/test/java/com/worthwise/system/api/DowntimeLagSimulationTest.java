@@ -23,21 +23,53 @@ class DowntimeLagSimulationTest {
 
     @Test
     void monotonicClockOfARunningStoreMeasuresTheDowntime() {
-        assertLagIncludesDowntime(logNodes, logAndStoreNodes);
+        assertLagIncludesDowntime(logNodes, addGateways(logAndStoreNodes));
     }
 
     @Test
     void wallClockOfARestartedStoreMeasuresTheDowntime() {
-        assertLagIncludesDowntime(logAndStoreNodes, logNodes);
+        assertLagIncludesDowntime(logAndStoreNodes, addGateways(logNodes));
+    }
+
+    @Test
+    void wallClockOfTheGatewayCorrectsItsFirstResponse() {
+        assertLagIncludesDowntime(logAndStoreNodes, logAndStoreNodes);
+    }
+
+    @Test
+    void storesThatStartMinutesLaterCorrectTheNextLeader() {
+        long acknowledgedMillis = writeBeforeDowntime(logAndStoreNodes, addGateways(logNodes));
+        logNodes.forEach(cluster::startNode);
+        for (String node : logNodes) {
+            cluster.waitFor(Duration.ofSeconds(30));
+            cluster.killNode(node);
+            cluster.waitFor(Duration.ofSeconds(3));
+            cluster.startNode(node);
+        }
+        logAndStoreNodes.stream().filter(node -> !logNodes.contains(node)).forEach(cluster::startNode);
+
+        assertLagIsAge(acknowledgedMillis);
     }
 
     @Test
     @ExpectedToFail("No clock of the cluster has measured the downtime")
     void everyNodeRestartsWithItsClockBehind() {
-        assertLagIncludesDowntime(logAndStoreNodes, logAndStoreNodes);
+        assertLagIncludesDowntime(addGateways(logAndStoreNodes), addGateways(logAndStoreNodes));
+    }
+
+    private List<String> addGateways(List<String> nodes) {
+        return Stream.concat(nodes.stream(), cluster.listNodes("gateway").stream())
+                .toList();
     }
 
     private void assertLagIncludesDowntime(List<String> restartedNodes, List<String> nodesWithClockBehind) {
+        long acknowledgedMillis = writeBeforeDowntime(restartedNodes, nodesWithClockBehind);
+        restartedNodes.forEach(cluster::startNode);
+        assertLagIsAge(acknowledgedMillis);
+    }
+
+    /** Returns the time at which a change that stays unsearchable was acknowledged. */
+    private long writeBeforeDowntime(List<String> restartedNodes, List<String> nodesWithClockBehind) {
         api.workspace.putText("earlier", "earlier text");
         api.waitUntilSettled();
         cluster.listNodes("vector").forEach(node -> cluster.blockLink(node, "embedder"));
@@ -46,7 +78,10 @@ class DowntimeLagSimulationTest {
         restartedNodes.forEach(cluster::killNode);
         cluster.waitFor(DOWNTIME);
         nodesWithClockBehind.forEach(node -> cluster.jumpClock(node, DOWNTIME.negated()));
-        restartedNodes.forEach(cluster::startNode);
+        return acknowledgedMillis;
+    }
+
+    private void assertLagIsAge(long acknowledgedMillis) {
         cluster.waitFor(Duration.ofSeconds(10));
         long ageMillis = api.getNowMillis() - acknowledgedMillis;
 
