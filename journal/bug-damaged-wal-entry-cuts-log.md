@@ -41,4 +41,4 @@ Rejected:
 - One buffered write of 44 bytes plus 20 for each group after each fsync, and one more fsync a second. Not timed.
 - A partition with such an entry answers 503 until an operator accepts the loss. On a single node, one damaged entry is enough.
 - The WAL's format is version 3.
-- Still undetectable: damage to the last write before a power loss, within a second of it, on every disk that has it.
+- Damage to the last write before a power loss stayed undetectable, until [the manifest was synced with each write](bug-damaged-last-write-looks-torn.md) after all.

@@ -5,7 +5,6 @@ been shown are in the [README](../README.md#known-issues).
 
 ## Log and controller
 
-- Damage to the last WAL write, within a second before a power loss and on every disk that has it, still looks like a torn write.
 - The repeat of a restriction that was undone before the upgrade can still get 200.
 - A partition that an earlier release split off, and that has no complete replica, can block copies of its parent.
 

@@ -72,6 +72,17 @@ final class WalDamageTest {
     }
 
     @Test
+    void detectsDamageToTheLastWriteBeforeAPowerLoss() {
+        cluster.getNode(A).crash();
+        cluster.getNode(B).crash();
+        cluster.damageWal(A, "last entry");
+        cluster.damageWal(B, "last entry");
+        FOUNDERS.forEach(cluster::startNode);
+
+        assertGroupWaits();
+    }
+
+    @Test
     void detectsThatTheEndOfTheWalWasZeroed() {
         killNodes();
         for (String address : List.of(A, B)) {

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Group commit for many logs. Thread-safe. Appending only queues a record: the WAL's own event loop serializes all queued
- * records, writes them and calls fdatasync once. Any disk failure halts the node, since after a failed fsync the content
+ * records, writes them, and syncs the segment and then the manifest. Any disk failure halts the node, since after a failed fsync the content
  * of the file is unknown.
  *
  * <p>Each log pins the oldest segment that it needs, and segments before every pin are reclaimed.
@@ -325,6 +325,8 @@ public final class WriteAheadLog {
             }
             segment.sync();
             manifest.recordSync(currentSegment, segment.getSizeBytes(), positionsByLogId);
+            // Before any acknowledgment, or damage to these records would look like a torn write after a power loss.
+            manifest.syncManifest(firstSegment);
         } catch (DiskException e) {
             failed = true;
             environment.halt("cannot write the WAL: segment=" + currentSegment, e);
