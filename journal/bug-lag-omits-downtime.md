@@ -6,12 +6,16 @@
 
 **Cause.** Only the new leader's wall clock measured the downtime.
 
-**Fix.** Each backlog report carries the store node's wall clock, and the log time by its monotonic clock. For a minute after such a start, the
-leader moves log time forward to the highest of them. One store node that kept running, or has a right clock, is enough.
+**First fix.** Each backlog report carried the store node's wall clock, and the log time by its monotonic clock. For a minute after such a start, the
+leader moved log time forward to the highest of them. Real processes under `faketime` showed two gaps. The responses before the first report were 16 s too low. And
+an independent tester of client histories (a model) found that an election before that report lost the correction for good.
 
-**Not fixed.** If every log and store node restarts with its clock behind, the cluster sees exactly what a shorter downtime would show, so no
-estimate is safe. A fixed surcharge would only move the limit, and overstate every ordinary restart. The lag is also too low until the first report.
+**Fix.** Each version check also carries the gateway's wall clock, which corrects its own response. Each entry carries the relation of log time to the wall clock
+from before the downtime, so any later leader corrects it, at any time. With the log's clocks 20 s behind, 124 of 124 responses of `e4d6857` were too low, and 0 of 258 now.
+
+**No fix is possible if every clock is behind.** Take a downtime of 1 s with right clocks, and one of 1 s plus D with all clocks D behind. Every disk, clock reading and
+message is the same in both, so `lag_ms` is too. D has no bound, so no finite value is safe, and a surcharge of over 5 s would break the upper bound at each ordinary restart.
 
 **Tests.** `DowntimeLagSimulationTest`, whose `everyNodeRestartsWithItsClockBehind` is expected to fail.
 
-**Cost.** After a restart of a whole partition, a store node whose clock is ahead overstates the age of earlier changes. Reports have two more fields.
+**Cost.** After a restart of a whole partition, a store or gateway whose clock is ahead overstates the age of earlier changes, once. Reports, version checks and entries have new fields.

@@ -11,4 +11,6 @@ and the page stayed public.
 
 **Test.** `SourceOrderTest.repeatOfAnUndoneRestrictionIsStaleBelowAnotherFieldsSourceVersion`.
 
-**Cost.** Three bytes in such a row. A row that an earlier release wrote lacks the flag, and still gives 200.
+**Cost.** Three bytes in such a row. A row that an earlier release wrote lacks the flag, and still gives 200, with the first attempt's version and no change
+(`repeatOfARestrictionThatWasUndoneBeforeTheUpgradeIsStale`, expected to fail). Such a row has the same sources as one whose `PATCH` 2 set the readers too, where 200 is right.
+Only the patch's digest differs, which cannot be recomputed once a field has changed again.

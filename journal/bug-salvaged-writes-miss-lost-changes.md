@@ -12,7 +12,7 @@ used their hints only for the conditions on a document and for the readers that 
 | A workspace's deletion; a put that got 410 | The put applied, and the deleted pages were back | The hint shows the deletion, which is applied again under its old version, and so is a reopening after it |
 | Any; one batch replaces a page's readers and edits it | The page had no readers | Only a document's first change is compared with the hint |
 
-**Test.** `SalvagedWritesTest`.
+**Test.** `SalvagedWritesTest`. All four showed on a real node before the fix, and none after it.
 
 **Cost.** After such a recovery, a patch that has no hint or an outdated one keeps only the readers that the page already had.
 

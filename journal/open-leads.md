@@ -5,7 +5,6 @@ been shown are in the [README](../README.md#known-issues).
 
 ## Log and controller
 
-- The repeat of a restriction that was undone before the upgrade can still get 200.
 - A partition that an earlier release split off, and that has no complete replica, can block copies of its parent.
 
 ## Stores, search and embedder
