@@ -15,4 +15,19 @@ Both audits were clean.
 node.memory=1GiB --size 5000 --rate 50 --warmup 1s --duration 30s`, at a load average of 41 to 89, 388 of 1,578 writes failed: 71 with 429
 and 317 by the client's timeout. The median acknowledgement took 8.2 s.
 
-`ScenarioTest` is unchanged. No run had two idle cores.
+**With priority on the two cores** (`nice -n -10`), the processes got 173 to 190% of a core in three samples. One run each, in this order:
+
+| Run | 429 | 503 | 504 | No response | All writes |
+|---|---|---|---|---|---|
+| `resize` | 240 | 102 | 104 | 55 | 14,571 |
+| The same with `-XX:TieredStopAtLevel=1` | 4 | 1 | 14 | 0 | 11,272 |
+| That again | 0 | 0 | 0 | 0 | 8,402 |
+| **Without a resize:** the scenario's load for 150 s on six nodes, by a patched scenario | 21 | 113 | 10 | 144 | 8,286 |
+| `resize` with [the fix for long elections](bug-long-election-gives-unknown-outcomes.md) | 33 | 9 | 0 | 6 | 9,552 |
+
+Three cold nodes already saturate both cores, and their compilers take a third. We did not make the first compiler tier the default there: it would stay
+for the life of a cluster, without the SIMD kernels, and it passed only one run of two. `ScenarioTest` is unchanged.
+
+**`hot-split`** on eight such cores, with 1,400 MiB, answered 1,567 of the 2,000 writes a second that it is meant to offer. 1,105 edits got 429, all because the workspace's
+waiting puts held its share of a gateway's memory, and none got 503 or 504. Of these, 527 came before the first split, 282 in the 10 s around its start, and 296 during
+the last one. The scenario counted 52 more failed writes beyond these edits. The audit was clean. We ran no control without splits, so the last 296 may be due to the split's CPU.
