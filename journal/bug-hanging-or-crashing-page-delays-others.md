@@ -11,7 +11,8 @@
 | Holds requests while it reloads after one text | It stalled once for each step of the confirmation | The probes succeeded, only late | An overdue response after the failure counts as a crash |
 
 On real processes no edit was late beside the hanging page, and the single text was rejected after about 70 s. Beside the 40 chunks the first two edits
-took 9 s and 6 s, and the other 31 at most 3 s. `Retry-After: 10` delayed others for the first 30 s.
+took 9 s and 6 s, and the other 31 at most 3 s. `Retry-After: 10` delayed others for the first 30 s. With restarts of 20 s, one text
+crashed the server six times in 400 s, four of them in a row, and was not yet rejected.
 
 **Why a rejection is safe.** It deletes nothing, it is counted and named, and it is retried. A server that fails calls at random passes the rule with a probability of at most 2^-13.
 

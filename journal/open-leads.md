@@ -9,6 +9,10 @@ been shown are in the [README](../README.md#known-issues).
 
 ## Stores, search and embedder
 
+- `TrackedNode.hasProgressed` counts neither the load of a vector index nor codebook training, so a long one might abort a split.
+- An embedder that refuses the probe text itself stays marked as failing after any outage. If only long probes fail on one node, it never hands over.
+- Two documents with equal hashes may both be dropped when a filtered search scores deferred chunks in a workspace of several shards.
+- With `keyword.eager_indexing`, a split before any search may cut over without postings.
 - Under faults, a history check of `e4d6857` noted `lag_ms` over 5 s too high 33 times and 1,305 chunks that were embedded again. Nobody has compared
   those with the documented exceptions.
 

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LowDiskTest {
     private static final List<ByteString> KEYS = StoreCluster.createKeys(StoreCluster.WORKSPACE, 500);
@@ -93,6 +94,13 @@ class LowDiskTest {
         cluster.startNode(1);
         cluster.assertConverged();
         assertThat(cluster.getCounter(1, "rebuilds")).isZero();
+    }
+
+    @Test
+    @ExpectedToFail("Only workspace deletions are applied ahead of puts that do not fit")
+    void erasureReachesAPageDeletionBelowHalfOfTheMinimum() {
+        assertThat(eraseAfterRemoval(15_000, () -> cluster.log.deleteDocument(KEYS.getFirst())))
+                .isCompleted();
     }
 
     private CompletableFuture<?> eraseAfterWorkspaceDeletion(long freeBytes) {

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The embedder fails for some request sizes, for one node or for one page. */
 class DegradedEmbedderTest {
@@ -238,6 +239,31 @@ class DegradedEmbedderTest {
         cluster.runFor(120_000);
 
         assertThat(countLateEdits(60)).isLessThan(10);
+    }
+
+    @Test
+    @ExpectedToFail("The server restarts several times in a row before the text that crashes it is known")
+    void firstCrashesDelayAtMostTwoEdits() {
+        crashOnFailingInputs();
+        putFailingPage(40);
+
+        assertThat(countLateEdits(10)).isLessThanOrEqualTo(2);
+    }
+
+    @Test
+    @ExpectedToFail("Status 500 for every long input and no short one counts as a length limit after 2 minutes")
+    void lastingOverloadWithStatus500DividesNoChunk() {
+        cluster.embedder.faults = inputs -> String.join("", inputs).length() > 400
+                ? new EmbeddingException(Kind.INPUT, "overloaded", null, 500)
+                : null;
+        String text = "word ".repeat(150);
+        cluster.log.putDocument("w", "page", text);
+        cluster.runFor(180_000);
+
+        cluster.embedder.faults = _ -> null;
+        cluster.runFor(60_000);
+
+        assertThat(cluster.embedder.embeddedTexts).contains(text);
     }
 
     @Test
