@@ -46,6 +46,8 @@ groups:
         expr: >-
           sum(rate(worthwise_gateway_errors_total{code=~"unavailable|outcome_unknown"}[5m]))
           / sum(rate(worthwise_gateway_requests_seconds_count[5m])) > 0.01
+          or sum(rate(worthwise_gateway_batch_errors_total{code=~"unavailable|outcome_unknown"}[5m]))
+          / (sum(rate(worthwise_gateway_writes_acknowledged_total[5m])) + sum(rate(worthwise_gateway_writes_failed_total[5m]))) > 0.01
         for: 5m
         labels: { severity: critical }
         annotations: { summary: "{{ $value | humanizePercentage }} of requests fail with 503 or 504" }

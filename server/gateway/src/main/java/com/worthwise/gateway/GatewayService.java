@@ -231,10 +231,7 @@ public final class GatewayService implements RoleService, HttpHandler {
     }
 
     private void countError(@Nullable Route route, ErrorCode code) {
-        metrics.countError(code);
-        if (route != null && route.scope() == ApiKey.Scope.WRITE) {
-            metrics.countFailedWrite(code);
-        }
+        metrics.countError(code, route != null && route.scope() == ApiKey.Scope.WRITE);
     }
 
     private static String[] splitApiPath(String uri) {

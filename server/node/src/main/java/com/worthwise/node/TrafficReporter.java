@@ -61,8 +61,8 @@ final class TrafficReporter implements ControllerLink.Participant {
                 registry.find("worthwise.gateway.writes.acknowledged").counters());
         failures = new CounterWindow(Arrays.stream(ErrorCode.values())
                 .filter(code -> code.getStatus() == 429 || code.getStatus() >= 500)
-                .flatMap(code ->
-                        registry.find("worthwise.gateway.errors").tag("code", code.getCode()).counters().stream())
+                .flatMap(code -> Stream.of("worthwise.gateway.errors", "worthwise.gateway.batch.errors")
+                        .flatMap(name -> registry.find(name).tag("code", code.getCode()).counters().stream()))
                 .toList());
         embedderPools = Stream.of("documents", "queries")
                 .map(pool -> new EmbedderPool(

@@ -25,6 +25,7 @@ public final class GatewayMetrics {
     private final Map<Event, Counter> eventCounters = new EnumMap<>(Event.class);
     private final Map<ErrorCode, Counter> errorCounters = new EnumMap<>(ErrorCode.class);
     private final Map<ErrorCode, Counter> failedWriteCounters = new EnumMap<>(ErrorCode.class);
+    private final Map<ErrorCode, Counter> batchErrorCounters = new EnumMap<>(ErrorCode.class);
     private final Timer searchLag;
 
     /** The events that are counted without labels. */
@@ -57,6 +58,13 @@ public final class GatewayMetrics {
         }
         for (ErrorCode code : ErrorCode.values()) {
             errorCounters.put(code, createCounter("errors", "Error responses", "code", code.getCode()));
+            batchErrorCounters.put(
+                    code,
+                    createCounter(
+                            "batch.errors",
+                            "Failed operations in batch responses of status 200",
+                            "code",
+                            code.getCode()));
             failedWriteCounters.put(
                     code,
                     createCounter(
@@ -87,11 +95,16 @@ public final class GatewayMetrics {
         Objects.requireNonNull(eventCounters.get(event)).increment();
     }
 
-    public void countError(ErrorCode code) {
+    public void countError(ErrorCode code, boolean writeRequest) {
         Objects.requireNonNull(errorCounters.get(code)).increment();
+        if (writeRequest) {
+            Objects.requireNonNull(failedWriteCounters.get(code)).increment();
+        }
     }
 
+    /** Counts one operation of a batch. */
     public void countFailedWrite(ErrorCode code) {
+        Objects.requireNonNull(batchErrorCounters.get(code)).increment();
         Objects.requireNonNull(failedWriteCounters.get(code)).increment();
     }
 

@@ -15,6 +15,7 @@ import com.worthwise.launcher.Polling;
 import com.worthwise.launcher.TemporaryCluster;
 import java.io.File;
 import java.io.IOException;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -23,6 +24,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.logging.Level;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -72,7 +75,8 @@ final class ConsoleTest {
                         .usingDriverExecutable(findExecutable("chromedriver"))
                         .build(),
                 options);
-        temporary = TemporaryCluster.startCluster(ClusterSpec.parseNodes("all=3"));
+        temporary = TemporaryCluster.startCluster(
+                ClusterSpec.parseNodes("all=3").withSetting("backlog.max_chunks_per_workspace", "12"));
         cluster = temporary.getCluster();
         client = cluster.createClient();
         consoleUrl = cluster.readClusterFile().gateways().getFirst() + "/console";
@@ -239,6 +243,26 @@ final class ConsoleTest {
             cluster.resumeNode(LocalCluster.EMBEDDER_NAME);
         }
         waitForText("#health", text -> text.equals("Healthy"));
+    }
+
+    @Test
+    void reportsTheRefusedOperationsOfABatch() {
+        signInAsAdministrator();
+        String operations = IntStream.range(0, 16)
+                .mapToObj(
+                        "{\"op\": \"put\", \"workspace_id\": \"full\", \"document_id\": \"%d\", \"text\": \"new\"}"
+                                ::formatted)
+                .collect(Collectors.joining(",", "{\"operations\": [", "]}"));
+
+        HttpResponse<String> response = NodeHttp.sendRequest(
+                "POST",
+                cluster.readClusterFile().gateways().getFirst() + "/v1/batch",
+                cluster.readClusterFile().readApiKey(),
+                operations);
+
+        assertThat(response.statusCode()).isEqualTo(200);
+        assertThat(response.body()).contains("backlog_full");
+        waitForText("#health", text -> text.equals("Requests failing"));
     }
 
     @Test
