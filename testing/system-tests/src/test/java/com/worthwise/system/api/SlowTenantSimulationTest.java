@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Holds a gateway's memory as the HTTP server does for paused transfers: it screens the head, and then grows the lease. */
 class SlowTenantSimulationTest {
@@ -88,6 +89,15 @@ class SlowTenantSimulationTest {
         }
 
         assertOthersAreServed();
+    }
+
+    @Test
+    @ExpectedToFail("a request may exceed its share only while the others hold at most half of the memory")
+    void pausedPutsLeaveMemoryForTheLargestRequestOfAnotherKey() {
+        fillShare("PUT", "/v1/workspaces/slow/documents/page");
+
+        assertThat(tryHoldBytes(SimulatedCluster.API_KEY, "POST", "/v1/batch", 32 << 20))
+                .isTrue();
     }
 
     private void assertOthersAreServed() {
