@@ -1,5 +1,6 @@
 package com.worthwise.control;
 
+import com.google.protobuf.ByteString;
 import com.worthwise.control.planner.Step;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.LogMethods;
@@ -110,6 +111,13 @@ final class ShardChanges {
     }
 
     CompletableFuture<PartitionDescriptor> splitPartition(Step.SplitPartition step) {
+        // A parent that an earlier release recovered can have the range of a live child, with outdated rows.
+        List<TrackedPartition> owners =
+                partitions.listPartitions(KeyRanges.createRange(step.splitKey(), ByteString.EMPTY));
+        if (!owners.isEmpty() && owners.getFirst().partitionId != step.subject().partitionId()) {
+            return CompletableFuture.failedFuture(new RpcException(
+                    RpcStatus.REJECTED, "the split key belongs to partition " + owners.getFirst().partitionId));
+        }
         List<Replica> childMembers = context.createReplicas(step.group().listAddresses());
         return context.allocateIds(1, partitions.getHighestKnownId())
                 .thenCompose(childId -> changePartition(

@@ -5,6 +5,7 @@ import com.worthwise.consensus.LocalReplicas;
 import com.worthwise.consensus.ReplicaStatus;
 import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.PartitionEpochs;
 import com.worthwise.protocol.message.Assignment;
 import com.worthwise.protocol.message.GetPartitionResponse;
 import com.worthwise.protocol.message.HeartbeatRequest;
@@ -162,7 +163,7 @@ final class ReplicaReconciler implements ControllerLink.Participant {
         readPartition(route).thenAccept(response -> {
             PartitionDescriptor owner = response.getPartition();
             if (KeyRanges.containsKey(owner.getRange(), startKey)
-                    && owner.getEpoch() > local.getEpoch()
+                    && PartitionEpochs.hasLaterRecovery(owner.getEpoch(), local.getEpoch())
                     && !local.getLostVersionsList().containsAll(owner.getLostVersionsList())) {
                 replicas.deleteSupersededReplica(partitionId);
             }

@@ -3,6 +3,7 @@ package com.worthwise.routing;
 import com.google.protobuf.ByteString;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.PartitionEpochs;
 import com.worthwise.protocol.message.KeyRange;
 import java.util.Collections;
 import java.util.Map;
@@ -15,8 +16,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Partitions by start key. One thread at a time may change it, and any thread may read it.
  *
- * <p>A child's epoch is above every epoch at which its parent had the child's keys, unless a forced recovery of the parent has
- * undone the split. So a partition is <em>superseded</em>, and left out, if one with a higher epoch holds its start key.
+ * <p>A forced recovery of a parent can undo a split. So a partition is <em>superseded</em>, and left out, if one with a later
+ * forced recovery holds its start key. A higher epoch alone proves nothing: a parent that an earlier release recovered can have
+ * the range of a live child, and both epochs keep rising. The child owns that range.
  */
 public final class PartitionIndex<T> {
     private final Function<T, KeyRange> getRange;
@@ -31,16 +33,14 @@ public final class PartitionIndex<T> {
     /** Adds {@code partition} unless it is superseded. Call it again after each change of its range or epoch. */
     public void putPartition(T partition) {
         KeyRange range = getRange.apply(partition);
-        long epoch = getEpoch.applyAsLong(partition);
-        T owner = findPartition(range.getStartKey());
-        if (owner != null && getEpoch.applyAsLong(owner) > epoch) {
+        if (isSuperseded(partition)) {
             return;
         }
         partitionsByStartKey.put(range.getStartKey(), partition);
         NavigableMap<ByteString, T> later = partitionsByStartKey.tailMap(range.getStartKey(), false);
         (range.getEndKey().isEmpty() ? later : later.headMap(range.getEndKey()))
                 .values()
-                .removeIf(other -> getEpoch.applyAsLong(other) < epoch);
+                .removeIf(other -> isSupersededBy(/* partition= */ other, /* owner= */ partition));
     }
 
     /** Returns the partition that holds {@code key}, or null. */
@@ -51,9 +51,17 @@ public final class PartitionIndex<T> {
 
     public boolean isSuperseded(T partition) {
         T owner = findPartition(getRange.apply(partition).getStartKey());
-        return owner != null
-                && !owner.equals(partition)
-                && getEpoch.applyAsLong(owner) > getEpoch.applyAsLong(partition);
+        return owner != null && isSupersededBy(partition, owner);
+    }
+
+    /** The range of {@code owner} contains the start key of {@code partition}. */
+    private boolean isSupersededBy(T partition, T owner) {
+        long epoch = getEpoch.applyAsLong(partition);
+        long ownerEpoch = getEpoch.applyAsLong(owner);
+        ByteString startKey = getRange.apply(partition).getStartKey();
+        return startKey.equals(getRange.apply(owner).getStartKey())
+                ? ownerEpoch > epoch
+                : PartitionEpochs.hasLaterRecovery(ownerEpoch, epoch);
     }
 
     /** Returns an unmodifiable view. */

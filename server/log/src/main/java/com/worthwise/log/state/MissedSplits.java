@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.worthwise.log.message.SurvivingPartitions;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.PartitionEpochs;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.PartitionDescriptor;
 import com.worthwise.protocol.message.PartitionLocation;
@@ -40,7 +41,7 @@ final class MissedSplits {
                 .sorted(Comparator.comparing(location -> location.getRange().getStartKey(), Keys::compareKeys))
                 .toList()) {
             ByteString startKey = survivor.getRange().getStartKey();
-            if (survivor.getEpoch() > lastEpoch
+            if (!PartitionEpochs.hasLaterRecovery(lastEpoch, survivor.getEpoch())
                     && !startKey.equals(recovered.getRange().getStartKey())
                     && KeyRanges.containsKey(ownedRanges.getLast(), startKey)) {
                 ownedRanges = subtractFromLastRange(ownedRanges, survivor.getRange());

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.worthwise.consensus.Membership;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.PartitionEpochs;
 import com.worthwise.protocol.ShardTables;
 import com.worthwise.protocol.StoreTrait;
 import com.worthwise.protocol.message.ChangePartitionRequest;
@@ -34,9 +35,6 @@ final class ShardTableEditor {
 
     /** More changes of the descriptor than a forced recovery can lose. */
     private static final long SKIPPED_EPOCH_COUNT = 1L << 24;
-
-    /** Also exceeds the epochs of a lost child, which can have had recoveries of its own that lost nothing. */
-    private static final long SKIPPED_EPOCH_COUNT_IF_ALONE = 1L << 32;
 
     private final PartitionDescriptor current;
     private final long newEpoch;
@@ -80,7 +78,8 @@ final class ShardTableEditor {
                 .addLostVersions(
                         LostVersions.newBuilder().setAfterVersion(afterVersion).setBeforeVersion(beforeVersion));
         if (current.getEpoch() != 0) {
-            next.setEpoch(current.getEpoch() + (continuesAlone ? SKIPPED_EPOCH_COUNT_IF_ALONE : SKIPPED_EPOCH_COUNT));
+            next.setEpoch(current.getEpoch()
+                    + (continuesAlone ? PartitionEpochs.FORCED_RECOVERY_INCREMENT : SKIPPED_EPOCH_COUNT));
             next.getShardsBuilderList().forEach(shard -> shard.setEpoch(next.getEpoch()));
         }
         return next.build();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.worthwise.client.model.ClusterStatus;
 import com.worthwise.client.model.Operation;
+import com.worthwise.consensus.message.RecoveryStep;
 import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.LogMethods;
 import com.worthwise.protocol.message.ChangeMembershipRequest;
@@ -143,6 +144,76 @@ class RecoveryAfterMissedSplitTest {
                 ForceRecoveryRequest.newBuilder().setPartitionId(1).build());
 
         assertServes(partitionCount);
+    }
+
+    @Test
+    void childKeepsItsRangeWhenTheEpochOfAnOverlappingParentPassesItsOwn() {
+        recoverParentOverLiveChild();
+
+        split.assertPagesReadable();
+        assertSearchable();
+        assertThat(split.listPartitions("")).hasSize(2);
+    }
+
+    @Test
+    void secondRecoveryOfAnOverlappingParentLeavesTheChildItsRange() {
+        recoverParentOverLiveChild();
+        List<String> names = cluster.listNodes("log");
+        // As in an upgrade, so that the databases have the first recovery.
+        cluster.stopNodes(names);
+        names.forEach(cluster::startNode);
+        split.operator.waitUntilHealthy();
+        String stoppedName = split.getPartition(WORKSPACE_IDS.getFirst()).replicas().stream()
+                .map(ClusterStatus.Replica::node)
+                .filter(name -> !name.equals(survivorName))
+                .findFirst()
+                .orElseThrow();
+        names.forEach(cluster::killNode);
+        names.stream().filter(name -> !name.equals(stoppedName)).forEach(cluster::startNode);
+        cluster.waitFor(Duration.ofSeconds(3));
+
+        cluster.callNode(
+                survivorName,
+                LogMethods.FORCE_RECOVERY,
+                ForceRecoveryRequest.newBuilder().setPartitionId(1).build());
+        cluster.startNode(stoppedName);
+        cluster.waitFor(Duration.ofSeconds(15));
+
+        split.assertPagesReadable();
+    }
+
+    /**
+     * Produces the state that a recovery by an earlier release left: the parent still has the range of a child that serves it.
+     * Store splits then raise the parent's epoch above the child's.
+     */
+    private void recoverParentOverLiveChild() {
+        startCluster(5);
+        cluster.killNode(survivorName);
+        split.splitPartition(WORKSPACE_IDS.get(6));
+        addSpareMember(WORKSPACE_IDS.get(6));
+        cluster.getSimulation()
+                .getNetwork()
+                .setInterceptor((message, deliver) -> deliver.accept(
+                        message.payload() instanceof RecoveryStep step
+                                ? step.toBuilder().clearStateDescriptions().build()
+                                : message.payload()));
+        recoverFromSurvivor();
+        cluster.getSimulation().getNetwork().setInterceptor((message, deliver) -> deliver.accept(message.payload()));
+        split.operator.waitUntilHealthy();
+        split.writePages(1);
+        String workspaceId = WORKSPACE_IDS.getFirst();
+        for (int index = 0; index < 16; index++) {
+            split.operator.sendRequest(
+                    "PUT",
+                    SplitCluster.getPagePath(workspaceId) + index,
+                    Map.of("text", split.textsByWorkspace.get(workspaceId)));
+        }
+        cluster.waitFor(Duration.ofSeconds(3));
+        for (String store : List.of("text", "metadata", "vector", "text", "metadata", "vector")) {
+            split.waitForSuccess(
+                    split.operator.startOperation("splits", Map.of("store", store, "workspace_id", workspaceId)));
+        }
+        cluster.waitFor(Duration.ofSeconds(10));
     }
 
     private void damageWal(String name, String content) {
