@@ -15,6 +15,7 @@ import com.worthwise.consensus.replica.EpochRegistry;
 import com.worthwise.consensus.replica.HostContext;
 import com.worthwise.consensus.replica.LogContent;
 import com.worthwise.consensus.replica.NodeEpochs;
+import com.worthwise.consensus.replica.RecoveryDirectory;
 import com.worthwise.consensus.replica.ReplicaContext;
 import com.worthwise.consensus.replica.ReplicaLog;
 import com.worthwise.consensus.replica.SealFile;
@@ -30,7 +31,6 @@ import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import com.worthwise.runtime.rpc.Transport;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +39,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 
@@ -52,6 +53,7 @@ public final class RaftHost {
     private final HostContext host;
     private final Map<Long, LocalReplica<?>> replicasByGroupId = new ConcurrentSkipListMap<>();
     private final Map<Long, ReplicaLog> unopenedLogsByGroupId = new TreeMap<>();
+    private volatile Consumer<String> reportRequestListener = _ -> {};
 
     /** Replays the write-ahead log, so it blocks on the disk. */
     public RaftHost(NodeEnvironment environment, FileTransfers fileTransfers, EpochRegistry registry) {
@@ -129,20 +131,25 @@ public final class RaftHost {
         host.epochs.recordedMemberships.setControllerMembership(membership);
     }
 
-    /** Sets how an operator's recovery reads the partitions' memberships from the controller's directory. */
-    public void setDirectoryReader(Supplier<CompletableFuture<List<GroupMembership>>> reader) {
+    /** Sets how an operator's recovery finds the log nodes and the partitions' recorded memberships. */
+    public void setDirectoryReader(Supplier<CompletableFuture<RecoveryDirectory>> reader) {
         host.epochs.recordedMemberships.setDirectoryReader(reader);
+    }
+
+    /** {@code listener} receives the address of each replica that asks this node about its group. It must not block. */
+    public void setReportRequestListener(Consumer<String> listener) {
+        reportRequestListener = listener;
     }
 
     /**
      * Makes every group that has a member at {@code lostAddress} continue without it. Fails with REJECTED if a node
      * answers at that address.
      *
-     * @param logAddresses the known log nodes, whose replicas name any others
+     * @param directory a recent result of the directory reader
      */
     public CompletableFuture<RecoverLostNodeResponse> recoverFromLostNode(
-            String lostAddress, Collection<String> logAddresses, boolean dataLossAccepted) {
-        return new LostNodeRecovery(host, lostAddress, logAddresses, dataLossAccepted).start();
+            String lostAddress, RecoveryDirectory directory, boolean dataLossAccepted) {
+        return new LostNodeRecovery(host, lostAddress, dataLossAccepted).start(directory);
     }
 
     /**
@@ -235,6 +242,7 @@ public final class RaftHost {
     }
 
     private CompletableFuture<ReplicaReport> getReport(ReportRequest request) {
+        reportRequestListener.accept(request.getSenderAddress());
         ReplicaRecord record = files.findRecord(request.getGroupId());
         if (record != null && record.getState() == ReplicaRecord.State.LIVE) {
             return getReplica(request.getGroupId()).getReport(request);

@@ -161,6 +161,8 @@ public final class ControllerService implements RoleService {
                     if (leader == null) {
                         if (request instanceof HeartbeatRequest heartbeat) {
                             seedGuard.recordHeartbeat(heartbeat);
+                            context.peerDiscovery()
+                                    .addAddress(heartbeat.getNode().getAddress());
                         }
                         throw createRedirect();
                     }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import com.worthwise.consensus.LocalReplicas;
 import com.worthwise.consensus.RaftHost;
+import com.worthwise.consensus.replica.RecoveryDirectory;
 import com.worthwise.control.message.ControllerCommand;
 import com.worthwise.control.message.NodeRecord;
 import com.worthwise.protocol.ControlMethods;
@@ -37,6 +38,8 @@ final class LostNodeHandler {
     private final RaftHost host;
     private final LocalReplicas<ControllerStateMachine> replicas;
 
+    private record Discovery(KnownNodes known, RecoveryDirectory directory) {}
+
     LostNodeHandler(NodeContext context, RaftHost host, LocalReplicas<ControllerStateMachine> replicas) {
         this.context = context;
         this.host = host;
@@ -44,24 +47,22 @@ final class LostNodeHandler {
     }
 
     void registerHandlers() {
-        host.setDirectoryReader(() -> fetchKnownNodes().thenApply(KnownNodes::getPartitionMembershipsList));
+        host.setDirectoryReader(() -> discoverNodes().thenApply(Discovery::directory));
+        host.setReportRequestListener(context.peerDiscovery()::addAddress);
+        context.peerDiscovery().startListening();
         context.environment().getTransport().registerHandler(ControlMethods.LIST_KNOWN_NODES, _ -> listKnownNodes());
         context.environment().getTransport().registerHandler(ControlMethods.RECOVER_LOST_NODE, this::recoverLostNode);
     }
 
     private CompletableFuture<RecoverLostNodeResponse> recoverLostNode(RecoverLostNodeRequest request) {
-        return fetchKnownNodes().thenCompose(known -> {
+        return discoverNodes().thenCompose(discovery -> {
+            KnownNodes known = discovery.known();
             NodeDescriptor lost = findNode(known.getNodesList(), request.getNode())
                     .or(() -> findNode(known.getRemovedNodesList(), request.getNode()))
                     .orElseThrow(() -> new RpcException(
                             RpcStatus.REJECTED,
                             "no reachable controller replica knows a node named \"" + request.getNode() + "\""));
-            Set<String> logAddresses =
-                    new TreeSet<>(Set.of(context.environment().getAddress()));
-            known.getNodesList().stream()
-                    .filter(node -> node.getRolesList().contains(Role.LOG))
-                    .forEach(node -> logAddresses.add(node.getAddress()));
-            return host.recoverFromLostNode(lost.getAddress(), logAddresses, request.getAcceptDataLoss())
+            return host.recoverFromLostNode(lost.getAddress(), discovery.directory(), request.getAcceptDataLoss())
                     .thenCompose(response -> declareIfRecovered(
                             DeclareNodeLostRequest.newBuilder()
                                     .setNode(lost)
@@ -92,8 +93,22 @@ final class LostNodeHandler {
                         : CompletableFuture.failedFuture(failure));
     }
 
-    private CompletableFuture<KnownNodes> fetchKnownNodes() {
-        return Futures.collectResults(context.controllerLink().getController().getMemberAddresses().stream()
+    private CompletableFuture<Discovery> discoverNodes() {
+        return context.peerDiscovery().findLogAddresses().thenCompose(this::readControllerReplicas);
+    }
+
+    private CompletableFuture<Discovery> readControllerReplicas(Set<String> runningAddresses) {
+        return fetchKnownNodes(runningAddresses).thenApply(known -> {
+            Set<String> logAddresses = new TreeSet<>(runningAddresses);
+            known.getNodesList().stream()
+                    .filter(node -> node.getRolesList().contains(Role.LOG))
+                    .forEach(node -> logAddresses.add(node.getAddress()));
+            return new Discovery(known, new RecoveryDirectory(logAddresses, known.getPartitionMembershipsList()));
+        });
+    }
+
+    private CompletableFuture<KnownNodes> fetchKnownNodes(Set<String> addresses) {
+        return Futures.collectResults(addresses.stream()
                         .map(address -> context.environment()
                                 .getTransport()
                                 .call(

@@ -16,6 +16,7 @@ import com.worthwise.protocol.message.KnownNodes;
 import com.worthwise.protocol.message.LocatePartitionRequest;
 import com.worthwise.protocol.message.OperationStatus;
 import com.worthwise.protocol.message.PartitionLocation;
+import com.worthwise.protocol.message.PeerAddresses;
 import com.worthwise.protocol.message.RecoverLostNodeRequest;
 import com.worthwise.protocol.message.RecoverLostNodeResponse;
 import com.worthwise.protocol.message.RegisterNodeRequest;
@@ -89,6 +90,10 @@ public final class ControlMethods {
     /** One-way, from the leader to a node that is down: the controller's addresses, which an old disk may all lack. */
     public static final RpcMethod<StringList, Empty> ANNOUNCE_CONTROLLER =
             new RpcMethod<>(323, "announce_controller", StringList.parser(), Empty.parser());
+
+    /** Any node, even while it opens its replicas. */
+    public static final RpcMethod<Empty, PeerAddresses> LIST_PEER_ADDRESSES =
+            new RpcMethod<>(329, "list_peer_addresses", Empty.parser(), PeerAddresses.parser());
 
     private ControlMethods() {}
 }

@@ -224,6 +224,7 @@ public final class DirectoryCache implements ControllerLink.Participant {
         directory.getPartitionsList().forEach(location -> locationsById.put(location.getPartitionId(), location));
         mergeKeys(directory.getApiKeysList());
         nodeAddresses = List.copyOf(directory.getNodeAddressesList());
+        nodeAddresses.forEach(context.peerDiscovery()::addAddress);
         coversAllKeys = coversAllKeys || isEveryKeyCovered();
     }
 

@@ -10,13 +10,16 @@ public record NodeContext(
         NodeEnvironment environment,
         ControllerLink controllerLink,
         PartitionRouter router,
-        FileTransfers fileTransfers) {
+        FileTransfers fileTransfers,
+        PeerDiscovery peerDiscovery) {
     /** Returns a context whose heartbeats have not started yet. */
     public static NodeContext createContext(
             NodeEnvironment environment, NodeDescriptor node, List<String> seedAddresses) {
         ControllerLink link = new ControllerLink(environment, node, seedAddresses);
         PartitionRouter router = new PartitionRouter(environment, link.getController());
         link.addParticipant(router);
-        return new NodeContext(environment, link, router, new FileTransfers(environment));
+        PeerDiscovery peerDiscovery = new PeerDiscovery(environment, link);
+        peerDiscovery.registerHandler();
+        return new NodeContext(environment, link, router, new FileTransfers(environment), peerDiscovery);
     }
 }

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
 /** Sends the steps of an operator's recovery to the replicas of one group. */
@@ -31,9 +32,13 @@ public final class GroupRecovery {
     public static CompletableFuture<Empty> forceGroup(HostContext host, long groupId) {
         return host.epochs
                 .recordedMemberships
-                .fetchPartitionMemberships()
-                .thenCompose(recorded -> ClusterSurvey.surveyGroups(
-                        host.environment.getTransport(), List.of(host.environment.getAddress()), Set.of(), recorded))
+                .fetchDirectory()
+                .thenCompose(directory -> {
+                    Set<String> addresses = new TreeSet<>(directory.logAddresses());
+                    addresses.add(host.environment.getAddress());
+                    return ClusterSurvey.surveyGroups(
+                            host.environment.getTransport(), addresses, Set.of(), directory.indexMemberships());
+                })
                 .thenCompose(groups -> groups.stream()
                         .filter(group -> group.groupId() == groupId)
                         .findFirst()

@@ -4,6 +4,7 @@ import com.google.protobuf.Empty;
 import com.worthwise.consensus.message.MembershipRecord;
 import com.worthwise.consensus.replica.ConsensusMethods;
 import com.worthwise.consensus.replica.HostContext;
+import com.worthwise.consensus.replica.RecoveryDirectory;
 import com.worthwise.consensus.replica.ReplicaContext;
 import com.worthwise.protocol.message.RecoverLostNodeResponse;
 import com.worthwise.runtime.Futures;
@@ -11,13 +12,13 @@ import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,7 +40,7 @@ public final class LostNodeRecovery {
 
     private final HostContext host;
     private final String lostAddress;
-    private final Collection<String> logAddresses;
+    private final Set<String> logAddresses = new ConcurrentSkipListSet<>();
     private final boolean dataLossAccepted;
     private final long deadlineMillis;
     private final Set<Long> affectedGroupIds = new TreeSet<>();
@@ -47,16 +48,15 @@ public final class LostNodeRecovery {
     private final Map<Long, MembershipRecord> recordedMemberships = new ConcurrentSkipListMap<>();
     private int settledRoundCount;
 
-    public LostNodeRecovery(
-            HostContext host, String lostAddress, Collection<String> logAddresses, boolean dataLossAccepted) {
+    public LostNodeRecovery(HostContext host, String lostAddress, boolean dataLossAccepted) {
         this.host = host;
         this.lostAddress = lostAddress;
-        this.logAddresses = logAddresses;
         this.dataLossAccepted = dataLossAccepted;
         this.deadlineMillis = host.getNowMillis() + TIMEOUT_MILLIS;
     }
 
-    public CompletableFuture<RecoverLostNodeResponse> start() {
+    public CompletableFuture<RecoverLostNodeResponse> start(RecoveryDirectory directory) {
+        mergeDirectory(directory);
         return host.environment
                 .getTransport()
                 .call(lostAddress, ConsensusMethods.LIST_REPLICAS, Empty.getDefaultInstance(), PROBE_TIMEOUT)
@@ -69,10 +69,6 @@ public final class LostNodeRecovery {
                                 RpcStatus.REJECTED,
                                 "the node at " + lostAddress + " is running; to remove it, drain it");
                     }
-                    return host.epochs.recordedMemberships.fetchPartitionMemberships();
-                })
-                .thenCompose(memberships -> {
-                    recordedMemberships.putAll(memberships);
                     return runRound();
                 });
     }
@@ -136,12 +132,14 @@ public final class LostNodeRecovery {
     }
 
     private CompletableFuture<RecoverLostNodeResponse> scheduleRound() {
-        // A recovered controller learns of a child that has moved to nodes which it had not registered.
-        host.epochs
-                .recordedMemberships
-                .fetchPartitionMemberships()
-                .thenAccept(memberships -> memberships.forEach(recordedMemberships::putIfAbsent));
+        // A recovered controller learns of nodes that it had not registered, and of a child that has moved to them.
+        host.epochs.recordedMemberships.fetchDirectory().thenAccept(this::mergeDirectory);
         return Futures.createDelay(host.environment.getTimer(), ROUND_INTERVAL).thenCompose(_ -> runRound());
+    }
+
+    private void mergeDirectory(RecoveryDirectory directory) {
+        logAddresses.addAll(directory.logAddresses());
+        directory.indexMemberships().forEach(recordedMemberships::putIfAbsent);
     }
 
     private static boolean hasQuorum(GroupSummary group) {

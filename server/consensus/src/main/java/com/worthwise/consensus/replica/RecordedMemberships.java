@@ -4,6 +4,7 @@ import com.worthwise.consensus.message.MembershipRecord;
 import com.worthwise.protocol.message.GroupMembership;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -15,8 +16,8 @@ import java.util.function.Supplier;
 public final class RecordedMemberships {
     private volatile Map<Long, MembershipRecord> membershipsByPartitionId = Map.of();
     private volatile MembershipRecord controllerMembership = MembershipRecord.getDefaultInstance();
-    private volatile Supplier<CompletableFuture<List<GroupMembership>>> directoryReader =
-            () -> CompletableFuture.completedFuture(List.of());
+    private volatile Supplier<CompletableFuture<RecoveryDirectory>> directoryReader =
+            () -> CompletableFuture.completedFuture(new RecoveryDirectory(Set.of(), List.of()));
 
     /** Returns the default instance if the controller has told this process nothing about {@code groupId}. */
     public MembershipRecord getMembership(long groupId) {
@@ -33,16 +34,16 @@ public final class RecordedMemberships {
         membershipsByPartitionId = indexByGroupId(memberships);
     }
 
-    public void setDirectoryReader(Supplier<CompletableFuture<List<GroupMembership>>> reader) {
+    public void setDirectoryReader(Supplier<CompletableFuture<RecoveryDirectory>> reader) {
         directoryReader = reader;
     }
 
-    /** Returns the newest membership of each partition in the reachable controller replicas, which need no leader. */
-    public CompletableFuture<Map<Long, MembershipRecord>> fetchPartitionMemberships() {
-        return directoryReader.get().thenApply(RecordedMemberships::indexByGroupId);
+    /** Asks the reachable nodes, and needs no controller leader. */
+    public CompletableFuture<RecoveryDirectory> fetchDirectory() {
+        return directoryReader.get();
     }
 
-    private static Map<Long, MembershipRecord> indexByGroupId(List<GroupMembership> memberships) {
+    static Map<Long, MembershipRecord> indexByGroupId(List<GroupMembership> memberships) {
         Map<Long, MembershipRecord> recordsByGroupId = new TreeMap<>();
         memberships.forEach(membership ->
                 recordsByGroupId.merge(membership.getGroupId(), toRecord(membership), Memberships::selectNewer));

@@ -33,6 +33,7 @@ public final class MemberSurvey {
         this.progressListener = progressListener;
         this.request = ReportRequest.newBuilder()
                 .setGroupId(context.groupId())
+                .setSenderAddress(context.self().getAddress())
                 .setStartingReplicaId(starting ? context.self().getReplicaId() : 0)
                 .setIncarnation(context.random().nextLong())
                 .build();

@@ -1,0 +1,20 @@
+package com.worthwise.consensus.replica;
+
+import com.worthwise.consensus.message.MembershipRecord;
+import com.worthwise.protocol.message.GroupMembership;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * What the reachable nodes know about the cluster. An operator's recovery starts its survey from it.
+ *
+ * @param logAddresses the known log nodes, whose replicas name any others
+ * @param partitionMemberships the records of all reachable controller replicas, so a partition can occur several times
+ */
+public record RecoveryDirectory(Set<String> logAddresses, List<GroupMembership> partitionMemberships) {
+    /** Returns the newest recorded membership of each partition, by its ID. */
+    public Map<Long, MembershipRecord> indexMemberships() {
+        return RecordedMemberships.indexByGroupId(partitionMemberships);
+    }
+}
