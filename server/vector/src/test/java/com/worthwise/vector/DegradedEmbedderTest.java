@@ -279,6 +279,35 @@ class DegradedEmbedderTest {
         }
     }
 
+    @Test
+    void repeatedOutagesWithStatus500CountAsNoRepeatedCrash() {
+        for (int outageIndex = 0; outageIndex < 4; outageIndex++) {
+            cluster.embedder.faults = _ -> new EmbeddingException(Kind.INPUT, "failed", null, 500);
+            for (int second = 0; second < 25; second++) {
+                cluster.log.putDocument("w", "page" + outageIndex + "-" + second, "text " + outageIndex + " " + second);
+                cluster.runFor(1000);
+            }
+            cluster.embedder.faults = _ -> null;
+            cluster.runFor(15_000);
+
+            assertThat(cluster.readFreshness(1, "w").getVersion()).isEqualTo(cluster.log.history.size());
+        }
+    }
+
+    @Test
+    void deletedPageThatCrashedTheServerIsNotSentAgain() {
+        crashOnFailingInputs();
+        putFailingPage(40);
+        cluster.runFor(60_000);
+        cluster.log.deleteDocument("w", "page");
+        cluster.runFor(1000);
+        cluster.embedder.calls.clear();
+
+        cluster.runFor(300_000);
+
+        assertThat(cluster.embedder.calls).noneMatch(DegradedEmbedderTest::hasFailingInput);
+    }
+
     private void crashOnFailingInputs() {
         AtomicLong restartMillis = new AtomicLong();
         cluster.embedder.faults = inputs -> {

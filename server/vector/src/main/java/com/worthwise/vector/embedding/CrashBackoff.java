@@ -1,13 +1,17 @@
 package com.worthwise.vector.embedding;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.protocol.ChunkHash;
 import com.worthwise.runtime.timing.RetryPolicy;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.SequencedCollection;
 import java.util.SequencedMap;
+import java.util.Set;
 
 /**
  * Delays the suspect tasks of a workspace whose inputs seem to crash the embedder. With a backoff for each task alone, many of
@@ -35,7 +39,8 @@ final class CrashBackoff {
 
     private long lastFailureMillis;
 
-    private record Crashes(int count, long recoveryMillis, long outageMillis) {
+    /** {@code suspectHashes} has the chunks whose calls preceded a crash, and that have not been embedded since. */
+    private record Crashes(int count, long recoveryMillis, long outageMillis, Set<ChunkHash> suspectHashes) {
         /** One outage can be a coincidence, so only later delays depend on the time that the server takes to restart. */
         long computeDelayMillis() {
             long scaledMillis = count == 1 ? 0 : outageMillis << Math.min(count - 1, MAX_OUTAGE_SHIFT);
@@ -83,11 +88,35 @@ final class CrashBackoff {
                 crashesByWorkspace.putLast(
                         workspaceKey,
                         new Crashes(
-                                previous == null ? 1 : previous.count + 1, nowMillis, nowMillis - outageStartMillis));
+                                previous == null ? 1 : previous.count + 1,
+                                nowMillis,
+                                nowMillis - outageStartMillis,
+                                previous == null ? new HashSet<>() : previous.suspectHashes));
             });
+            for (EmbeddingTask task : failedTasks) {
+                Objects.requireNonNull(crashesByWorkspace.get(task.getWorkspaceKey()))
+                        .suspectHashes
+                        .add(task.chunk.getHash());
+            }
         }
         failedTasks.clear();
         outageStartMillis = NO_OUTAGE;
+    }
+
+    /** Removes the crashes of a workspace once every chunk that could have caused them has been embedded. */
+    void removeEmbeddedSuspects(List<EmbeddingTask> tasks) {
+        if (crashesByWorkspace.isEmpty()) {
+            return;
+        }
+        for (EmbeddingTask task : tasks) {
+            Crashes crashes = crashesByWorkspace.get(task.getWorkspaceKey());
+            if (crashes != null
+                    && task.code != null
+                    && crashes.suspectHashes.remove(task.chunk.getHash())
+                    && crashes.suspectHashes.isEmpty()) {
+                crashesByWorkspace.remove(task.getWorkspaceKey());
+            }
+        }
     }
 
     void removeExpiredCrashes(long nowMillis) {

@@ -270,7 +270,9 @@ public final class EmbeddingScheduler {
 
     private void releaseHeldTasks(ByteString workspaceKey) {
         synchronized (this) {
-            heldTasks.removeWorkspace(workspaceKey).forEach(queue::addLast);
+            heldTasks.removeWorkspace(workspaceKey).stream()
+                    .filter(task -> !task.withdrawn)
+                    .forEach(queue::addLast);
         }
         startCalls();
     }
@@ -329,6 +331,7 @@ public final class EmbeddingScheduler {
             crashBackoff.recordOverdueResponse(call.startMillis);
         }
         crashBackoff.recordSuccess(call.startMillis, nowMillis);
+        crashBackoff.removeEmbeddedSuspects(call.tasks);
         if (sizeFailedBefore) {
             lastInconsistencyMillis = nowMillis;
         }
