@@ -96,10 +96,8 @@ record VectorScanner(ShardPlan plan, SearchQuery query, SearchVectorsRequest tem
         if (promising.getChunkTagsCount() == 0) {
             return CompletableFuture.completedFuture(convertAnswer(first));
         }
-        SearchVectorsRequest.Builder request = template.toBuilder()
-                .clearFilter()
-                .setCandidateCount(candidateCount)
-                .setDeferredChunks(promising);
+        SearchVectorsRequest.Builder request =
+                template.toBuilder().setCandidateCount(candidateCount).setDeferredChunks(promising);
         return readShard(first.shard(), request, deadlineMillis)
                 .thenApply(second -> new ShardAnswer<>(
                         first.shard(),

@@ -61,6 +61,33 @@ class DividedWorkspaceSimulationTest {
     }
 
     @Test
+    void deferredChunksOfDocumentsWithEqualHashesAreFound() {
+        List<String> collidingIds = List.of("ppaoaghpefcloljc", "blcnpolnlbjooogi");
+        workspace.writeOperations(
+                collidingIds.size(),
+                page -> workspace.createOperation(
+                        "put",
+                        collidingIds.get(page),
+                        "text",
+                        IntStream.range(0, 1000)
+                                .mapToObj(index -> createParagraph(1000 + page, index))
+                                .collect(Collectors.joining("\n\n"))));
+        writePages(50);
+        api.splitShard("vector");
+        loadIndexes();
+        Set<Boolean> filterPresence = new HashSet<>();
+        api.dropMessages(message -> {
+            if (message.payload() instanceof SearchVectorsRequest request && request.hasDeferredChunks()) {
+                filterPresence.add(request.hasFilter());
+            }
+            return false;
+        });
+
+        assertThat(measureReranks()).isPositive();
+        assertThat(filterPresence).containsExactly(true);
+    }
+
+    @Test
     void verificationVisitsTheShardsConcurrently() {
         writePages(50);
         splitVectors();
