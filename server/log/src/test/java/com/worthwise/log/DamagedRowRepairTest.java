@@ -9,12 +9,16 @@ import com.worthwise.log.message.CopyBatch;
 import com.worthwise.log.message.DocumentRow;
 import com.worthwise.log.message.RepairRows;
 import com.worthwise.log.state.CopyRepair;
+import com.worthwise.log.state.ListingQueries;
 import com.worthwise.log.state.MemberCopies;
 import com.worthwise.log.state.PartitionQueries;
 import com.worthwise.log.state.TextStoreCopies;
 import com.worthwise.log.write.PreparedWrite;
+import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.FieldSource;
+import com.worthwise.protocol.message.ListDocumentsRequest;
+import com.worthwise.protocol.message.ListRecordsResponse;
 import com.worthwise.protocol.message.Restore;
 import com.worthwise.protocol.message.WriteOperation;
 import com.worthwise.protocol.message.WriteResult;
@@ -34,6 +38,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rebuilds a replica whose only responding member cannot read the row of a document. */
 final class DamagedRowRepairTest {
@@ -76,6 +81,23 @@ final class DamagedRowRepairTest {
         assertOutcomes(List.of(createRestore(createPut(3, "alice"), true)), Outcome.APPLIED);
         assertOutcomes(olderWrites, Outcome.STALE_SOURCE_VERSION);
         assertOutcomes(List.of(patch.setSourceVersion(6).build()), Outcome.APPLIED);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A record cannot state that its source versions are lost, so its restore accepts any replay",
+            withExceptions = AssertionError.class)
+    void exportDoesNotListARestoredRowAsUnversioned() throws IOException {
+        rebuildTarget(Map.of("first", document));
+        ListDocumentsRequest request = ListDocumentsRequest.newBuilder()
+                .setWorkspaceKey(Keys.getWorkspaceKey(KEY))
+                .setLimit(10)
+                .build();
+
+        ListRecordsResponse response = target.read(reader -> ListingQueries.listRecords(reader, request));
+
+        assertThat(response.getRecordsList())
+                .noneMatch(record -> record.getDocument().getKey().equals(KEY) && record.getSourcesCount() == 0);
     }
 
     @Test
