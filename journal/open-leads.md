@@ -26,9 +26,9 @@ been shown are in the [README](../README.md#known-issues).
 
 ## Clients and gateway
 
-- `import` reports a line with `readers` that is not JSON, or that follows a higher source version without them, but its page can stay public.
-- A deletion and reopening between two batches of an import can go unnoticed, with exit code 0. `--overwrite` keeps the attribute `1.0` for `1`.
-- TypeScript's `listRecords` ignores a reopening between two responses, and that client has no call that restores a workspace's deletion.
+- `import` reports a line with `readers` that follows a higher source version without them, but its page can stay public.
+- `import --overwrite` keeps the attribute `1.0` for `1`.
+- The TypeScript client has no call that restores a workspace's deletion.
 - `GET /v1/admin/keys` failed once on a saturated machine, right after 140 large keys were created and revoked. Its status was not recorded.
   140 listings during such a rotation on 2 cores all succeeded within 0.7 s. By reading, it gets a retryable 503 if four attempts of 2 s each fail to fetch the 4 MiB list.
 

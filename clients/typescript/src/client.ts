@@ -142,13 +142,26 @@ export class WorthwiseClient {
 
   async *#listEntries<T, F extends string>(path: string, fieldName: F, limit: number): AsyncGenerator<T> {
     let cursor: string | null = null;
+    let firstDeletedVersion: number | undefined;
     do {
-      const listing: Record<F, T[]> & { next_cursor: string | null } = await this.#gateways.sendRequest({
-        method: "GET",
-        path: `${path}?limit=${limit}${cursor === null ? "" : `&cursor=${encodeURIComponent(cursor)}`}`,
-        effect: "read",
-        keepsNumberNotation: true,
-      });
+      const listing: Record<F, T[]> & { next_cursor: string | null; deleted_version?: number } =
+        await this.#gateways.sendRequest({
+          method: "GET",
+          path: `${path}?limit=${limit}${cursor === null ? "" : `&cursor=${encodeURIComponent(cursor)}`}`,
+          effect: "read",
+          keepsNumberNotation: true,
+        });
+      const deletedVersion = listing.deleted_version ?? 0;
+      firstDeletedVersion ??= deletedVersion;
+      if (deletedVersion !== firstDeletedVersion) {
+        throw new WorthwiseError({
+          status: 412,
+          code: "workspace_reopened",
+          detail: "the workspace was deleted and reopened during the listing; discard its entries and list it again",
+          retryable: false,
+          deleted_version: deletedVersion,
+        });
+      }
       yield* listing[fieldName];
       cursor = listing.next_cursor;
     } while (cursor !== null);

@@ -372,3 +372,13 @@ test("a write whose resend would be refused times out as late as a retry allows"
     [15_000, 29_000, 15_000, 29_000, 29_000],
   );
 });
+
+test("listRecords rejects a reopening between two responses", async (context) => {
+  const { client } = await startGateway(context, [
+    { status: 200, body: { records: [{ document_id: "a" }], next_cursor: "a" } },
+    { status: 200, body: { records: [{ document_id: "b" }], next_cursor: null, deleted_version: 5 } },
+  ]);
+  const records = client.listRecords("w", 1);
+  assert.equal((await records.next()).value.document_id, "a");
+  await assert.rejects(records.next(), /412 workspace_reopened/);
+});

@@ -187,7 +187,9 @@ final class BatchWriter {
     /** @param followsResend whether an earlier operation on the document is resent, which may create it */
     private static boolean isResendable(BatchEntry entry, Problem problem, boolean followsResend) {
         return GatewayPool.isRetrySafe(problem, entry.idempotent ? Effect.IDEMPOTENT_WRITE : Effect.WRITE)
-                || (!entry.mayHaveApplied && problem.code().equals(DeletedVersions.WORKSPACE_REOPENED))
+                || (entry.ifDeletedVersion != null
+                        && !entry.mayHaveApplied
+                        && problem.code().equals(DeletedVersions.WORKSPACE_REOPENED))
                 || (followsResend && problem.status() == 404);
     }
 

@@ -10,12 +10,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param ifUnchangedSince a version of the workspace. The restore gets 412 instead of replacing a later change, so any
  *     number of attempts with one value apply at most once
+ * @param ifDeletedVersion the version of the workspace's latest deletion, or 0. Any other gets 412 {@code workspace_reopened}
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record RestoreOperation(
         @JsonUnwrapped DocumentRecord record,
         boolean overwrite,
-        @Nullable Long ifUnchangedSince) {
+        @Nullable Long ifUnchangedSince,
+        @Nullable Long ifDeletedVersion) {
+    public RestoreOperation(DocumentRecord record, boolean overwrite, @Nullable Long ifUnchangedSince) {
+        this(record, overwrite, ifUnchangedSince, null);
+    }
+
     @JsonProperty
     public String op() {
         return "restore";

@@ -25,7 +25,16 @@ public final class WorkspaceDeletions {
                 || (row.getDeletedTimeMillis() < deletion.getTimeMillis() && !sameWithoutTime);
     }
 
-    /** Returns false if clients filled the workspace, and nothing shows that they began before a deletion that it missed. */
+    /** Returns true if {@code deletion} differs from the workspace's, and both are from releases that stored no time. */
+    static boolean isOrderUnknown(WorkspaceRow row, DeleteWorkspace deletion) {
+        return row.getDeletedVersion() != 0
+                && row.getDeletedTimeMillis() == 0
+                && deletion.getTimeMillis() == 0
+                && deletion.getExportedVersion() != 0
+                && deletion.getExportedVersion() != getPublicVersion(row);
+    }
+
+    /** Returns false if clients wrote to the workspace, and nothing shows that they began before a deletion that it missed. */
     static boolean mayBeEmptied(WorkspaceRow row) {
         return row.getImported() || row.getDeletedTimeMillis() != 0 || row.getDocumentCount() == 0;
     }

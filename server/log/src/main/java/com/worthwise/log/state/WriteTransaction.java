@@ -193,6 +193,8 @@ final class WriteTransaction {
             if (operation.hasIfVersion()) {
                 return createResult(Outcome.VERSION_MISMATCH, 0);
             }
+        } else if (WorkspaceDeletions.isOrderUnknown(row, put.getDeletion())) {
+            return createResult(Outcome.VERSION_MISMATCH, row.getLatestVersion());
         } else if (!missedDeletion) {
             return createResult(Outcome.APPLIED, row.getLatestVersion());
         } else if (!put.getOverwrite() || !WorkspaceDeletions.mayBeEmptied(row)) {
@@ -326,7 +328,7 @@ final class WriteTransaction {
         // Entries of earlier releases have no if_unchanged_since, so they replay as other replicas have applied them.
         boolean startsImport = operation.getRestore().hasIfUnchangedSince() && workspace.getDocumentCount() == 0;
         document.workspace.row = workspace.toBuilder()
-                .setImported(workspace.getImported() || startsImport)
+                .setImported((workspace.getImported() && operation.hasRestore()) || startsImport)
                 .setLatestVersion(lastVersion)
                 .setDocumentCount(
                         workspace.getDocumentCount() + countDocuments(document.row) - countDocuments(previous))

@@ -60,7 +60,14 @@ final class ImportFailureTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"'attributes': {'a': null}", "'title': 7"})
+    @ValueSource(
+            strings = {
+                "'attributes': {'a': null}",
+                "'title': 7",
+                "'title': 'é'",
+                "'attributes': {'a': 1, 'a': 2}",
+                "'title"
+            })
     void refusesALineThatReliesOnTheReadersOfAFailedOne(String invalidField) throws IOException {
         String lines = """
                 {'document_id': 'a', 'text': 'one', 'readers': ['hr'], %1$s}
@@ -70,11 +77,34 @@ final class ImportFailureTest {
                 {'document_id': 'b', 'text': 'three'}
                 """.formatted(invalidField);
 
-        CommandResult result = importPath(Files.writeString(directory.resolve("in.jsonl"), lines.replace('\'', '"')));
+        CommandResult result =
+                importPath(Files.writeString(directory.resolve("in.jsonl"), lines.replace('\'', '"'), ISO_8859_1));
 
         assertThat(client.getDocument(workspaceId, "a")).isEmpty();
         assertThat(client.getDocument(workspaceId, "b").orElseThrow().text()).isEqualTo("three");
         assertThat(result.errors()).contains("in.jsonl:2: not imported", "in.jsonl:1 were not applied");
+    }
+
+    @Test
+    void reportsATruncatedArchiveThatEndsWithAnInnerArchive() throws IOException {
+        byte[] part = Files.readAllBytes(createArchive(Zip64Mode.Never, "a.md"));
+        Path file = directory.resolve("parts.zip");
+        try (ZipArchiveOutputStream archive = new ZipArchiveOutputStream(file)) {
+            archive.setMethod(ZipArchiveOutputStream.STORED);
+            for (int index = 0; index < 2; index++) {
+                archive.putArchiveEntry(new ZipArchiveEntry("part" + index + ".zip"));
+                archive.write(part);
+                archive.closeArchiveEntry();
+            }
+        }
+        importPath(file).requireOutput();
+        String content = Files.readString(file, ISO_8859_1);
+
+        CommandResult result =
+                importPath(Files.writeString(file, content.substring(0, content.indexOf("part1.zip")), ISO_8859_1));
+
+        assertThat(result.exitCode()).isEqualTo(1);
+        assertThat(result.errors()).contains("truncated");
     }
 
     @Test

@@ -88,6 +88,50 @@ final class TransferFaultTest {
     }
 
     @Test
+    void importDoesNotContinueAfterAReopening() throws IOException {
+        AtomicBoolean reopened = new AtomicBoolean();
+        String lines = "{'document_id': 'page', 'text': 'first', 'readers': ['ann']}\n" + PAGE_LINE;
+        CommandResult result = importLines(lines, (request, forwarder) -> {
+            if (request.contains("imported") && !reopened.getAndSet(true)) {
+                deleteAndReopen(workspaceId);
+            }
+            return forwarder.get();
+        });
+
+        assertThat(client.getDocument(workspaceId, "page")).isEmpty();
+        assertThat(result.exitCode()).isEqualTo(1);
+        assertThat(result.errors()).contains("workspace_reopened");
+
+        importLines(lines, FORWARD_ALL).requireOutput();
+        assertThat(readPage()).isEqualTo("imported");
+    }
+
+    @Test
+    void reopenedLineKeepsThePagesThatClientsAddedAfterAnImport() throws IOException {
+        deleteAndReopen(sourceId);
+        importLines(PAGE_LINE, FORWARD_ALL).requireOutput();
+        client.putDocument(workspaceId, "later", DocumentWrite.ofText("kept"));
+
+        CommandResult result = importLines(exportSource(() -> {}), FORWARD_ALL, "--overwrite");
+
+        assertThat(client.getDocument(workspaceId, "later")).isPresent();
+        assertThat(result.exitCode()).isEqualTo(1);
+    }
+
+    @Test
+    void differentDeletionsWithoutTimesAreReported() throws IOException {
+        String line =
+                "{'workspace_id': '" + workspaceId + "', 'deleted': false, 'reopened': true, 'deleted_version': 9}\n";
+        importLines(line + PAGE_LINE, FORWARD_ALL).requireOutput();
+        importLines(line, FORWARD_ALL).requireOutput();
+
+        CommandResult result = importLines(line.replace(": 9}", ": 20}"), FORWARD_ALL, "--overwrite");
+
+        assertThat(result.errors()).contains("but not here");
+        assertThat(readPage()).isEqualTo("imported");
+    }
+
+    @Test
     void firstAttemptReplacesAnEditThatPrecedesIt() throws IOException {
         AtomicBoolean edited = new AtomicBoolean();
         importLines(PAGE_LINE, (request, forwarder) -> {

@@ -162,7 +162,7 @@ final class ImportedWorkspaces {
                     record,
                     cause + ", but not here, so it keeps documents and accepts writes from before that deletion; "
                             + (overwrite
-                                    ? "no import filled it, so they may be newer; if not, delete it, and import with --overwrite"
+                                    ? "they may also be newer; if not, delete it, and import with --overwrite"
                                     : "--overwrite empties it first"));
         }
     }

@@ -10,11 +10,14 @@ import java.io.InputStream;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -138,7 +141,7 @@ final class JsonLinesSource implements ImportSource {
         return file.toString().equals("-");
     }
 
-    private ImportRecord parseLine(String location, String line) {
+    private Map<String, Object> decodeLine(String line) {
         if (line.length() > MAX_LINE_LENGTH) {
             throw new IllegalArgumentException("the line exceeds the limit of 32 MiB");
         }
@@ -146,8 +149,41 @@ final class JsonLinesSource implements ImportSource {
             throw new IllegalArgumentException("the line is " + TextInput.describeMalformedText(encoding));
         }
         // Concatenated files can have a byte order mark at the start of any line.
-        Map<String, Object> object =
-                JsonObjects.parseObject("the line", line.charAt(0) == 0xFEFF ? line.substring(1) : line);
+        return JsonObjects.parseObject("the line", line.charAt(0) == 0xFEFF ? line.substring(1) : line);
+    }
+
+    /** Returns the values of the fields named {@code fieldName}, at any depth of a line that cannot be decoded as a whole. */
+    private static List<String> findIds(String line, String fieldName) {
+        List<String> ids = new ArrayList<>();
+        Matcher field = Pattern.compile("\"" + fieldName + "\"\\s*+:\\s*+(\"(?:[^\"\\\\]|\\\\.)*+\"|-?\\d++)")
+                .matcher(line);
+        while (field.find()) {
+            try {
+                ids.add(requireId(JsonObjects.parseObject(fieldName, "{" + field.group() + "}"), fieldName));
+            } catch (IllegalArgumentException _) {
+                // No valid line has this ID.
+            }
+        }
+        return ids;
+    }
+
+    private void recordUndecodableLine(String location, String line) {
+        if (line.length() > MAX_LINE_LENGTH || line.contains("\"readers\"")) {
+            List<String> targetIds = workspaceId != null ? List.of(workspaceId) : findIds(line, "workspace_id");
+            for (String documentId : findIds(line, "document_id")) {
+                targetIds.forEach(targetId -> unappliedReaders.addFailedLine(targetId, documentId, location));
+            }
+        }
+    }
+
+    private ImportRecord parseLine(String location, String line) {
+        Map<String, Object> object;
+        try {
+            object = decodeLine(line);
+        } catch (IllegalArgumentException e) {
+            recordUndecodableLine(location, line);
+            throw e;
+        }
         ImportRecord record;
         try {
             record = parseRecord(location, line, object);

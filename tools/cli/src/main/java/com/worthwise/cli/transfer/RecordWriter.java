@@ -28,12 +28,15 @@ final class RecordWriter {
     /** Of the attempts that another client's edit of the document overtakes. */
     private static final int MAX_MISMATCH_COUNT = 100;
 
+    private static final String WORKSPACE_REOPENED = "workspace_reopened";
+
     private final WorthwiseClient client;
     private final ImportReport report;
     private final boolean overwrite;
     private final Duration retryTimeout;
     private final ImportedWorkspaces workspaces;
     private final UnappliedReaders unappliedReaders = new UnappliedReaders();
+    private final ExpectedDeletions expectedDeletions = new ExpectedDeletions();
     /** Statuses that every later record would get too. */
     private final Set<Integer> fatalStatuses;
 
@@ -43,6 +46,7 @@ final class RecordWriter {
         boolean probed;
         boolean mayHaveApplied;
         long ifUnchangedSince;
+        long ifDeletedVersion;
         int mismatchCount;
 
         /** Of the latest restore, or of a probe that failed. */
@@ -89,6 +93,9 @@ final class RecordWriter {
                 case ImportRecord.OfWorkspace workspace -> {
                     try {
                         workspaces.writeWorkspace(workspace);
+                        if (workspace.deleted()) {
+                            expectedDeletions.unpinVersion(workspace.workspaceId());
+                        }
                     } catch (WorthwiseException e) {
                         recordProblem(workspace, e.getProblem(), false);
                     } catch (IllegalArgumentException e) {
@@ -122,7 +129,18 @@ final class RecordWriter {
             List<PendingRecord> resends = new ArrayList<>();
             for (PendingRecord entry : pending) {
                 BatchResult result = entry.getResult();
-                if (result.isAcknowledged()) {
+                if (result.isAcknowledged()
+                        && !expectedDeletions.tryPinVersion(entry.record.workspaceId(), entry.ifDeletedVersion)) {
+                    recordProblem(
+                            entry.record,
+                            new Problem(
+                                    412,
+                                    WORKSPACE_REOPENED,
+                                    "the workspace was deleted and reopened during the import",
+                                    false,
+                                    null),
+                            false);
+                } else if (result.isAcknowledged()) {
                     report.recordSuccess(entry.record, result.version(), result.unchanged());
                 } else if (prepareResend(entry, mayWait)) {
                     resends.add(entry);
@@ -203,7 +221,9 @@ final class RecordWriter {
             if (!entry.mayHaveApplied) {
                 entry.ifUnchangedSince = workspaces.getVersion(entry.record.workspaceId());
             }
-            operations.add(new RestoreOperation(entry.document, overwrite, entry.ifUnchangedSince));
+            entry.ifDeletedVersion = expectedDeletions.getVersion(entry.record.workspaceId());
+            operations.add(
+                    new RestoreOperation(entry.document, overwrite, entry.ifUnchangedSince, entry.ifDeletedVersion));
         }
         List<BatchResult> results = client.restoreRecords(operations);
         for (int index = 0; index < entries.size(); index++) {
@@ -227,6 +247,10 @@ final class RecordWriter {
         if (result.status() == 410 && result.deletedVersion() != null) {
             return !entry.mayHaveApplied && workspaces.tryReopen(entry.record.workspaceId(), result.deletedVersion());
         }
+        if (WORKSPACE_REOPENED.equals(result.code()) && result.deletedVersion() != null) {
+            return expectedDeletions.tryCorrectVersion(
+                    entry.record.workspaceId(), entry.ifDeletedVersion, result.deletedVersion());
+        }
         // A full backlog drains by itself, so 429 is retried without a limit.
         return result.status() == 429 || (mayWait && isUnavailable(result.toProblem()));
     }
@@ -237,7 +261,9 @@ final class RecordWriter {
 
     private void recordProblem(ImportRecord record, Problem problem, boolean mayHaveApplied) {
         String reason = problem.detail() + " (" + problem.status() + " " + problem.code() + ")";
-        if (isUnavailable(problem) || fatalStatuses.contains(problem.status())) {
+        // A reopening implies a deletion.
+        int status = problem.code().equals(WORKSPACE_REOPENED) ? 410 : problem.status();
+        if (isUnavailable(problem) || fatalStatuses.contains(status)) {
             throw new CommandException(reason);
         }
         // After a 409, the stored document is at least as new as the line.

@@ -57,6 +57,9 @@ final class ZipSource implements ImportSource {
         try (ZipFile archive =
                 ZipFile.builder().setPath(archiveFile).setCharset(nameEncoding).get()) {
             List<ZipArchiveEntry> entries = Collections.list(archive.getEntries());
+            if (archive.getFirstLocalFileHeaderOffset() > 0 && startsWithEntry(archiveFile)) {
+                throw new ZipException("it is truncated or concatenated: its central directory omits the first entry");
+            }
             if (!hasEntryCount(archiveFile, entries.size())) {
                 report.recordFailure(
                         archiveLocation,
@@ -83,6 +86,13 @@ final class ZipSource implements ImportSource {
             }
         } catch (IOException e) {
             reportUnreadable(archiveLocation, e, report);
+        }
+    }
+
+    /** Without the outer end record, the library finds that of an inner archive, and takes all before it for a preamble. */
+    private static boolean startsWithEntry(Path archiveFile) throws IOException {
+        try (InputStream input = Files.newInputStream(archiveFile)) {
+            return new String(input.readNBytes(4), StandardCharsets.ISO_8859_1).equals("PK\3\4");
         }
     }
 
