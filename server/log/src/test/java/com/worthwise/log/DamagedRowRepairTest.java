@@ -38,7 +38,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rebuilds a replica whose only responding member cannot read the row of a document. */
 final class DamagedRowRepairTest {
@@ -84,9 +83,6 @@ final class DamagedRowRepairTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A record cannot state that its source versions are lost, so its restore accepts any replay",
-            withExceptions = AssertionError.class)
     void exportDoesNotListARestoredRowAsUnversioned() throws IOException {
         rebuildTarget(Map.of("first", document));
         ListDocumentsRequest request = ListDocumentsRequest.newBuilder()
@@ -97,7 +93,20 @@ final class DamagedRowRepairTest {
         ListRecordsResponse response = target.read(reader -> ListingQueries.listRecords(reader, request));
 
         assertThat(response.getRecordsList())
-                .noneMatch(record -> record.getDocument().getKey().equals(KEY) && record.getSourcesCount() == 0);
+                .anyMatch(record -> record.getDocument().getKey().equals(KEY) && record.getSourcesLost());
+    }
+
+    @Test
+    void restoreCarriesTheMarkOfLostSources() {
+        TestReplica copy = TestReplica.createInitialized(TestReplica.createSimulatedDisk());
+        WriteOperation.Builder restore = Operations.createPut(KEY, "new").toBuilder();
+        copy.write(restore.build());
+        restore.getRestoreBuilder().setSourcesLost(true);
+
+        copy.write(restore.build());
+
+        assertThat(copy.write(createPut(1, "*")).getOutcome()).isEqualTo(Outcome.SOURCE_VERSIONS_LOST);
+        assertThat(copy.write(restore.build()).getUnchanged()).isTrue();
     }
 
     @Test

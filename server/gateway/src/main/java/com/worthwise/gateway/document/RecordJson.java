@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * Writes a record, which is all that a backup holds of a document, and collects its fields beyond those of a put.
  *
  * <p>{@code field_sources} has {@code "VERSION:DIGEST"} or {@code "none"} for each field whose source differs from the
- * one that a single put or delete of the record would give it.
+ * one that a single put or delete of the record would give it. {@code "lost"} marks a row whose sources damage has destroyed.
  */
 final class RecordJson {
     /** In the order of {@link Restore#getSourcesList}. */
@@ -38,10 +38,12 @@ final class RecordJson {
 
     private static final int READERS_INDEX = FIELD_NAMES.indexOf("readers");
     private static final String NO_SOURCE = "none";
+    private static final String LOST_SOURCE = "lost";
     private static final Pattern SOURCE = Pattern.compile("(\\d{1,16}):(|[0-9a-f]{32})");
 
     private final Map<String, FieldSource> sourcesByField = new HashMap<>();
     private boolean deleted;
+    private boolean sourcesLost;
     private boolean overwrite;
     private @Nullable Long ifUnchangedSince;
 
@@ -64,6 +66,12 @@ final class RecordJson {
         JsonOutput.writeStringsField(json, "readers", readers == null ? List.of("*") : readers.getValuesList());
         if (text != null || header.getAttributesCount() > 0) {
             AttributeJson.writeAttributesField(json, header.getAttributesList());
+        }
+        if (record.getSourcesLost()) {
+            json.writeObjectFieldStart("field_sources");
+            json.writeStringField(FIELD_NAMES.getFirst(), LOST_SOURCE);
+            json.writeEndObject();
+            return;
         }
         if (record.getSourcesCount() == 0) {
             return;
@@ -102,7 +110,7 @@ final class RecordJson {
 
     Restore.Builder createRestore(
             @Nullable Long sourceVersion, byte @Nullable [] text, DocumentHeader header, @Nullable StringList readers) {
-        Restore.Builder restore = Restore.newBuilder().setOverwrite(overwrite);
+        Restore.Builder restore = Restore.newBuilder().setOverwrite(overwrite).setSourcesLost(sourcesLost);
         if (ifUnchangedSince != null) {
             restore.setIfUnchangedSince(ifUnchangedSince);
         }
@@ -130,6 +138,10 @@ final class RecordJson {
             throw JsonInput.createUnknownFieldError(name);
         }
         String value = input.readString(name + " in field_sources");
+        if (value.equals(LOST_SOURCE)) {
+            sourcesLost = true;
+            return;
+        }
         Matcher matcher = SOURCE.matcher(value);
         FieldSource.Builder source = FieldSource.newBuilder();
         if (matcher.matches()) {

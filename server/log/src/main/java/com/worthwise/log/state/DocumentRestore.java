@@ -50,7 +50,7 @@ final class DocumentRestore {
     static @Nullable WriteResult checkRestore(
             WriteOperation operation, DocumentRow stored, long deletedVersion, BooleanSupplier textEqual) {
         Restore restore = operation.getRestore();
-        boolean unchanged = stored.getVersion() != 0;
+        boolean unchanged = stored.getVersion() != 0 && !LostSources.isMarkAdded(stored, restore);
         for (Field field : Field.values()) {
             long restoredVersion = getSourceVersion(restore, field);
             long storedVersion = SourceOrder.getSourceVersion(stored, field);

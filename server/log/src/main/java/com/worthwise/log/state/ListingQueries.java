@@ -87,6 +87,7 @@ public final class ListingQueries {
                         ListRecordsResponse.Record.Builder record = ListRecordsResponse.Record.newBuilder()
                                 .setDocument(
                                         change.toBuilder().clearReaders().setHeader(DocumentRestore.getFields(row)))
+                                .setSourcesLost(row.getSourcesLost())
                                 .addAllSources(DocumentRestore.listSources(row));
                         if (row.hasReaders()) {
                             record.setReaders(row.getReaders());
@@ -103,6 +104,7 @@ public final class ListingQueries {
 
     private static boolean isRecord(DocumentRow row) {
         return row.hasHeader()
+                || row.getSourcesLost()
                 || SourceOrder.findHighestSourceVersion(row).isPresent()
                 || (row.hasReaders() && !row.getReaders().getValuesList().equals(List.of("*")));
     }

@@ -22,7 +22,15 @@ final class LostSources {
         Restore restore = operation.getRestore();
         boolean setsReaders =
                 operation.getPut().hasReaders() || restore.getTombstone().hasReaders();
-        return hasLostSources(row) && !(restore.getOverwrite() && restore.getSourcesCount() > 0 && setsReaders);
+        return isMarkAdded(row, restore)
+                || (hasLostSources(row) && !(restore.getOverwrite() && restore.getSourcesCount() > 0 && setsReaders));
+    }
+
+    /** Returns true if {@code restore} carries the mark to a row that has neither it nor source versions of its own. */
+    static boolean isMarkAdded(DocumentRow row, Restore restore) {
+        return restore.getSourcesLost()
+                && !hasLostSources(row)
+                && SourceOrder.findHighestSourceVersion(row).isEmpty();
     }
 
     private static boolean hasLostSources(DocumentRow row) {

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Imports that must neither lose a page silently nor widen its readers. */
 @ExtendWith(ClusterExtension.class)
@@ -141,6 +142,19 @@ final class ImportFailureTest {
 
         assertThat(result.output()).contains("1 applied");
         assertThat(result.exitCode()).isEqualTo(failedReadCount == 3 ? 0 : 1);
+    }
+
+    @Test
+    @ExpectedToFail("A restore applies whole or not at all, so the older line's readers are refused with its text")
+    void appliesReadersThatFollowAHigherSourceVersionWithoutThem() throws IOException {
+        String lines = """
+                {"document_id": "a", "text": "two", "source_version": 2}
+                {"document_id": "a", "text": "one", "source_version": 1, "readers": ["hr"]}
+                """;
+
+        importPath(Files.writeString(directory.resolve("in.jsonl"), lines));
+
+        assertThat(client.getDocument(workspaceId, "a").orElseThrow().readers()).containsExactly("hr");
     }
 
     private Path createArchive(Zip64Mode mode, String... names) throws IOException {

@@ -32,6 +32,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Import and export while requests are lost or delayed, and while other clients write. */
 @ExtendWith(ClusterExtension.class)
@@ -256,6 +257,15 @@ final class TransferFaultTest {
 
         assertThat(repeatImportFromPipe(directory.resolve("absent")).errors()).contains("from a file, not a pipe");
         assertThat(client.getDocument(workspaceId, "later")).isPresent();
+    }
+
+    @Test
+    @ExpectedToFail("Without temporary space, the lines are written before their cancellation is read")
+    void pipeWithoutTemporarySpaceWritesNoCancelledPage() throws Exception {
+        importLines(createCancelledLines(), FORWARD_ALL).requireOutput();
+        repeatImportFromPipe(directory.resolve("absent"));
+
+        assertThat(client.getDocument(workspaceId, "old")).isEmpty();
     }
 
     @Test
