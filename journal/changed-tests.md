@@ -3,7 +3,7 @@
 **Reviewer:** a second reader (a model), who wrote none of the changes. The review is by reading; it ran no test.
 
 It covers each removed or changed assertion, limit, timing, workload and seed in the tests, checkers, mutations and harnesses of that
-release. It asks whether the old test was wrong, and whether the new one is as strict.
+release, and the later changes from `d3602df8` to `7ea0a46b`. It asks whether the old test was wrong, and whether the new one is as strict.
 
 ## Weaker
 
@@ -11,8 +11,12 @@ release. It asks whether the old test was wrong, and whether the new one is as s
 |---|---|---|---|
 | Promise check, `checkSourceVersions` | Accepts `stale_source_version` at an equal source version if the stored content differs | The old check was wrong for the repeat of a superseded write. The new one also accepts that code for a different operation that never applied, where the manual requires `source_version_conflict` | Require that an attempt of the same write got 200 or an unknown outcome |
 | `BulkClassificationTest` | Its sizes follow the threshold from 32 to 256 KiB. 100 concurrent puts of 64 KiB are no longer bulk | The old case asserted [a bug's cause](bug-edits-paced-as-an-import.md), and each branch is still covered. But no test shows that an import of such puts leaves other workspaces alone | A simulation of that import, which bounds another workspace's lag |
+| `DamagedRowRepairTest.refusesVersionedWritesUntilAnOverwritingRestore` | An overwriting restore repairs the row, instead of a versioned put | The old test asserted [the bug](bug-damaged-row-accepts-older-writes.md). But it showed that a source version without readers repairs nothing. The new incomplete restore lacks both, so it tests neither condition alone | One overwriting restore with only source versions, and one with only readers. The row must stay marked after each |
+| `FakeCluster` | Every node has a history that survives its disk, instead of none | Founding now needs evidence, so the default had to change. But `seedsWithEmptyDisksJoinTheOtherVotersInsteadOfFoundingAgain`, `boundsTheHistoryAndCopiesItToAReplicaWithAnEmptyDisk` and `drainedSeedsThatReturnEmptyJoinTheExistingCluster` were right, and no longer cover a replaced machine | Also run them with `SeedHistory.NONE` on the emptied nodes |
+| `FailingInputTest.followerEmbedsWhileOnlyTheOwnerCannotUseTheEmbedder` | Now the 401 case of `DegradedEmbedderTest.followerEmbedsWhileEveryCallOfTheOwnerFails` | The old test was right. The limits are the same, but `countLateEdits` there checks that new pages have a vector, not that the freshness version follows edits of one page | Also compare the freshness version in that method |
 
-Both remedies were applied. The new simulation, `OverloadSimulationTest.importOfSinglePutsDoesNotDelayAnotherWorkspace`, fails, and is a known issue.
+The first two remedies were applied. The new simulation, `OverloadSimulationTest.importOfSinglePutsDoesNotDelayAnotherWorkspace`, showed
+[a bug that is now fixed](bug-single-put-import-not-paced.md). The last three remedies are open.
 
 ## The old test was wrong, and the new one is as strict
 
@@ -23,6 +27,13 @@ Both remedies were applied. The new simulation, `OverloadSimulationTest.importOf
 | `ListingApiTest` | A restored tombstone lacks a field whose source version directly follows the delete's | [Erasure requires it](bug-tombstone-keeps-title.md). The comparison is still exact |
 | `LogCorruptionTest.tableBlockThatNoReplicaCanReadCostsOnlyItsDocuments` | Removes the stores first | It expected a loss although a store had a copy. Its assertions are the same, and a new test has the old workload and allows no loss |
 | `UpgradeTest.checkNoReplicaWasRebuilt` | Allows the log line about postings of an earlier release | The released manual requires that rebuild after a change of the analysis. The older fixtures have no postings |
+| The same test | Repairs lost pages with an overwriting restore, and expects the refusal of a versioned put | [That put looks like a replay](bug-damaged-row-accepts-older-writes.md). The bound on losses and the final check are the same |
+| `SoleSeedGuardTest` | New nodes no longer let a seed found a cluster. Two cases start with evidence of a new cluster | The old case asserted [a bug's cause](bug-former-members-start-a-second-controller.md). The case of gateways alone is part of the first test. One assertion went with the parameter `founding` |
+| `ControllerServiceTest.rebuildsItsDirectoryInsteadOfPlacingAgainAfterLosingEveryDisk` | Resets the histories first | Empty seeds must not found a controller without the operator. The assertions are the same |
+| `TransferFaultTest.reopeningThatACopyMissedIsReported` | Runs without `--overwrite`, and expects the new message | With that option it asserted [the bug](bug-overwrite-keeps-pages-of-missed-deletion.md). It also checks that the page stays, and `overwriteAppliesAReopeningThatACopyMissed` has the old workload |
+| `LowDiskTest` | The erasure that names the disk follows a replacement, instead of a workspace deletion | The old failure was [the bug](bug-deletion-waits-behind-puts.md). The message and the free space are the same, and the old workload must now succeed |
+| `BackupTest` | The line of a deleted workspace has the deletion's version and time | [A restore needs them](bug-restored-deletion-reuses-version.md). The comparison is exact but for the 13 digits of the time |
+| `DamagedRowRepairTest.exportDoesNotListARestoredRowAsUnversioned` | Requires a record with `sources_lost` | The old assertion also passed if the export omitted the page. A new test checks that [a restore carries the mark](bug-backup-drops-lost-sources.md) |
 
 ## Stricter
 
@@ -35,8 +46,13 @@ Both remedies were applied. The new simulation, `OverloadSimulationTest.importOf
 | `CodeIndexTest` | The first 30 searches count again. Under 36 full codes instead of 50, which is still wider than the first bound of 30 |
 | `PlannerLoadTest` | Bounds the log's balance on 8 and 12 nodes again. The upper bound is still wider than the first one of 120% |
 | `SearchTest` | No round is exempt, and the case of 18 MiB is back. That case still lacks its first bounds on all evictions and on cached vectors |
+| `SeedRestartTest` | Two cases without histories must now pass. Former voters must wait if one has a history, and the case without any is still expected to fail. The recorded membership has exactly 2 members |
+| `DowntimeLagSimulationTest` | The gateways' clocks are behind too, so they cannot stand in for a store's. The old workload of the expected failure must now pass. The bounds are the same |
+| `DegradedEmbedderTest` | More statuses. Only the new case of timeouts waits 30 s longer |
+| `AuditLogTest`, `ImportFailureTest` | More invalid inputs, with the same comparisons |
+| `DamagedRowRepairTest`, `DegradedEmbedderTest`, `LowDiskTest`, `OverloadSimulationTest`, `SlowTenantSimulationTest`, `SpilledBacklogTest`, `TransferFaultTest` | Cases of fixed bugs are no longer expected to fail, with the same workloads and limits |
 
-[test-review.md](test-review.md#five-weakened-tests-revisited) has the reasons for the last three. Those bounds limit cost, not answers.
+[test-review.md](test-review.md#five-weakened-tests-revisited) has the reasons for `CodeIndexTest`, `PlannerLoadTest` and `SearchTest`. Those bounds limit cost, not answers.
 
 ## Equivalent
 
@@ -46,7 +62,12 @@ Both remedies were applied. The new simulation, `OverloadSimulationTest.importOf
 | `released-formats.txt` | Describes `e4d6857`, the last release, with that release's format versions |
 | The fake embedder's `/stats`, `ScriptedEmbedder` | They skip probe texts by their prefix. Every chunk still counts |
 | `SimulatedNode` | The random draws are the same, and a reported defect fails the test by default |
-| `SimulatedCluster` | Tells a seed whether this is its first start, which stands for the file beside the secret. `SeedRestartTest` has the cases without that file |
+| `SimulatedCluster` | A node has evidence of a new cluster until it records a membership. Each start lacks the history, unless a test calls `keepHistories` |
 | `HotSplit`, `Resize` | The same limits. Only the new option `--kill-during-split` lifts the bound on embedded chunks |
-| `bin/test-mutations` | Only additions |
+| `SalvagedWritesTest`, `TestReplica` | An entry can have several operations, and each outcome is compared. Entries with hints have the new flag `tracks_lost_sources` |
+| `TransferFaultTest`, import from a pipe | Runs as a process. The case of the report has no temporary directory, since the pipe is otherwise spooled. Its assertions are the same |
+| `ConsoleTest` | The cluster's backlog is limited to 12 chunks per workspace, for a new case. The other assertions are the same |
+| Promise check, `ClusterOptions` | Only the parsing of `--set` changed. The default settings are the same |
+| `benchmarks/processes.sh` | Creates `new-cluster` at a node's first start only |
+| `bin/test-mutations` | Only additions, and none since `d3602df8` |
 | All others | Added cases, new constructor arguments, moved methods |
