@@ -43,6 +43,7 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- Test JVMs for each module, and threads in each for the classes marked CONCURRENT. bin/test sizes both. -->
     <test.forkCount>1</test.forkCount>
+    <test.maxHeap>3g</test.maxHeap>
     <test.threadCount>2</test.threadCount>
     <protobuf.version>4.36.2</protobuf.version>
     <errorprone.options>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/target/generated-sources/.* -XepAllErrorsAsWarnings -Xep:FutureReturnValueIgnored:OFF -Xep:ArrayRecordComponent:OFF -Xep:MissingSummary:OFF -Xep:EnumOrdinal:OFF -Xep:AddressSelection:OFF -Xep:CanonicalDuration:OFF</errorprone.options>
@@ -220,7 +221,7 @@
         <version>3.6.1</version>
         <configuration>
           <!-- The heap shrinks while a test waits for real nodes, which need that memory on a small machine. -->
-          <argLine>-Xmx3g -XX:+UseG1GC -XX:G1PeriodicGCInterval=10000 -XX:MaxHeapFreeRatio=50 --add-modules=jdk.incubator.vector --add-opens=java.base/java.io=ALL-UNNAMED --add-opens=java.base/sun.nio.ch=ALL-UNNAMED --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+          <argLine>-Xmx${test.maxHeap} -XX:+UseG1GC -XX:G1PeriodicGCInterval=10000 -XX:MaxHeapFreeRatio=50 --add-modules=jdk.incubator.vector --add-opens=java.base/java.io=ALL-UNNAMED --add-opens=java.base/sun.nio.ch=ALL-UNNAMED --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
           <includes>
             <include>**/*Test.java</include>
           </includes>
