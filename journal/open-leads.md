@@ -6,13 +6,17 @@ been shown are in the [README](../README.md#known-issues).
 ## Log and controller
 
 - A partition that an earlier release split off, and that has no complete replica, can block copies of its parent.
+- After a recovery by `e4d6857`, a lost child stays at 503 until its parent is forced again, and an overlapping parent keeps rows that `compact` does not erase.
+- In one run without a controller quorum, `recover --lost-node` of a node that was no voter forced two partitions, then exited with 1 without its warning.
+- `recover --lost-node` does not end a damaged row's wait for a lost text node. After a lossy recovery, small edits of later texts are dropped.
+- A lossy recovery lowers the directory's version, so a paused gateway may get an incremental directory with a gap.
+- With three seeds, heartbeats of nodes with data do not block founding. A stray `new-cluster` file, or a renamed secret, disables the history file.
+- `SegmentFile.copyReplayedRecords` reads a segment again without checking its frames. `raft/wal-cut` may outlast an erasure while a group never recovers.
 
 ## Stores, search and embedder
 
 - `TrackedNode.hasProgressed` counts neither the load of a vector index nor codebook training, so a long one might abort a split.
 - An embedder that refuses the probe text itself stays marked as failing after any outage. If only long probes fail on one node, it never hands over.
-- In one run with node faults and low store disks, two exact searches lacked an unchanged chunk with `partial: false`, within 2 s of an edit that added
-  a chunk and changed the readers. The principals matched both reader lists. The cause is unknown.
 - `hasSkippedOnlyAdditions` ignores a put and its delete that a low disk both skipped. If space returns within 10 s, the text may be written after `compact`.
 - `FeedFollower.replacementSkipped` stays true after the replaced row's workspace is deleted, which may block the erasure.
 - One node's harmful text may make another vector node count crashes against harmless workspaces. So may repeated outages with status 500, if the
@@ -26,7 +30,11 @@ been shown are in the [README](../README.md#known-issues).
 
 ## Clients and gateway
 
-- `import` reports a line with `readers` that follows a higher source version without them, but its page can stay public.
+- A backup carries only a workspace's latest deletion, so a later local one can get an earlier one's version. A copy's own later deletion may hide a missed one.
+- `UnappliedReaders.checkRecord` clears its entry before the line with `readers` has applied. A flipped bit in a zip entry's extension may skip that page.
+- `LogReachability` may take a busy leader for a silent one while the controller is down.
+- A 429 of the HTTP layer reaches no metric, and one malformed request had no audit line.
+- After a running cluster's directory was renamed, commands looked for `api-key` under the former path, and puts got 429.
 - `import --overwrite` keeps the attribute `1.0` for `1`.
 - The TypeScript client has no call that restores a workspace's deletion.
 - `GET /v1/admin/keys` failed once on a saturated machine, right after 140 large keys were created and revoked. Its status was not recorded.
@@ -34,7 +42,6 @@ been shown are in the [README](../README.md#known-issues).
 
 ## Fixes that no independent tester has attacked on real processes
 
-- `recover` without a reachable replica or after a missed split, the election during a voter's removal, followers' low disks, and `add-node` after
-  the seeds were replaced.
-- The undone edit, equal short hashes, long readers in postings, the text split during a build, and the console.
-- The handling of overload, and the second fixes of request heads, admission, `import`, the embedder's probes and the repair of damaged rows.
+- `recover` at an outdated node, the child that survived an earlier release's recovery, and the election during a voter's removal.
+- The memory of replicas and of deleted rows, the rebuild of failing store replicas, salvaged writes, and one key's share of a gateway.
+- The latest fixes of `import`, of backups, of the embedder's crash backoff, of equal document hashes, of compounds and of the console.
