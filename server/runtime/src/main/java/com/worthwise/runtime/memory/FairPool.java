@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * <p>The tenants of one owner may together hold twice the unused capacity, and each a sixteenth of the pool in any case.
  *
  * <p>The leases of one client, whatever their tenants, may hold four times the unused capacity, and seven times for a small
- * tenant. A client with at most a sixteenth of the pool may use half of the last eighth.
+ * tenant. A client with at most a sixteenth of the pool may use half of the last eighth. Its lease may also exceed the
+ * limit while the others hold four fifths, which is the share of one client's large tenants.
  */
 public final class FairPool {
     private static final int UNUSED_CAPACITY_FACTOR = 3;
@@ -36,6 +37,8 @@ public final class FairPool {
     private double squareSum;
 
     private @Nullable Lease oversizedLease;
+    /** The part of the oversized lease that counts against small tenants: at most half of what the others had left. */
+    private long maxCountedOversizedAmount;
 
     private static final class Account {
         final @Nullable Object tenant;
@@ -167,8 +170,9 @@ public final class FairPool {
                 if (!canGrow(delta)) {
                     return false;
                 }
-                if (!isWithinLimit(delta)) {
+                if (oversizedLease == null && !isWithinLimit(delta)) {
                     oversizedLease = this;
+                    maxCountedOversizedAmount = Math.min(capacity / 4, (capacity - usedAmount + amount) / 2);
                 }
                 setAmount(amount + delta);
                 return true;
@@ -220,7 +224,8 @@ public final class FairPool {
                                 || tenantAmount <= capacity / OWNER_EXEMPT_DIVISOR
                                 || account.owner.amount + delta <= OWNER_UNUSED_CAPACITY_FACTOR * unusedAmount);
             }
-            long excessAmount = oversizedLease == null ? 0 : Math.max(0, oversizedLease.amount - capacity / 4);
+            long excessAmount =
+                    oversizedLease == null ? 0 : Math.max(0, oversizedLease.amount - maxCountedOversizedAmount);
             return tenantAmount <= UNUSED_CAPACITY_FACTOR * (unusedAmount + excessAmount)
                     && clientAmount <= (RESERVE_DIVISOR - 1) * (unusedAmount + excessAmount);
         }
@@ -229,7 +234,10 @@ public final class FairPool {
             if (oversizedLease != null) {
                 return equals(oversizedLease);
             }
-            return usedAmount - amount <= capacity / 2
+            boolean smallClient = client != null && client.amount - amount <= capacity / SMALL_CLIENT_DIVISOR;
+            long maxOtherAmount =
+                    smallClient ? capacity - capacity / (CLIENT_UNUSED_CAPACITY_FACTOR + 1) : capacity / 2;
+            return usedAmount - amount <= maxOtherAmount
                     && (account.owner == null || account.owner.amount - amount <= capacity / 4);
         }
 

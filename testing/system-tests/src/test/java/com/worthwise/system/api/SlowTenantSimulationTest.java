@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Holds a gateway's memory as the HTTP server does for paused transfers: it screens the head, and then grows the lease. */
 class SlowTenantSimulationTest {
@@ -92,12 +91,12 @@ class SlowTenantSimulationTest {
     }
 
     @Test
-    @ExpectedToFail("a request may exceed its share only while the others hold at most half of the memory")
     void pausedPutsLeaveMemoryForTheLargestRequestOfAnotherKey() {
         fillShare("PUT", "/v1/workspaces/slow/documents/page");
 
         assertThat(tryHoldBytes(SimulatedCluster.API_KEY, "POST", "/v1/batch", 32 << 20))
                 .isTrue();
+        api.workspace.putText("page", "apple");
     }
 
     private void assertOthersAreServed() {
