@@ -114,19 +114,24 @@ public final class GatewayService implements RoleService, HttpHandler {
             }
             return null;
         } catch (ApiException e) {
-            return createErrorResponse(route, e);
+            // recordRefusal counts a 429, together with those of the server.
+            return e.getCode() == ErrorCode.OVERLOADED ? e.toResponse() : createErrorResponse(route, e);
         }
     }
 
     @Override
     public void recordRefusal(HttpRequest head, HttpResponse refusal) {
+        Route route = null;
         try {
-            Route route = routes.findRoute(head.method(), splitApiPath(head.uri()));
+            route = routes.findRoute(head.method(), splitApiPath(head.uri()));
             if (route != null && route.isAudited()) {
                 AuditLog.recordResponse(route, head.uri(), authenticator.authenticateRequest(head.headers()), refusal);
             }
         } catch (ApiException _) {
             // It is not a request of the API, or has no valid key.
+        }
+        if (refusal.status() == ErrorCode.OVERLOADED.getStatus()) {
+            countError(route, ErrorCode.OVERLOADED);
         }
     }
 
