@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class MemoryPlanTest {
     private static final long MIB = 1 << 20;
@@ -31,6 +32,17 @@ final class MemoryPlanTest {
         assertThat(servingBytes).isLessThanOrEqualTo(plan.heapBytes() * 7 / 10);
         assertThat(plan.heapBytes() + sumOffHeapBytes(plan)).isBetween(totalMib * MIB / 2, (totalMib - 440) * MIB);
         plan.resolveSettings().validateAgainst(NodeSettings.ALL);
+    }
+
+    @Test
+    @ExpectedToFail("the minimums of the heap and the caches leave 160 MiB for the overhead")
+    void budgetsFitTheSmallestNode() {
+        MemoryPlan plan = MemoryPlan.forTotalBytes(Settings.DEFAULTS, 512 * MIB);
+        // A loaded node of this size used 586 MiB, of which its heap and caches were at most 352.
+        long measuredOverheadBytes = 234 * MIB;
+
+        assertThat(plan.heapBytes() + sumOffHeapBytes(plan) + measuredOverheadBytes)
+                .isLessThanOrEqualTo(plan.totalBytes());
     }
 
     @Test
