@@ -62,6 +62,7 @@ public final class SearchApi {
                 metrics,
                 hedgeDelay,
                 checkTimer,
+                new SearchHistory(),
                 new ConcurrentHashMap<>(),
                 false,
                 ReadConfirmation.getDefaultInstance());
@@ -120,12 +121,30 @@ public final class SearchApi {
         Admission admission = request.getAdmission();
         // Parsing has charged the filter, but not its serialized copies.
         admission.reserveBytes(HeapSizes.estimateBytes(query.buildFilter()) / 2 + 2L * Float.BYTES * dimensions);
+        if (query.getTopK() > MAX_INLINE_HIT_COUNT) {
+            // Otherwise concurrent searches each get a part of their memory, and most are refused after their reads.
+            query.getAdmission()
+                    .ensureReservation(context.history()
+                            .estimateMemoryBytes(
+                                    new SearchHistory.SearchKind(workspaceKey, query.getTopK()),
+                                    context.getNowMillis()));
+        }
         throttle.admitSearch(admission.isLightWorkspace(), context.getNowMillis());
         return prepareRanking(query, workspaceKey, deadlineMillis)
                 .thenCompose(createRanking ->
                         executeAndRecordSearch(searchContext, query, workspaceKey, createRanking, deadlineMillis))
                 .whenComplete((_, _) -> throttle.releaseSearch())
-                .thenCompose(result -> createResponse(result, admission));
+                .thenCompose(result -> createResponse(result, query.getAdmission())
+                        .thenApply(response -> {
+                            if (query.getTopK() > MAX_INLINE_HIT_COUNT && !result.partial()) {
+                                context.history()
+                                        .recordMemory(
+                                                new SearchHistory.SearchKind(workspaceKey, query.getTopK()),
+                                                query.getAdmission().getUsedBytes(),
+                                                context.getNowMillis());
+                            }
+                            return response;
+                        }));
     }
 
     private CompletableFuture<SearchResult> executeAndRecordSearch(
@@ -136,13 +155,37 @@ public final class SearchApi {
             long deadlineMillis) {
         long startMillis = context.getNowMillis();
         return executeSearch(searchContext, query, workspaceKey, createRanking, deadlineMillis, null)
+                .exceptionallyCompose(failure -> {
+                    ApiException error = ApiException.fromFailure(failure);
+                    if (error.getCode() == ErrorCode.UNAVAILABLE) {
+                        refuseIfOverloaded(workspaceKey, startMillis, deadlineMillis);
+                    }
+                    return CompletableFuture.failedFuture(error);
+                })
                 .thenApply(result -> {
+                    if (result.partial() && result.hits().isEmpty()) {
+                        refuseIfOverloaded(workspaceKey, startMillis, deadlineMillis);
+                    }
                     if (!result.partial() && !query.isExact() && query.getMinVersion() == 0) {
                         long nowMillis = context.getNowMillis();
                         throttle.recordResult(nowMillis - startMillis, nowMillis);
                     }
                     return result;
                 });
+    }
+
+    /**
+     * Throws a refusal for a search without hits that timed out while the stores refused reads of its workspace. A store
+     * cannot refuse a read that is running, or while all its threads are busy, so that read looks like an outage.
+     */
+    private void refuseIfOverloaded(ByteString workspaceKey, long startMillis, long deadlineMillis) {
+        // A read from one of several shards times out after three quarters of the time.
+        boolean timedOut = context.getNowMillis() - startMillis >= (deadlineMillis - startMillis) * 3 / 4;
+        if (timedOut && context.history().hasRefusalSince(workspaceKey, startMillis)) {
+            throw new ApiException(
+                    ErrorCode.OVERLOADED,
+                    "the search exceeded timeout_ms while the workspace's stores were overloaded");
+        }
     }
 
     /** Embeds or analyzes the query. The result creates the ranking of each execution. */

@@ -18,6 +18,7 @@ record SearchContext(
         GatewayMetrics metrics,
         Duration hedgeDelay,
         CheckTimer checkTimer,
+        SearchHistory history,
         Map<String, ReadLatencies> latenciesByMethod,
         boolean prefersLocalReplicas,
         ReadConfirmation confirmation) {
@@ -31,6 +32,7 @@ record SearchContext(
                 metrics,
                 hedgeDelay,
                 checkTimer,
+                history,
                 latenciesByMethod,
                 true,
                 confirmation);
@@ -46,6 +48,7 @@ record SearchContext(
                 metrics,
                 hedgeDelay,
                 checkTimer,
+                history,
                 latenciesByMethod,
                 prefersLocalReplicas,
                 newConfirmation);

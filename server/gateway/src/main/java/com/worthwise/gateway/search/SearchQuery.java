@@ -27,6 +27,7 @@ final class SearchQuery {
     private static final int MAX_FILTER_VALUE_COUNT = 100_000;
 
     private final int dimensions;
+    private final PrechargedAdmission admission;
     private final SearchMemory memory;
     private final DocumentFilter.Builder filter = DocumentFilter.newBuilder().addPrincipals("*");
     private @Nullable ByteString text;
@@ -39,13 +40,14 @@ final class SearchQuery {
     private long timeoutMillis = 2000;
     private int filterValueCount;
 
-    private SearchQuery(int dimensions, SearchMemory memory) {
-        this.memory = memory;
+    private SearchQuery(int dimensions, PrechargedAdmission admission) {
+        this.admission = admission;
+        memory = new SearchMemory(admission);
         this.dimensions = dimensions;
     }
 
     static SearchQuery parseRequest(ApiRequest request, int dimensions) {
-        SearchQuery query = new SearchQuery(dimensions, new SearchMemory(request.getAdmission()));
+        SearchQuery query = new SearchQuery(dimensions, new PrechargedAdmission(request.getAdmission()));
         request.parseBody(query::readField);
         if (query.mode != SearchMode.VECTOR && query.text == null) {
             throw ApiException.ofInvalidRequest(
@@ -69,6 +71,10 @@ final class SearchQuery {
 
     DocumentFilter buildFilter() {
         return filter.build();
+    }
+
+    PrechargedAdmission getAdmission() {
+        return admission;
     }
 
     SearchMemory getMemory() {

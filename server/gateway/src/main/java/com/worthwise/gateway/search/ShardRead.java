@@ -202,6 +202,7 @@ final class ShardRead<Q extends MessageLite, R extends MessageLite> {
             }
             case UNREACHABLE, CONNECTION_LOST -> selector.recordSilence(attempts.replica.getAddress());
             case UNAVAILABLE -> selector.recordRefusal(attempts.replica);
+            case OVERLOADED -> context.history().recordRefusal(plan.workspaceKey(), context.getNowMillis());
             case INTERNAL -> selector.avoidReplica(attempts.replica);
             default -> {}
         }
