@@ -128,10 +128,6 @@ final class CandidateJoin {
         return freshnessLimits;
     }
 
-    boolean hasMissingShard() {
-        return !missingShardIds.isEmpty();
-    }
-
     boolean hasCheckedVersions() {
         return latestCheck != null;
     }

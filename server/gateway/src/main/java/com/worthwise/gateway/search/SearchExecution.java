@@ -131,9 +131,8 @@ final class SearchExecution {
         }
         long logTimeMillis = join.estimateLogTimeMillis();
         List<Freshness> limits = new ArrayList<>(join.getFreshnessLimits());
-        boolean candidatesRemain =
-                !ranking.isExhausted() || !join.getFreshnessLimits().isEmpty();
-        boolean partial = join.hasMissingShard() || (hits.size() < query.getTopK() && candidatesRemain);
+        // A candidate that a silent or lagging store could not resolve may be a better hit than its replacement.
+        boolean partial = !limits.isEmpty() || (hits.size() < query.getTopK() && !ranking.isExhausted());
         for (ShardRanking source : ranking.listSources()) {
             partial |= source.isIncomplete();
             Set<Long> countedShardIds = new HashSet<>();

@@ -4,19 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LaggingStoreSimulationTest {
     private final SimulatedApi api = new SimulatedApi(1, Map.of());
 
     @Test
-    @ExpectedToFail("partial is set only if fewer than top_k hits remain")
     void searchIsPartialIfALaggingStoreCostsItsBestHit() {
         api.workspace.putText("best", "quarterly figures");
         api.workspace.putText("other", "lunch menu");
         api.workspace.searchAllChunks();
         api.waitUntilSettled();
-        api.cluster.listNodes("metadata").forEach(api::stallFeed);
+        api.stallFeed("metadata");
         api.workspace.patchDocument("best", "{'title': 'renamed'}").requireSuccess();
 
         Reply reply = api.workspace.searchDocuments(Map.of("query", "quarterly figures", "top_k", 1, "exact", true));
