@@ -18,13 +18,11 @@ been shown are in the [README](../README.md#known-issues).
 - `TrackedNode.hasProgressed` counts neither the load of a vector index nor codebook training, so a long one might abort a split.
 - An embedder that refuses the probe text itself stays marked as failing after any outage. If only long probes fail on one node, it never hands over.
 - `hasSkippedOnlyAdditions` ignores a put and its delete that a low disk both skipped. If space returns within 10 s, the text may be written after `compact`.
-- `FeedFollower.replacementSkipped` stays true after the replaced row's workspace is deleted, which may block the erasure.
 - One node's harmful text may make another vector node count crashes against harmless workspaces. So may repeated outages with status 500, if the
   first failed chunk is replaced or embedded by another node.
 - `import --overwrite` of an older backup clears `sources_lost` with old source versions, so intermediate replays may be accepted.
 - A last text replica with permanent EIO, and one damaged text in the log, may leave the whole shard unavailable.
 - `WriteStallLimits.setLimits` writes an OPTIONS file on a nearly full disk.
-- With `keyword.eager_indexing`, a split before any search may cut over without postings.
 - Under faults, a history check of `e4d6857` noted `lag_ms` over 5 s too high 33 times and 1,305 chunks that were embedded again. Nobody has compared
   those with the documented exceptions.
 

@@ -32,6 +32,8 @@ final class ChangeApplier {
     /** The heap, besides the document key, that the removal of one chunk can take. */
     private static final int REMOVED_CHUNK_BYTES = 128;
 
+    private static final int MAX_REPLACED_WORKSPACE_COUNT = 1024;
+
     private final ReplicaDatabase database;
     private final KeyRange range;
     private final Store store;
@@ -86,9 +88,10 @@ final class ChangeApplier {
 
     /**
      * Applies only the workspace deletions of {@code batch}, which may start above the applied version. As after a copy, the rows
-     * are then newer than that version, up to the barrier. Returns false if another change replaces a stored row.
+     * are then newer than that version, up to the barrier. It updates {@code replacedWorkspaceKeys}, the workspaces in which
+     * a skipped change replaces a stored row. If that set is full, it gets the empty key, which no deletion removes.
      */
-    boolean applyDeletionsEarly(FetchChangesResponse batch) {
+    void applyDeletionsEarly(FetchChangesResponse batch, Set<ByteString> replacedWorkspaceKeys) {
         Map<ByteString, Long> deletionVersions = new LinkedHashMap<>();
         Collection<ChangeSpan> spans = collapseChanges(batch.getChangesList(), deletionVersions);
         deletionVersions.entrySet().removeIf(deletion -> isDeletedEarly(deletion.getKey(), deletion.getValue()));
@@ -104,12 +107,17 @@ final class ChangeApplier {
                     true);
             earlyDeletionVersions.putAll(deletionVersions);
         }
-        return spans.stream()
-                .allMatch(span -> database.getDatabase()
-                                .getValue(
-                                        database.getDocumentTable(),
-                                        span.last().getKey().toByteArray())
-                        == null);
+        replacedWorkspaceKeys.removeAll(deletionVersions.keySet());
+        for (ChangeSpan span : spans) {
+            ByteString key = span.last().getKey();
+            if (database.getDatabase().getValue(database.getDocumentTable(), key.toByteArray()) != null) {
+                ByteString workspaceKey =
+                        ByteString.copyFrom(Keys.getWorkspaceKey(key).toByteArray());
+                boolean hasCapacity = replacedWorkspaceKeys.size() < MAX_REPLACED_WORKSPACE_COUNT
+                        || replacedWorkspaceKeys.contains(workspaceKey);
+                replacedWorkspaceKeys.add(hasCapacity ? workspaceKey : ByteString.EMPTY);
+            }
+        }
     }
 
     private boolean isDeletedEarly(ByteString key, long version) {

@@ -1,5 +1,6 @@
 package com.worthwise.store;
 
+import com.google.protobuf.ByteString;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.FetchChangesRequest;
 import com.worthwise.protocol.message.FetchChangesResponse;
@@ -12,6 +13,8 @@ import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import com.worthwise.runtime.settings.Settings;
 import com.worthwise.runtime.timing.RetryPolicy;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,8 +61,8 @@ final class FeedFollower implements FeedFetch.Listener {
     /** While the disk lacks space for the next batch: the version through which workspace deletions are applied. Otherwise -1. */
     private long lookAheadVersion = -1;
 
-    /** True if a change up to {@link #lookAheadVersion} replaces a row that is still stored. */
-    private boolean replacementSkipped;
+    /** The workspaces in which a change up to {@link #lookAheadVersion} replaces a row that is still stored. */
+    private final Set<ByteString> replacedWorkspaceKeys = new HashSet<>();
 
     /** Until the end of the feed, a batch can omit a change that a later one supersedes. */
     private boolean lookAheadComplete;
@@ -114,7 +117,7 @@ final class FeedFollower implements FeedFetch.Listener {
     void fetchChanges() {
         if (lookAheadVersion >= 0 && !checkLackOfSpace()) {
             lookAheadVersion = -1;
-            replacementSkipped = false;
+            replacedWorkspaceKeys.clear();
         }
         fetchChanges(database.getCheckpoint());
     }
@@ -141,7 +144,10 @@ final class FeedFollower implements FeedFetch.Listener {
 
     /** Returns true if the replica lacks space, and no change up to {@code version} that it has yet to apply removes content. */
     boolean hasSkippedOnlyAdditions(long version) {
-        return lookAheadComplete && lookAheadVersion >= version && !replacementSkipped && checkLackOfSpace();
+        return lookAheadComplete
+                && lookAheadVersion >= version
+                && replacedWorkspaceKeys.isEmpty()
+                && checkLackOfSpace();
     }
 
     long getAppliedChangeCount() {
@@ -253,7 +259,7 @@ final class FeedFollower implements FeedFetch.Listener {
         behindSource = true;
         if (response.getAfterVersion() == Math.max(database.getCheckpoint().getAppliedVersion(), lookAheadVersion)
                 && response.getRange().equals(tracker.getRange())) {
-            replacementSkipped |= !applier.applyDeletionsEarly(response);
+            applier.applyDeletionsEarly(response, replacedWorkspaceKeys);
             lookAheadVersion = response.getThroughVersion();
             lookAheadComplete = lookAheadVersion
                     >= Math.max(

@@ -103,6 +103,18 @@ class LowDiskTest {
                 .isCompleted();
     }
 
+    @Test
+    void skippedReplacementInADeletedWorkspaceBlocksNoErasure() {
+        CompletableFuture<?> erasure = eraseAfterRemoval(15_000, () -> {
+            cluster.log.putDocument(KEYS.getFirst(), "new text");
+            cluster.simulation.runFor(Duration.ofSeconds(15));
+            cluster.log.deleteWorkspace(StoreCluster.WORKSPACE);
+        });
+
+        assertThat(erasure).isCompleted();
+        assertThat(cluster.getStatus(1).getChunkCount()).isZero();
+    }
+
     private CompletableFuture<?> eraseAfterWorkspaceDeletion(long freeBytes) {
         return eraseAfterRemoval(freeBytes, () -> cluster.log.deleteWorkspace(StoreCluster.WORKSPACE));
     }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Delays the cut-over to a text replica while it builds postings that searches use at its source. A build takes several times as
  * long as the copy, so it delays no shard without keyword searches, and none whose replicas are down. It runs on the replica's loop.
+ * With {@code keyword.eager_indexing}, all postings count as used.
  */
 final class CutOverCondition {
     private static final Duration STATUS_INTERVAL = Duration.ofSeconds(1);
@@ -66,7 +67,8 @@ final class CutOverCondition {
         return context.environment
                 .getTransport()
                 .call(source.getAddress(), StoreMethods.GET_REPLICA_STATUS, request, STATUS_INTERVAL)
-                .thenApply(status -> status.getPostingsUsed() && status.getState() == StoreReplicaStatus.State.SERVING)
+                .thenApply(status -> (context.eagerIndexing || status.getPostingsUsed())
+                        && status.getState() == StoreReplicaStatus.State.SERVING)
                 .exceptionally(_ -> false);
     }
 }

@@ -10,6 +10,7 @@ import com.worthwise.protocol.message.StoreReplicaStatus;
 import com.worthwise.runtime.settings.Settings;
 import com.worthwise.simulator.SimulatedNode;
 import com.worthwise.simulator.Simulation;
+import com.worthwise.store.StoreSettings;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -57,7 +58,23 @@ class CutOverConditionTest {
         assertThat(pollCondition()).isTrue();
     }
 
+    @Test
+    void eagerIndexingWaitsForPostingsWhileTheSourceServes() {
+        postingsUsed = false;
+        Settings settings = Settings.DEFAULTS.with(StoreSettings.KEYWORD_EAGER_INDEXING, "true");
+        CutOverCondition eagerCondition =
+                new CutOverCondition(new KeywordContext(simulation.startNode("eager:1", settings)));
+
+        assertThat(pollCondition(eagerCondition)).isFalse();
+        source.kill();
+        assertThat(pollCondition(eagerCondition)).isTrue();
+    }
+
     private boolean pollCondition() {
+        return pollCondition(condition);
+    }
+
+    private boolean pollCondition(CutOverCondition condition) {
         ShardDescriptor shard = ShardDescriptor.newBuilder()
                 .addReplicas(Replica.newBuilder().setAddress(source.getAddress()))
                 .build();
