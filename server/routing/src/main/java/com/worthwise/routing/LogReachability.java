@@ -7,9 +7,12 @@ import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
@@ -18,13 +21,18 @@ import java.util.function.Supplier;
  * pings the members of every partition. Thread-safe.
  */
 public final class LogReachability implements ControllerLink.Participant {
+    /** A member is silent once a ping has taken this much longer than its last answered one. */
     private static final Duration PING_TIMEOUT = Duration.ofSeconds(2);
+    /** An answer within this time still ends the silence. */
+    private static final Duration LATE_ANSWER_TIMEOUT = Duration.ofSeconds(10);
+
     private static final Duration PING_INTERVAL = Duration.ofMillis(500);
 
     private final NodeEnvironment environment;
     private final Supplier<List<List<String>>> memberSource;
     private final Set<String> pingedAddresses = new HashSet<>();
     private final Set<String> silentAddresses = ConcurrentHashMap.newKeySet();
+    private final Map<String, Long> latencyMillisByAddress = new HashMap<>();
     private long responseCount;
 
     /** {@code memberSource} returns the member addresses of each partition. */
@@ -50,6 +58,7 @@ public final class LogReachability implements ControllerLink.Participant {
         responseCount++;
         pingedAddresses.clear();
         silentAddresses.clear();
+        latencyMillisByAddress.clear();
     }
 
     @Override
@@ -64,13 +73,33 @@ public final class LogReachability implements ControllerLink.Participant {
     }
 
     private void sendPing(String address, long initialResponseCount) {
+        long sentMillis = environment.getClock().getMonotonicMillis();
+        CompletableFuture<Boolean> answeredInTime = new CompletableFuture<>();
+        answeredInTime.thenAccept(answered -> recordPing(address, initialResponseCount, answered));
+        environment.getTimer().schedule(computeSilenceTimeout(address), () -> answeredInTime.complete(false));
         environment
                 .getTransport()
-                .call(address, LogMethods.PING, Empty.getDefaultInstance(), PING_TIMEOUT)
+                .call(address, LogMethods.PING, Empty.getDefaultInstance(), LATE_ANSWER_TIMEOUT)
                 // A node that is starting answers UNAVAILABLE.
                 .handle((_, failure) ->
                         failure == null || RpcException.fromFailure(failure).getStatus() == RpcStatus.UNAVAILABLE)
-                .thenAccept(answered -> recordPing(address, initialResponseCount, answered));
+                .thenAccept(answered -> {
+                    answeredInTime.complete(answered);
+                    if (answered) {
+                        recordAnswer(address, initialResponseCount, sentMillis);
+                    }
+                });
+    }
+
+    private synchronized Duration computeSilenceTimeout(String address) {
+        return PING_TIMEOUT.plusMillis(latencyMillisByAddress.getOrDefault(address, 0L));
+    }
+
+    private synchronized void recordAnswer(String address, long initialResponseCount, long sentMillis) {
+        if (responseCount == initialResponseCount) {
+            latencyMillisByAddress.put(address, environment.getClock().getMonotonicMillis() - sentMillis);
+            silentAddresses.remove(address);
+        }
     }
 
     private synchronized void recordPing(String address, long initialResponseCount, boolean answered) {
