@@ -15,7 +15,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class MemoryPlanTest {
     private static final long MIB = 1 << 20;
@@ -35,7 +34,6 @@ final class MemoryPlanTest {
     }
 
     @Test
-    @ExpectedToFail("the minimums of the heap and the caches leave 160 MiB for the overhead")
     void budgetsFitTheSmallestNode() {
         MemoryPlan plan = MemoryPlan.forTotalBytes(Settings.DEFAULTS, 512 * MIB);
         // A loaded node of this size used 586 MiB, of which its heap and caches were at most 352.

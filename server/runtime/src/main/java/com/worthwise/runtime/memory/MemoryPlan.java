@@ -27,7 +27,9 @@ public record MemoryPlan(Settings settings, long totalBytes, long heapBytes, Set
     private static final long PREFERRED_HEAP_BYTES = 512 * MIB;
 
     private static final double MAX_HEAP_SHARE = 0.45;
-    private static final long MIN_HEAP_BYTES = 256 * MIB;
+    private static final long MIN_HEAP_BYTES = 208 * MIB;
+    /** The overhead of a loaded node without any slack. The smallest nodes reduce their heap and caches to leave this much. */
+    private static final long MIN_OVERHEAD_BYTES = 256 * MIB;
     /** Compiled code, class metadata, stacks, buffers and table indexes, with slack for peaks such as the compiler's. */
     private static final long FIXED_OVERHEAD_BYTES = 420 * MIB;
     /** The collector's tables and the free memory of malloc. */
@@ -36,6 +38,11 @@ public record MemoryPlan(Settings settings, long totalBytes, long heapBytes, Set
     private static final double OFF_HEAP_SHARE = 0.8;
 
     private static final long MIN_OFF_HEAP_BYTES = 96 * MIB;
+    /** Replaces {@link #MIN_OFF_HEAP_BYTES} on a node of 512 MiB. */
+    private static final long REDUCED_OFF_HEAP_BYTES = 48 * MIB;
+    /** Below this, a node has no slack for the free memory that malloc retains. */
+    private static final long FREQUENT_TRIM_NODE_BYTES = 768 * MIB;
+
     private static final long SMALL_NODE_BYTES = 3400 * MIB;
     /** Below this, the cache that {@link MemoryGovernor} can withhold does not cover the peaks of the overhead. */
     private static final long MINIMAL_NODE_BYTES = 1400 * MIB;
@@ -59,7 +66,9 @@ public record MemoryPlan(Settings settings, long totalBytes, long heapBytes, Set
     }
 
     public static long computeHeapBytes(long totalBytes) {
-        long smallNodeBytes = Math.clamp((long) (MAX_HEAP_SHARE * totalBytes), MIN_HEAP_BYTES, PREFERRED_HEAP_BYTES);
+        long maxBytes = Math.min(
+                (long) (MAX_HEAP_SHARE * totalBytes), totalBytes - MIN_OVERHEAD_BYTES - REDUCED_OFF_HEAP_BYTES);
+        long smallNodeBytes = Math.clamp(maxBytes, MIN_HEAP_BYTES, PREFERRED_HEAP_BYTES);
         return Math.max(smallNodeBytes, (long) (HEAP_SHARE * totalBytes));
     }
 
@@ -92,7 +101,7 @@ public record MemoryPlan(Settings settings, long totalBytes, long heapBytes, Set
                 "-XX:G1ReservePercent=15",
                 "-XX:G1HeapRegionSize=2m",
                 // For memory that is freed while the process does not grow. NativeHeapTrimmer handles growth.
-                "-XX:TrimNativeHeapInterval=30000"));
+                "-XX:TrimNativeHeapInterval=" + (totalBytes < FREQUENT_TRIM_NODE_BYTES ? 1000 : 30_000)));
         if (minimal) {
             // Otherwise each thread keeps a native buffer of the size of its largest read or write.
             options.add("-Djdk.nio.maxCachedBufferSize=32768");
@@ -146,9 +155,9 @@ public record MemoryPlan(Settings settings, long totalBytes, long heapBytes, Set
     private long getOffHeapBytes() {
         long configuredBytes = settings.get(RuntimeSettings.STORAGE_MEMORY);
         double freeBytes = (1 - OVERHEAD_SHARE) * totalBytes - heapBytes - FIXED_OVERHEAD_BYTES;
-        return configuredBytes > 0
-                ? configuredBytes
-                : Math.max(MIN_OFF_HEAP_BYTES, (long) (OFF_HEAP_SHARE * freeBytes));
+        long minBytes =
+                Math.clamp(totalBytes - heapBytes - MIN_OVERHEAD_BYTES, REDUCED_OFF_HEAP_BYTES, MIN_OFF_HEAP_BYTES);
+        return configuredBytes > 0 ? configuredBytes : Math.max(minBytes, (long) (OFF_HEAP_SHARE * freeBytes));
     }
 
     private long getShareBytes(HeapBudget budget) {
