@@ -29,7 +29,7 @@ been shown are in the [README](../README.md#known-issues).
 ## Clients and gateway
 
 - A backup carries only a workspace's latest deletion, so a later local one can get an earlier one's version. A copy's own later deletion may hide a missed one.
-- `UnappliedReaders.checkRecord` clears its entry before the line with `readers` has applied. A flipped bit in a zip entry's extension may skip that page.
+- A flipped bit in a zip entry's extension may skip that page.
 - `LogReachability` may take a busy leader for a silent one while the controller is down.
 - A 429 of the HTTP layer reaches no metric, and one malformed request had no audit line.
 - After a running cluster's directory was renamed, commands looked for `api-key` under the former path, and puts got 429.

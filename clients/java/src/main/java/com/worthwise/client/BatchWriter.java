@@ -1,5 +1,6 @@
 package com.worthwise.client;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.worthwise.client.ApiRequest.Effect;
 import com.worthwise.client.BatchEntry.DocumentKey;
 import com.worthwise.client.model.BatchResult;
@@ -26,6 +27,8 @@ final class BatchWriter {
 
     record BatchResponse(List<BatchResult> results) {}
 
+    record PinnedOperation(@JsonUnwrapped WriteOperation operation, long ifDeletedVersion) {}
+
     private final GatewayPool gateways;
     private final BatchSizeLimit sizeLimit;
 
@@ -41,6 +44,16 @@ final class BatchWriter {
                         operation,
                         operation.isIdempotent(),
                         operation.fields().sourceVersion() != null))
+                .iterator());
+    }
+
+    List<BatchResult> writeOperations(List<WriteOperation> operations, long ifDeletedVersion) {
+        return writeEntries(operations.stream()
+                .map(operation -> new BatchEntry(
+                        new DocumentKey(operation.workspaceId(), operation.documentId()),
+                        new PinnedOperation(operation, ifDeletedVersion),
+                        false,
+                        false))
                 .iterator());
     }
 

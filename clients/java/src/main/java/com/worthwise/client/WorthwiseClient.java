@@ -102,6 +102,14 @@ public final class WorthwiseClient implements AutoCloseable {
     }
 
     /**
+     * Sends each operation with {@code ifDeletedVersion} as its {@code if_deleted_version}. Unlike {@link #writeBatch(List)}, it
+     * resends none after 412 {@code workspace_reopened} or an unknown outcome.
+     */
+    public List<BatchResult> writeBatch(List<WriteOperation> operations, long ifDeletedVersion) {
+        return batchWriter.writeOperations(operations, ifDeletedVersion);
+    }
+
+    /**
      * Makes each document as its record has it, and returns results as {@link #writeBatch} does. Without {@code overwrite},
      * a record gets 409 if it would replace content whose source version is as high as its own.
      */

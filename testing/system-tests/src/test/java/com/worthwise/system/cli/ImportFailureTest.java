@@ -22,7 +22,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Imports that must neither lose a page silently nor widen its readers. */
 @ExtendWith(ClusterExtension.class)
@@ -145,7 +144,6 @@ final class ImportFailureTest {
     }
 
     @Test
-    @ExpectedToFail("A restore applies whole or not at all, so the older line's readers are refused with its text")
     void appliesReadersThatFollowAHigherSourceVersionWithoutThem() throws IOException {
         String lines = """
                 {"document_id": "a", "text": "two", "source_version": 2}
@@ -155,6 +153,23 @@ final class ImportFailureTest {
         importPath(Files.writeString(directory.resolve("in.jsonl"), lines));
 
         assertThat(client.getDocument(workspaceId, "a").orElseThrow().readers()).containsExactly("hr");
+    }
+
+    @Test
+    void staleReadersNeitherReplaceNewerOnesNorAreLostAtATombstone() throws IOException {
+        String lines = """
+                {"document_id": "a", "text": "two", "source_version": 2, "readers": ["ann"]}
+                {"document_id": "a", "text": "one", "source_version": 1, "readers": ["hr"]}
+                {"document_id": "b", "deleted": true, "source_version": 2}
+                {"document_id": "b", "text": "one", "source_version": 1, "readers": ["hr"]}
+                {"document_id": "b", "text": "three", "source_version": 3}
+                """;
+
+        CommandResult result = importPath(Files.writeString(directory.resolve("in.jsonl"), lines));
+
+        assertThat(client.getDocument(workspaceId, "a").orElseThrow().readers()).containsExactly("ann");
+        assertThat(client.getDocument(workspaceId, "b")).isEmpty();
+        assertThat(result.errors()).contains("in.jsonl:5: not imported");
     }
 
     private Path createArchive(Zip64Mode mode, String... names) throws IOException {

@@ -32,7 +32,6 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Import and export while requests are lost or delayed, and while other clients write. */
 @ExtendWith(ClusterExtension.class)
@@ -105,6 +104,24 @@ final class TransferFaultTest {
 
         importLines(lines, FORWARD_ALL).requireOutput();
         assertThat(readPage()).isEqualTo("imported");
+    }
+
+    @Test
+    void readersOfAStaleLineDoNotApplyAfterAReopening() throws IOException {
+        client.putDocument(workspaceId, "page", DocumentWrite.ofText("two").withSourceVersion(2));
+        String line = "{'document_id': 'page', 'text': 'one', 'source_version': 1, 'readers': ['ann']}";
+        CommandResult result = importLines(
+                line,
+                abandonFirst(
+                        "\"op\":\"patch\",\"workspace_id\":\"" + workspaceId + "\",\"document_id\":\"page\"", () -> {
+                            deleteAndReopen(workspaceId);
+                            putPage(workspaceId, "new");
+                        }));
+        deliverAbandonedRequest();
+
+        assertThat(client.getDocument(workspaceId, "page").orElseThrow().readers())
+                .containsExactly("*");
+        assertThat(result.errors()).contains("workspace_reopened");
     }
 
     @Test
@@ -260,12 +277,20 @@ final class TransferFaultTest {
     }
 
     @Test
-    @ExpectedToFail("Without temporary space, the lines are written before their cancellation is read")
     void pipeWithoutTemporarySpaceWritesNoCancelledPage() throws Exception {
         importLines(createCancelledLines(), FORWARD_ALL).requireOutput();
         repeatImportFromPipe(directory.resolve("absent"));
 
         assertThat(client.getDocument(workspaceId, "old")).isEmpty();
+    }
+
+    @Test
+    void pipeWithoutWorkspaceIdsNeedsNoTemporarySpace() throws Exception {
+        Files.writeString(directory.resolve("input.jsonl"), "\n".repeat(65_530) + PAGE_LINE.replace('\'', '"'));
+
+        repeatImportFromPipe(directory.resolve("absent")).requireOutput();
+
+        assertThat(readPage()).isEqualTo("imported");
     }
 
     @Test

@@ -43,6 +43,8 @@ final class JsonLinesSource implements ImportSource {
     private final @Nullable String workspaceId;
     private final UnappliedReaders unappliedReaders = new UnappliedReaders();
     private boolean hasSeenWorkspaceId;
+    /** The input is a pipe that does not fit the temporary directory. */
+    private boolean isSinglePass;
 
     /** With a null {@code workspaceId}, each line names its workspace. */
     JsonLinesSource(Path file, Charset encoding, @Nullable String workspaceId) {
@@ -65,6 +67,10 @@ final class JsonLinesSource implements ImportSource {
         try (InputStream pipe = isStandardInput() ? System.in : Files.newInputStream(file);
                 PipeSpool spool = new PipeSpool(pipe)) {
             spool.copyPipe();
+            isSinglePass = !spool.isCopyComplete();
+            if (isSinglePass) {
+                checkPrefix(spool.openPrefix());
+            }
             readLines(findCancelledLines(spool.openCopy()), spool.openWholeInput(), uploader, report);
         }
     }
@@ -128,6 +134,31 @@ final class JsonLinesSource implements ImportSource {
         return cancelledLines;
     }
 
+    /** Refuses a backup before its first write. Closes {@code prefix}. */
+    private void checkPrefix(InputStream prefix) throws IOException {
+        try (prefix) {
+            LineReader lines = new LineReader(TextInput.openReader(prefix, encoding), MAX_LINE_LENGTH + 1);
+            for (String line = lines.readLine(); line != null; line = lines.readLine()) {
+                try {
+                    if (!line.isBlank()) {
+                        refuseSinglePassBackup(decodeLine(line));
+                    }
+                } catch (IllegalArgumentException _) {
+                    // readLines reports an invalid line, and reads a truncated one whole.
+                }
+            }
+        }
+    }
+
+    /** Every line of a backup has {@code workspace_id}, and a line that has not been read yet could cancel it. */
+    private void refuseSinglePassBackup(Map<String, Object> object) {
+        if (isSinglePass && object.containsKey("workspace_id")) {
+            throw new CommandException("lines with \"workspace_id\" were not imported: a later line could cancel them,"
+                    + " and TMPDIR is not writable or has less free space than twice the input;"
+                    + " set TMPDIR, or import from a file, not a pipe");
+        }
+    }
+
     /** Returns null for an invalid line, which the second pass reports. */
     private @Nullable ImportRecord tryParseLine(String line) {
         try {
@@ -184,6 +215,7 @@ final class JsonLinesSource implements ImportSource {
             recordUndecodableLine(location, line);
             throw e;
         }
+        refuseSinglePassBackup(object);
         ImportRecord record;
         try {
             record = parseRecord(location, line, object);
@@ -198,6 +230,7 @@ final class JsonLinesSource implements ImportSource {
         }
         if (record instanceof ImportRecord.OfDocument document) {
             unappliedReaders.checkRecord(document);
+            unappliedReaders.recordAcceptedLine(document);
         }
         return record;
     }

@@ -47,12 +47,12 @@ final class PipeSpool implements Closeable {
                     StandardOpenOption.WRITE,
                     StandardOpenOption.DELETE_ON_CLOSE);
         } catch (IOException _) {
+            fillBuffer();
             return;
         }
         copy = channel;
         do {
-            buffer.clear().put(pipe.readNBytes(buffer.capacity())).flip();
-            pipeEnded = buffer.limit() < buffer.capacity();
+            fillBuffer();
         } while (channel.position() + buffer.limit() <= maxBytes && tryWriteBuffer(channel) && !pipeEnded);
     }
 
@@ -63,11 +63,20 @@ final class PipeSpool implements Closeable {
                 : CloseShieldInputStream.wrap(Channels.newInputStream(copy.position(0)));
     }
 
+    boolean isCopyComplete() {
+        return pipeEnded && !buffer.hasRemaining();
+    }
+
+    /** Returns all bytes that have left the pipe. It invalidates the streams of earlier calls. */
+    InputStream openPrefix() throws IOException {
+        byte[] unwrittenBytes = new byte[buffer.remaining()];
+        buffer.get(buffer.position(), unwrittenBytes);
+        return new SequenceInputStream(openCopy(), new ByteArrayInputStream(unwrittenBytes));
+    }
+
     /** Call this once. */
     InputStream openWholeInput() throws IOException {
-        byte[] unwrittenBytes = new byte[buffer.remaining()];
-        buffer.get(unwrittenBytes);
-        InputStream start = new SequenceInputStream(openCopy(), new ByteArrayInputStream(unwrittenBytes));
+        InputStream start = openPrefix();
         // A terminal would wait for a second end of input.
         return pipeEnded ? start : new SequenceInputStream(start, pipe);
     }
@@ -77,6 +86,11 @@ final class PipeSpool implements Closeable {
         if (copy != null) {
             copy.close();
         }
+    }
+
+    private void fillBuffer() throws IOException {
+        buffer.clear().put(pipe.readNBytes(buffer.capacity())).flip();
+        pipeEnded = buffer.limit() < buffer.capacity();
     }
 
     private boolean tryWriteBuffer(FileChannel channel) {

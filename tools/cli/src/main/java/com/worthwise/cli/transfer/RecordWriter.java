@@ -5,6 +5,7 @@ import com.worthwise.client.WorthwiseClient;
 import com.worthwise.client.WorthwiseException;
 import com.worthwise.client.model.BatchResult;
 import com.worthwise.client.model.DocumentRecord;
+import com.worthwise.client.model.DocumentWrite;
 import com.worthwise.client.model.Problem;
 import com.worthwise.client.model.RestoreOperation;
 import com.worthwise.client.model.WriteOperation;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +54,10 @@ final class RecordWriter {
         /** Of the latest restore, or of a probe that failed. */
         @Nullable
         BatchResult result;
+
+        /** The 409 of the restore. Once it is set, the attempts and {@code result} are those of a patch of the readers. */
+        @Nullable
+        Problem restoreConflict;
 
         PendingRecord(ImportRecord.OfDocument record) {
             this.record = record;
@@ -121,7 +127,13 @@ final class RecordWriter {
         OutageTimer outage = new OutageTimer(retryTimeout);
         for (List<PendingRecord> pending = records; !pending.isEmpty(); ) {
             probeVersions(pending.stream().filter(entry -> !entry.probed).toList());
-            sendRestores(pending.stream().filter(entry -> entry.probed).toList());
+            sendRestores(pending.stream()
+                    .filter(entry -> entry.probed && entry.restoreConflict == null)
+                    .toList());
+            pending.stream()
+                    .filter(entry -> entry.restoreConflict != null)
+                    .collect(Collectors.groupingBy(entry -> entry.ifDeletedVersion))
+                    .forEach(this::patchReaders);
             boolean mayWait = outage.recordAttempt(pending.stream()
                             .noneMatch(entry -> entry.getResult().isAcknowledged())
                     && pending.stream()
@@ -141,19 +153,75 @@ final class RecordWriter {
                                     null),
                             false);
                 } else if (result.isAcknowledged()) {
-                    report.recordSuccess(entry.record, result.version(), result.unchanged());
+                    unappliedReaders.recordAcceptedLine(entry.record);
+                    if (entry.restoreConflict == null) {
+                        report.recordSuccess(entry.record, result.version(), result.unchanged());
+                    } else {
+                        reportRefusal(
+                                entry.record,
+                                entry.restoreConflict,
+                                entry.mayHaveApplied,
+                                "; its readers were applied");
+                    }
                 } else if (prepareResend(entry, mayWait)) {
                     resends.add(entry);
                     report.showProgress(", waiting: " + result.code());
+                } else if (entry.restoreConflict != null) {
+                    recordFailedPatch(entry, entry.restoreConflict);
+                } else if (result.status() == 409 && hasRestrictedReaders(entry.document)) {
+                    entry.restoreConflict = result.toProblem();
+                    entry.result = null;
+                    resends.add(entry);
                 } else {
                     recordProblem(entry.record, result.toProblem(), entry.mayHaveApplied);
                 }
             }
             pending = resends;
-            if (pending.stream().anyMatch(entry -> entry.getResult().committedVersion() == null)) {
+            if (pending.stream().anyMatch(entry -> entry.result != null && entry.result.committedVersion() == null)) {
                 Thread.sleep(OutageTimer.RESEND_DELAY);
             }
         }
+    }
+
+    private static boolean hasRestrictedReaders(DocumentRecord document) {
+        return document.readers() != null && !document.readers().contains("*");
+    }
+
+    /**
+     * A restore applies whole or not at all, so the readers of one that got 409 are sent alone. The source version makes the patch
+     * idempotent, and keeps it from replacing newer readers.
+     */
+    private void patchReaders(long ifDeletedVersion, List<PendingRecord> entries) {
+        List<BatchResult> results = client.writeBatch(
+                entries.stream().map(RecordWriter::createReadersPatch).toList(), ifDeletedVersion);
+        for (int index = 0; index < entries.size(); index++) {
+            recordResult(entries.get(index), results.get(index));
+        }
+    }
+
+    private static WriteOperation createReadersPatch(PendingRecord entry) {
+        DocumentRecord document = entry.document;
+        // With the opaque field_sources, the readers can be older than the record, and only 0 is a safe lower bound.
+        long sourceVersion =
+                document.fieldSources() == null ? Objects.requireNonNullElse(document.sourceVersion(), 0L) : 0;
+        return WriteOperation.patch(
+                entry.record.workspaceId(),
+                document.documentId(),
+                DocumentWrite.EMPTY
+                        .withReaders(Objects.requireNonNull(document.readers()))
+                        .withSourceVersion(sourceVersion));
+    }
+
+    private void recordFailedPatch(PendingRecord entry, Problem restoreConflict) {
+        Problem problem = entry.getResult().toProblem();
+        // A tombstone takes no patch.
+        boolean isTombstone = problem.status() == 404;
+        if (isTombstone) {
+            unappliedReaders.addFailedLine(
+                    entry.record.workspaceId(), entry.record.document().documentId(), entry.record.location());
+        }
+        recordProblem(
+                entry.record, isTombstone || problem.status() == 409 ? restoreConflict : problem, entry.mayHaveApplied);
     }
 
     /** Learns the version of each new workspace, and the ID under which each page is stored. */
@@ -229,18 +297,25 @@ final class RecordWriter {
         for (int index = 0; index < entries.size(); index++) {
             PendingRecord entry = entries.get(index);
             BatchResult result = results.get(index);
-            entry.result = result;
             entry.mayHaveApplied |= result.toProblem().isOutcomeUnknown();
-            long version = Objects.requireNonNullElse(result.committedVersion(), result.version());
-            if (version != 0) {
-                workspaces.recordVersion(entry.record.workspaceId(), version);
-            }
+            recordResult(entry, result);
+        }
+    }
+
+    private void recordResult(PendingRecord entry, BatchResult result) {
+        entry.result = result;
+        long version = Objects.requireNonNullElse(result.committedVersion(), result.version());
+        if (version != 0) {
+            workspaces.recordVersion(entry.record.workspaceId(), version);
         }
     }
 
     /** Returns whether to send {@code entry} again, after reopening its workspace if that is needed. */
     private boolean prepareResend(PendingRecord entry, boolean mayWait) throws InterruptedException {
         BatchResult result = entry.getResult();
+        if (entry.restoreConflict != null && result.deletedVersion() != null) {
+            return false;
+        }
         if (result.committedVersion() != null) {
             return !entry.mayHaveApplied && ++entry.mismatchCount < MAX_MISMATCH_COUNT;
         }
@@ -260,11 +335,10 @@ final class RecordWriter {
     }
 
     private void recordProblem(ImportRecord record, Problem problem, boolean mayHaveApplied) {
-        String reason = problem.detail() + " (" + problem.status() + " " + problem.code() + ")";
         // A reopening implies a deletion.
         int status = problem.code().equals(WORKSPACE_REOPENED) ? 410 : problem.status();
         if (isUnavailable(problem) || fatalStatuses.contains(status)) {
-            throw new CommandException(reason);
+            throw new CommandException(describeProblem(problem));
         }
         // After a 409, the stored document is at least as new as the line.
         if (record instanceof ImportRecord.OfDocument refused
@@ -273,6 +347,15 @@ final class RecordWriter {
             unappliedReaders.addFailedLine(
                     record.workspaceId(), refused.document().documentId(), record.location());
         }
+        reportRefusal(record, problem, mayHaveApplied, "");
+    }
+
+    private static String describeProblem(Problem problem) {
+        return problem.detail() + " (" + problem.status() + " " + problem.code() + ")";
+    }
+
+    private void reportRefusal(ImportRecord record, Problem problem, boolean mayHaveApplied, String reasonSuffix) {
+        String reason = describeProblem(problem) + reasonSuffix;
         if (mayHaveApplied) {
             report.recordFailure(
                     record.location(),

@@ -12,13 +12,20 @@ final class UnappliedReaders {
         locationsByDocument.put(List.of(workspaceId, documentId), location);
     }
 
+    void recordAcceptedLine(ImportRecord.OfDocument record) {
+        if (record.document().readers() != null) {
+            locationsByDocument.remove(
+                    List.of(record.workspaceId(), record.document().documentId()));
+        }
+    }
+
     /** Throws {@link IllegalArgumentException} if {@code record} relies on the readers of a failed line. */
     void checkRecord(ImportRecord.OfDocument record) {
         List<String> key = List.of(record.workspaceId(), record.document().documentId());
         String location = locationsByDocument.get(key);
-        if (record.document().readers() != null) {
-            locationsByDocument.remove(key);
-        } else if (location != null && !record.document().deleted()) {
+        if (record.document().readers() == null
+                && location != null
+                && !record.document().deleted()) {
             throw new IllegalArgumentException(
                     "not imported, because it has no \"readers\", and those of " + location + " were not applied");
         }
