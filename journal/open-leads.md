@@ -25,6 +25,9 @@ been shown are in the [README](../README.md#known-issues).
 - `WriteStallLimits.setLimits` writes an OPTIONS file on a nearly full disk.
 - Under faults, a history check of `e4d6857` noted `lag_ms` over 5 s too high 33 times and 1,305 chunks that were embedded again. Nobody has compared
   those with the documented exceptions.
+- After a title edit, a keyword hit may keep the replaced title's score. A chunk that the keyword source of a hybrid search rejects for that reason may not
+  be emitted again by a later vector round.
+- A text shard that misses the statistics read is not asked again, so a search may be `partial` well before its timeout. `KeywordSearch` may count queued documents twice in its statistics.
 
 ## Clients and gateway
 
