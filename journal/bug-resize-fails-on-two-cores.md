@@ -30,4 +30,16 @@ for the life of a cluster, without the SIMD kernels, and it passed only one run 
 
 **`hot-split`** on eight such cores, with 1,400 MiB, answered 1,567 of the 2,000 writes a second that it is meant to offer. 1,105 edits got 429, all because the workspace's
 waiting puts held its share of a gateway's memory, and none got 503 or 504. Of these, 527 came before the first split, 282 in the 10 s around its start, and 296 during
-the last one. The scenario counted 52 more failed writes beyond these edits. The audit was clean. We ran no control without splits, so the last 296 may be due to the split's CPU.
+the last one. The scenario counted 52 more failed writes beyond these edits. The audit was clean.
+
+**`hot-split` without splits** refuses writes too. A patched scenario paused for as long as each round of splits had taken in the preceding run. The runs alternated on
+eight pinned cores that other processes also used, at normal priority, with 1 GiB for each node and load averages up to 43. Edits with 429, from intervals of 10 s:
+
+| Run | Before the first round | From then on | Ended in round |
+|---|---|---|---|
+| Splits | 41,398; 17,553; 978 | 7,041; 8,538; 6,367 | 2; 3; 3 |
+| No splits | 8,623; 2,945; 14,540 | 1,435; 0; 583 | At the start of the same |
+
+No edit got 503 or 504. So the cold cluster does not carry this load without splits either. But **each run with splits refused more after the first round than any control**,
+so this does not show that splits refuse nothing. No run reached its audit. Those with splits, and a fourth, failed because an exact search was not complete for 5 minutes.
+In the fourth, the responses that we read were partial or 429, because the vector replicas had no free thread. The controls ended before that stage.

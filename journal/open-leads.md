@@ -33,8 +33,6 @@ been shown are in the [README](../README.md#known-issues).
 
 - A backup carries only a workspace's latest deletion, so a later local one can get an earlier one's version. A copy's own later deletion may hide a missed one.
 - A flipped bit in a zip entry's extension may skip that page.
-- `LogReachability` may take a busy leader for a silent one while the controller is down.
-- A 429 of the HTTP layer reaches no metric, and one malformed request had no audit line.
 - After a running cluster's directory was renamed, commands looked for `api-key` under the former path, and puts got 429.
 - `import --overwrite` keeps the attribute `1.0` for `1`.
 - The TypeScript client has no call that restores a workspace's deletion.
