@@ -12,4 +12,5 @@ counted that as partial only if fewer than `top_k` hits remained. That is right 
 
 **Test.** `LaggingStoreSimulationTest`. Its first version, marked as expected to fail, failed for another reason: it stalled only one of the two replicas.
 
-**Cost.** While a shard lags, a response is also partial if the dropped candidate would have proved outdated.
+**Cost.** While a shard lags, a response is also partial if the dropped candidate would have proved outdated. In `ClusterFaultTest`, whose
+stores are cut off from the log for 20 s, the same 135 searches were answered, but 119 of them as partial instead of 75.

@@ -33,10 +33,14 @@ class ClusterFaultTest {
     void servesNoStaleHitFromStoresThatAreCutOffFromTheLog() {
         startTraffic(Map.of());
         dropMessages(message -> LogMethods.FEED_METHODS.contains(message.method()));
-        long searchCount = countOutcomes("search 200");
+        long completeCount = countOutcomes("search 200");
+        long partialCount = countOutcomes("search partial");
         runSeconds(20);
 
-        assertThat(countOutcomes("search 200")).isGreaterThan(searchCount + 20);
+        // A search is partial once a candidate's page has changed since the stores were cut off.
+        assertThat(countOutcomes("search 200")).isGreaterThan(completeCount);
+        assertThat(countOutcomes("search partial")).isGreaterThan(partialCount);
+        assertThat(countOutcomes("search (200|partial)")).isGreaterThan(completeCount + partialCount + 100);
         dropMessages(_ -> false);
         loaded.checkPromises();
     }
