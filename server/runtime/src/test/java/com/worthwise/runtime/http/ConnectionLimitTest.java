@@ -1,11 +1,7 @@
 package com.worthwise.runtime.http;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.worthwise.runtime.memory.FairPool;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,17 +13,19 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-final class ConnectionLimitTest implements HttpHandler {
+final class ConnectionLimitTest extends EmbeddedConnections {
     private static final int MAX_CONNECTION_COUNT = 200;
     private static final int UNCHARGED_CONNECTION_COUNT = 20;
     private static final int POOL_BYTES = 1 << 20;
     private static final String REQUEST_WITH_KEY = "GET / HTTP/1.1\r\nauthorization: key\r\n\r\n";
     private static final String REQUEST_WITHOUT_KEY = "GET / HTTP/1.1\r\n\r\n";
 
-    private final FairPool memory = new FairPool(POOL_BYTES);
     private final HttpServerConnections server =
             new HttpServerConnections(this, null, MAX_CONNECTION_COUNT, UNCHARGED_CONNECTION_COUNT);
-    private final List<EmbeddedChannel> channels = new ArrayList<>();
+
+    ConnectionLimitTest() {
+        super(POOL_BYTES);
+    }
 
     @Override
     public CompletableFuture<HttpResponse> handleRequest(HttpRequest request) {
@@ -37,15 +35,9 @@ final class ConnectionLimitTest implements HttpHandler {
         return CompletableFuture.completedFuture(HttpResponse.ofText(200, ""));
     }
 
-    @Override
-    public FairPool getMemoryPool() {
-        return memory;
-    }
-
     @AfterEach
     void closeChannels() {
-        channels.forEach(EmbeddedChannel::finishAndReleaseAll);
-        channels.clear();
+        releaseChannels();
         assertThat(memory.getUsedAmount()).isZero();
     }
 
@@ -94,25 +86,16 @@ final class ConnectionLimitTest implements HttpHandler {
         assertThat(openConnections(connectionCount, request)).allMatch(head -> head.startsWith("HTTP/1.1 200"));
     }
 
-    private long countOpenConnections() {
-        return channels.stream().filter(EmbeddedChannel::isOpen).count();
-    }
-
     /** Returns the head of each response. */
     private List<String> openConnections(int connectionCount, String request) {
-        return Stream.generate(() -> {
-                    channels.add(new EmbeddedChannel());
-                    server.addServerHandlers(channels.getLast().pipeline());
-                    return sendRequest(channels.getLast(), request);
-                })
+        return Stream.generate(() -> sendRequest(addChannel(server), request))
                 .limit(connectionCount)
                 .toList();
     }
 
     private static String sendRequest(EmbeddedChannel channel, String request) {
         channel.releaseOutbound();
-        channel.writeInbound(Unpooled.copiedBuffer(request, ISO_8859_1));
-        channel.runPendingTasks();
-        return channel.outboundMessages().peek() instanceof ByteBuf bytes ? bytes.toString(ISO_8859_1) : "";
+        sendBytes(channel, request);
+        return readResponseHead(channel);
     }
 }

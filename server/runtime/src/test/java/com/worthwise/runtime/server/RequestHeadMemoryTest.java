@@ -1,15 +1,11 @@
 package com.worthwise.runtime.server;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.worthwise.runtime.http.HttpHandler;
+import com.worthwise.runtime.http.EmbeddedConnections;
 import com.worthwise.runtime.http.HttpRequest;
 import com.worthwise.runtime.http.HttpResponse;
 import com.worthwise.runtime.http.HttpServerConnections;
-import com.worthwise.runtime.memory.FairPool;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
@@ -29,15 +25,17 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What connections hold before the handler sees their requests is bounded. The handler never answers {@code /wait}. */
-final class RequestHeadMemoryTest implements HttpHandler {
+final class RequestHeadMemoryTest extends EmbeddedConnections {
     private static final int POOL_BYTES = 16 << 20;
     private static final int CONNECTION_COUNT = 300;
     private static final String SHORT_HEADERS = "a:\r\n".repeat(8000);
 
-    private final FairPool memory = new FairPool(POOL_BYTES);
     private final List<HttpHeaders> parsedHeaders = new ArrayList<>();
     private final HttpServerConnections server = new HttpServerConnections(this, null);
-    private final List<EmbeddedChannel> channels = new ArrayList<>();
+
+    RequestHeadMemoryTest() {
+        super(POOL_BYTES);
+    }
 
     @Override
     public CompletableFuture<HttpResponse> handleRequest(HttpRequest request) {
@@ -46,15 +44,9 @@ final class RequestHeadMemoryTest implements HttpHandler {
                 : CompletableFuture.completedFuture(HttpResponse.ofText(200, "done".repeat(10_000)));
     }
 
-    @Override
-    public FairPool getMemoryPool() {
-        return memory;
-    }
-
     @AfterEach
     void closeChannels() {
-        channels.forEach(EmbeddedChannel::finishAndReleaseAll);
-        channels.clear();
+        releaseChannels();
     }
 
     static Stream<Named<String>> listRetainedInputs() {
@@ -105,8 +97,7 @@ final class RequestHeadMemoryTest implements HttpHandler {
         }
 
         assertThat(memory.getUsedAmount()).isZero();
-        assertThat(channels.stream().filter(EmbeddedChannel::isOpen).count() * 40_000)
-                .isBetween(1L, POOL_BYTES / 4L);
+        assertThat(countOpenConnections() * 40_000).isBetween(1L, POOL_BYTES / 4L);
     }
 
     @Test
@@ -130,13 +121,11 @@ final class RequestHeadMemoryTest implements HttpHandler {
         for (int count = 0; count < CONNECTION_COUNT; count++) {
             openChannel(input);
         }
-        return channels.stream().filter(EmbeddedChannel::isOpen).count();
+        return countOpenConnections();
     }
 
     private EmbeddedChannel openChannel(String input) {
-        EmbeddedChannel channel = new EmbeddedChannel();
-        channels.add(channel);
-        server.addServerHandlers(channel.pipeline());
+        EmbeddedChannel channel = addChannel(server);
         channel.pipeline()
                 .addAfter(
                         channel.pipeline().context(HttpServerCodec.class).name(),
@@ -152,16 +141,5 @@ final class RequestHeadMemoryTest implements HttpHandler {
                         });
         sendBytes(channel, input);
         return channel;
-    }
-
-    private static void sendBytes(EmbeddedChannel channel, String bytes) {
-        channel.writeInbound(Unpooled.copiedBuffer(bytes, ISO_8859_1));
-        channel.runPendingTasks();
-    }
-
-    private static String readResponseHead(EmbeddedChannel channel) {
-        String head = channel.outboundMessages().peek() instanceof ByteBuf bytes ? bytes.toString(ISO_8859_1) : "";
-        channel.releaseOutbound();
-        return head;
     }
 }

@@ -40,12 +40,7 @@ class DamagedTextSimulationTest {
         logNodes.forEach(this::damageText);
         cluster.waitFor(Duration.ofSeconds(30));
 
-        assertThat(api.workspace
-                        .getDocument("page")
-                        .requireSuccess()
-                        .path("text")
-                        .asText())
-                .isEqualTo(text);
+        assertThat(readPageText()).isEqualTo(text);
         assertThat(cluster.sumCounter("worthwise.log.damaged.texts")).isPositive();
     }
 
@@ -64,13 +59,12 @@ class DamagedTextSimulationTest {
         cluster.startNode(logNodes.getLast());
         cluster.waitFor(Duration.ofSeconds(30));
 
-        assertThat(api.workspace
-                        .getDocument("page")
-                        .requireSuccess()
-                        .path("text")
-                        .asText())
-                .isEqualTo(text);
+        assertThat(readPageText()).isEqualTo(text);
         assertThat(api.workspace.searchAllChunks().listHitValues("document_id")).contains("page");
+    }
+
+    private String readPageText() {
+        return api.workspace.getDocument("page").requireSuccess().path("text").asText();
     }
 
     private void damageText(String node) {
