@@ -36,6 +36,10 @@ Rejected:
 
 `WalDamageTest`, and `WriteAheadLogTest.keepsTheRecordsAfterAMissingSegmentWhenTheRepairCrashesAtAnyOperation`.
 
+On real processes the tester's script now ends in a timeout, because it waits for a put that the partition refuses until an operator acts. A model ran a copy with that step, once.
+Reads and the put got 503, and a response named the entry and the command. After `recover --partition 2 --accept-data-loss`, all 20 later writes were there, the deleted page stayed
+deleted, and no version was issued again. **The write in the damaged entry was lost**, since no disk had it.
+
 ## Cost
 
 - One buffered write of 44 bytes plus 20 for each group after each fsync, and one more fsync a second. Not timed.

@@ -20,5 +20,9 @@ and takes `committed_version` from its 412. A `GET` would need the scope `read` 
 **Test:** `TransferFaultTest.abandonedRestoreDoesNotUndoALaterLine`, `resendDoesNotOverwriteALaterEdit` and
 `resendDoesNotApplyAfterAReopening`.
 
+**On real processes:** The tester's script for the reopening still exits with 1. It withholds the response of the first request, which is now the empty patch.
+The page is then written for the first time after the reopening, which is a valid order. A model ran a copy that withholds the response of the request that stored the
+page. The resends got 412, the page stayed deleted, and `import` exited with 1 (one run).
+
 **Cost:** A new field in log entries and in the wire protocol. One more request for a batch with a new workspace, which the
 gateway's metrics count as a `version_mismatch`. `import` needs a cluster of its own release.

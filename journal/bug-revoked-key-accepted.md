@@ -22,3 +22,6 @@ gateway is on the leader's node, unless every partition commits each revocation.
 that is drained while it is cut off is assumed to be stopped.
 
 **Test.** `ApiKeySimulationTest`.
+
+**On real processes.** The tester's script now stops at an assertion: it keeps the gateway paused until the revocation is answered, and requires 200 where the answer is now 504.
+A model ran a copy that ends the pause by a timer, with eight pauses of 0.6 to 8 s. Each 200 came after the pause, in the longest case after one 504. The put with the key got 401 each time.
