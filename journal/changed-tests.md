@@ -1,6 +1,7 @@
 # Changes to the tests of release `e4d6857`
 
-**Reviewer:** a second reader (a model), who wrote none of the changes. The review is by reading; it ran no test.
+**Reviewer:** a second reader (a model), who wrote none of the changes. The review up to `7ea0a46b` is by reading; it ran no test.
+[A later one](#changes-after-7ea0a46b) covers the rest.
 
 It covers each removed or changed assertion, limit, timing, workload and seed in the tests, checkers, mutations and harnesses of that
 release, and the later changes from `d3602df8` to `7ea0a46b`. It asks whether the old test was wrong, and whether the new one is as strict.
@@ -16,7 +17,7 @@ release, and the later changes from `d3602df8` to `7ea0a46b`. It asks whether th
 | `FailingInputTest.followerEmbedsWhileOnlyTheOwnerCannotUseTheEmbedder` | Now the 401 case of `DegradedEmbedderTest.followerEmbedsWhileEveryCallOfTheOwnerFails` | The old test was right. The limits are the same, but `countLateEdits` there checks that new pages have a vector, not that the freshness version follows edits of one page | Also compare the freshness version in that method |
 
 The first two remedies were applied. The new simulation, `OverloadSimulationTest.importOfSinglePutsDoesNotDelayAnotherWorkspace`, showed
-[a bug that is now fixed](bug-single-put-import-not-paced.md). The last three remedies are open.
+[a bug that is now fixed](bug-single-put-import-not-paced.md). Another reader (a model) applied the last three, and the tests passed without a change to the system.
 
 ## The old test was wrong, and the new one is as strict
 
@@ -71,3 +72,16 @@ The first two remedies were applied. The new simulation, `OverloadSimulationTest
 | `benchmarks/processes.sh` | Creates `new-cluster` at a node's first start only |
 | `bin/test-mutations` | Only additions, and none since `d3602df8` |
 | All others | Added cases, new constructor arguments, moved methods |
+
+## Changes after `7ea0a46b`
+
+**Reviewer:** another second reader (a model), who wrote none of the changes. It wrote and ran the remedies.
+
+| Test | Change | Verdict | Remedy |
+|---|---|---|---|
+| `ClusterFaultTest.servesNoStaleHitFromStoresThatAreCutOffFromTheLog` | Over 100 answered searches, with one complete and one partial, instead of over 20 complete ones | The old count included [wrongly complete responses](bug-lagging-store-drops-a-hit-silently.md). Every hit is still checked. But only a complete response is checked for missing hits, so it was weaker | The cut-off repeats, up to four times, until over 20 were complete. It took two, with 16 and 7 |
+| `RecoveryAfterMissedSplitTest.secondRecoveryOfAnOverlappingParent*` | New. It restarts the nodes cleanly before it kills them | It fails without its fix. It also fails without that restart: the child then reports epoch 9 from a database that lacks the first recovery, and the parent takes its range. That needs a setup that counts this recovery in both epochs, which `e4d6857` does not. So the restart is justified, and the rest is [a lead](open-leads.md) | It also checks searches and the number of partitions |
+| `SlowTenantSimulationTest`, `ImportFailureTest`, `TransferFaultTest` | Three cases are no longer expected to fail | Stricter: the same workloads, and one more assertion | None |
+| `PipeSpoolTest` | Unchanged when `PipeSpool` gained the check of a prefix | As strict, but it did not cover the new methods | Cases without a directory, and an assertion on `isCopyComplete` |
+| `MemoryPlanTest`, `LowDiskTest`, `CutOverConditionTest` | Added cases | Equivalent | None |
+| `bin/test` | 6 GiB of heap for a test JVM on large machines, instead of 3 | No assertion depends on it. Nobody has ruled out a leak in the simulations | None |

@@ -10,6 +10,8 @@ been shown are in the [README](../README.md#known-issues).
 - In one run without a controller quorum, `recover --lost-node` of a node that was no voter forced two partitions, then exited with 1 without its warning.
 - `recover --lost-node` does not end a damaged row's wait for a lost text node. After a lossy recovery, small edits of later texts are dropped.
 - A lossy recovery lowers the directory's version, so a paused gateway may get an incremental directory with a gap.
+- A forced recovery takes a child's epoch from its database, which after a kill can lack the child's own last forced recovery. An overlapping parent then takes its range.
+  The simulator shows that only with altered messages. No way is known to get such a pair of partitions otherwise.
 - With three seeds, heartbeats of nodes with data do not block founding. A stray `new-cluster` file, or a renamed secret, disables the history file.
 - `SegmentFile.copyReplayedRecords` reads a segment again without checking its frames. `raft/wal-cut` may outlast an erasure while a group never recovers.
 

@@ -34,6 +34,8 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ControllerServiceTest {
     private static final Settings SETTINGS =
@@ -127,12 +129,17 @@ class ControllerServiceTest {
                 .isEqualTo(1);
     }
 
-    @Test
-    void seedsWithEmptyDisksJoinTheOtherVotersInsteadOfFoundingAgain() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void seedsWithEmptyDisksJoinTheOtherVotersInsteadOfFoundingAgain(boolean seedHistoryLost) {
         FakeCluster cluster = FakeCluster.startCluster(6, SETTINGS);
         ApiKey key = ApiKey.newBuilder().setKeyId("key").build();
         cluster.callController(ControlMethods.PUT_API_KEY, key);
         cluster.simulation.runFor(Duration.ofSeconds(10));
+        if (seedHistoryLost) {
+            IntStream.range(0, 3)
+                    .forEach(index -> cluster.histories.put(FakeCluster.getAddress(index), SeedHistory.NONE));
+        }
         restartWithEmptyDisks(cluster, 3);
         assertThat(cluster.callController(ControlMethods.LIST_API_KEYS, Empty.getDefaultInstance())
                         .getApiKeysList())
@@ -343,8 +350,9 @@ class ControllerServiceTest {
         assertThat(compaction.getDetail()).contains("node node1 is down");
     }
 
-    @Test
-    void boundsTheHistoryAndCopiesItToAReplicaWithAnEmptyDisk() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void boundsTheHistoryAndCopiesItToAReplicaWithAnEmptyDisk(boolean seedHistoryLost) {
         FakeCluster cluster = FakeCluster.startCluster(3, SETTINGS);
         List<String> operationIds = new ArrayList<>();
         for (int count = 1; count <= ControllerState.MAX_FINISHED_OPERATIONS + 100; count++) {
@@ -356,6 +364,9 @@ class ControllerServiceTest {
         for (int index = 0; index < 3; index++) {
             cluster.nodes.get(FakeCluster.getAddress(index)).crash();
             cluster.simulation.replaceDisk(FakeCluster.getAddress(index), new SimulatedDisk());
+            if (seedHistoryLost) {
+                cluster.histories.put(FakeCluster.getAddress(index), SeedHistory.NONE);
+            }
             cluster.startNode(index);
             cluster.simulation.runFor(Duration.ofSeconds(10));
         }

@@ -11,6 +11,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Seeds that start with old and empty disks. No second controller may answer their heartbeats. */
@@ -20,9 +22,13 @@ class SeedRestartTest {
     private final FakeCluster cluster =
             new FakeCluster(1, Settings.DEFAULTS.with(ControlSettings.EXPECTED_NODE_COUNT, "1"));
 
-    @Test
-    void drainedSeedsThatReturnEmptyJoinTheExistingCluster() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void drainedSeedsThatReturnEmptyJoinTheExistingCluster(boolean seedHistoryLost) {
         drainAndEmptySeeds();
+        if (seedHistoryLost) {
+            removeHistories(0, 1, 2);
+        }
 
         startNodes(0, 1, 2);
 

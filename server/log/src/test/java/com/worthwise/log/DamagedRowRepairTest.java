@@ -77,6 +77,17 @@ final class DamagedRowRepairTest {
         assertOutcomes(List.of(putWithoutReaders, createRestore(putWithoutReaders, true)), Outcome.APPLIED);
         assertOutcomes(olderWrites, Outcome.SOURCE_VERSIONS_LOST);
 
+        WriteOperation onlyReaders = createPut(0, "alice").toBuilder()
+                .clearSourceVersion()
+                .setRestore(Restore.newBuilder().setOverwrite(true))
+                .build();
+        WriteOperation onlySourceVersions =
+                createRestore(putWithoutReaders.toBuilder().setSourceVersion(3).build(), true);
+        for (WriteOperation incompleteRestore : List.of(onlyReaders, onlySourceVersions)) {
+            assertOutcomes(List.of(incompleteRestore), Outcome.APPLIED);
+            assertOutcomes(olderWrites, Outcome.SOURCE_VERSIONS_LOST);
+        }
+
         assertOutcomes(List.of(createRestore(createPut(3, "alice"), true)), Outcome.APPLIED);
         assertOutcomes(olderWrites, Outcome.STALE_SOURCE_VERSION);
         assertOutcomes(List.of(patch.setSourceVersion(6).build()), Outcome.APPLIED);

@@ -12,6 +12,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -102,6 +103,7 @@ class DegradedEmbedderTest {
         }
         assertThat(countLateEdits(10)).isZero();
         assertThat(ownerEmbedder.embeddedTexts).isNotEmpty().hasSize(410 - cluster.embedder.embeddedTexts.size());
+        assertThat(countLateEdits(10, _ -> "other")).isZero();
     }
 
     @Test
@@ -357,12 +359,19 @@ class DegradedEmbedderTest {
 
     /** Returns the number of edits, each in a new workspace, that are not searchable after 2 s. */
     private int countLateEdits(int editCount) {
+        return countLateEdits(editCount, index -> "tenant" + index);
+    }
+
+    private int countLateEdits(int editCount, IntFunction<String> getWorkspaceId) {
         int lateCount = 0;
         for (int index = 0; index < editCount; index++) {
-            String workspaceId = "tenant" + index;
-            cluster.log.putDocument(workspaceId, "page", "edit " + index);
+            String workspaceId = getWorkspaceId.apply(index);
+            long version = cluster.log
+                    .putDocument(workspaceId, "page", "edit " + index)
+                    .getVersion();
             cluster.runFor(2000);
-            lateCount += cluster.listHashes(2, workspaceId).isEmpty() ? 1 : 0;
+            boolean stale = cluster.readFreshness(2, workspaceId).getVersion() < version;
+            lateCount += stale || cluster.listHashes(2, workspaceId).isEmpty() ? 1 : 0;
         }
         return lateCount;
     }

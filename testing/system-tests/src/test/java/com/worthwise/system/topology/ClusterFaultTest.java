@@ -32,17 +32,31 @@ class ClusterFaultTest {
     @Test
     void servesNoStaleHitFromStoresThatAreCutOffFromTheLog() {
         startTraffic(Map.of());
+
+        // Only complete responses are checked for missing hits, and each round has few.
+        long completeCount = 0;
+        for (int round = 0; round < 4 && completeCount <= 20; round++) {
+            completeCount += cutOffStores();
+        }
+
+        assertThat(completeCount).isGreaterThan(20);
+        loaded.checkPromises();
+    }
+
+    /** Drops the feed for 20 s and lets the stores catch up. Returns the number of complete searches during those 20 s. */
+    private long cutOffStores() {
         dropMessages(message -> LogMethods.FEED_METHODS.contains(message.method()));
         long completeCount = countOutcomes("search 200");
         long partialCount = countOutcomes("search partial");
         runSeconds(20);
 
         // A search is partial once a candidate's page has changed since the stores were cut off.
-        assertThat(countOutcomes("search 200")).isGreaterThan(completeCount);
         assertThat(countOutcomes("search partial")).isGreaterThan(partialCount);
         assertThat(countOutcomes("search (200|partial)")).isGreaterThan(completeCount + partialCount + 100);
+        long addedCompleteCount = countOutcomes("search 200") - completeCount;
         dropMessages(_ -> false);
-        loaded.checkPromises();
+        runSeconds(10);
+        return addedCompleteCount;
     }
 
     @Test

@@ -159,7 +159,8 @@ class RecoveryAfterMissedSplitTest {
     void secondRecoveryOfAnOverlappingParentLeavesTheChildItsRange() {
         recoverParentOverLiveChild();
         List<String> names = cluster.listNodes("log");
-        // As in an upgrade, so that the databases have the first recovery.
+        // An earlier release counts no recovery in its epochs, but this setup counts one. So the child's database must
+        // have it too.
         cluster.stopNodes(names);
         names.forEach(cluster::startNode);
         split.operator.waitUntilHealthy();
@@ -180,6 +181,8 @@ class RecoveryAfterMissedSplitTest {
         cluster.waitFor(Duration.ofSeconds(15));
 
         split.assertPagesReadable();
+        assertSearchable();
+        assertThat(split.listPartitions("")).hasSize(2);
     }
 
     /**
