@@ -13,4 +13,4 @@ commands, is not shortened.
 **Test:** `WorthwiseClientTest.waitsForASlowWriteWhoseResendWouldBeRefused` and its counterpart in `client.test.ts`.
 
 **Cost:** Such a write leaves a silent gateway after 29 s instead of 15 s. In a command it ends as `outcome_unknown` after 30 s, as in
-the release, unless `--retry-timeout` is at least that.
+the release, unless `--retry-timeout` is at least that. [A later fix](bug-conditional-command-skips-failover.md) raised its default.

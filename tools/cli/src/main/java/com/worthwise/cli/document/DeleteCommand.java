@@ -25,6 +25,11 @@ public final class DeleteCommand extends WorkspaceCommand {
     private VersionOptions versions = new VersionOptions();
 
     @Override
+    protected boolean isConditionalWrite() {
+        return versions.hasOnlyIfVersion();
+    }
+
+    @Override
     protected int runWithClient(WorthwiseClient client) {
         if (entireWorkspace == (documentId != null)) {
             throw createUsageError("give either DOCUMENT_ID or --entire-workspace");

@@ -21,6 +21,11 @@ public final class PatchCommand extends WorkspaceCommand {
     private VersionOptions versions = new VersionOptions();
 
     @Override
+    protected boolean isConditionalWrite() {
+        return versions.hasOnlyIfVersion();
+    }
+
+    @Override
     protected int runWithClient(WorthwiseClient client) {
         DocumentWrite fields = header.createFields(null);
         if (fields.equals(DocumentWrite.EMPTY)) {

@@ -37,6 +37,11 @@ public final class PutCommand extends WorkspaceCommand {
     private VersionOptions versions = new VersionOptions();
 
     @Override
+    protected boolean isConditionalWrite() {
+        return versions.hasOnlyIfVersion();
+    }
+
+    @Override
     protected int runWithClient(WorthwiseClient client) throws IOException {
         WriteOperation put =
                 versions.addConditions(WriteOperation.put(workspaceId, documentId, header.createFields(readText())));

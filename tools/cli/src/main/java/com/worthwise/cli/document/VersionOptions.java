@@ -16,6 +16,10 @@ final class VersionOptions {
         return ifVersion != null || sourceVersion != null;
     }
 
+    boolean hasOnlyIfVersion() {
+        return ifVersion != null && sourceVersion == null;
+    }
+
     WriteOperation addConditions(WriteOperation operation) {
         WriteOperation conditional = ifVersion == null ? operation : operation.withIfVersion(ifVersion);
         return sourceVersion == null ? conditional : conditional.withSourceVersion(sourceVersion);

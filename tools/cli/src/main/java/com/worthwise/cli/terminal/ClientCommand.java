@@ -13,6 +13,11 @@ import picocli.CommandLine.Option;
 
 /** A command that uses the HTTP API. The API key is never an option, because other users can read a command line. */
 public abstract class ClientCommand extends PrintingCommand {
+    /** Leaves time for a retry after the 503 of a gateway that is cut off, which takes 10 s. */
+    private static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(15);
+    /** The client waits for the whole request timeout of 30 s before it sends a conditional write to another gateway. */
+    private static final Duration CONDITIONAL_RETRY_TIMEOUT = DEFAULT_RETRY_TIMEOUT.plusSeconds(30);
+
     @Option(names = "--data-dir", paramLabel = "DIR", description = "Directory of a local cluster.")
     private @Nullable Path dataDirectory;
 
@@ -29,12 +34,11 @@ public abstract class ClientCommand extends PrintingCommand {
             description = "PEM certificates to trust. Default: WORTHWISE_CA_FILE.")
     private @Nullable Path caFile;
 
-    /** The default leaves time for a retry after the 503 of a gateway that is cut off, which takes 10 s. */
     @Option(
             names = "--retry-timeout",
             paramLabel = "DURATION",
-            description = "How long to retry a request. Default: 15s.")
-    private Duration retryTimeout = Duration.ofSeconds(15);
+            description = "How long to retry a request. Default: 15s, or 45s with only --if-version.")
+    private @Nullable Duration retryTimeout;
 
     /** Returns the exit code. */
     protected abstract int runWithClient(WorthwiseClient client) throws IOException, InterruptedException;
@@ -47,13 +51,21 @@ public abstract class ClientCommand extends PrintingCommand {
             builder.setCaFile(caFile);
         }
         try (WorthwiseClient client =
-                builder.setRetryTimeout(retryTimeout).keepNumberNotation().build()) {
+                builder.setRetryTimeout(getRetryTimeout()).keepNumberNotation().build()) {
             return runWithClient(client);
         }
     }
 
     protected final Duration getRetryTimeout() {
-        return retryTimeout;
+        if (retryTimeout != null) {
+            return retryTimeout;
+        }
+        return isConditionalWrite() ? CONDITIONAL_RETRY_TIMEOUT : DEFAULT_RETRY_TIMEOUT;
+    }
+
+    /** Returns true if the resend of the command's write would be refused after its first attempt has applied. */
+    protected boolean isConditionalWrite() {
+        return false;
     }
 
     private WorthwiseClient.Builder configureLocalClient(Path directory) {
