@@ -36,7 +36,6 @@ been shown are in the [README](../README.md#known-issues).
 - A backup carries only a workspace's latest deletion, so a later local one can get an earlier one's version. A copy's own later deletion may hide a missed one.
 - A flipped bit in a zip entry's extension may skip that page.
 - After a running cluster's directory was renamed, commands looked for `api-key` under the former path, and puts got 429.
-- `import --overwrite` keeps the attribute `1.0` for `1`.
 - The TypeScript client has no call that restores a workspace's deletion.
 - `GET /v1/admin/keys` failed once on a saturated machine, right after 140 large keys were created and revoked. Its status was not recorded.
   140 listings during such a rotation on 2 cores all succeeded within 0.7 s. By reading, it gets a retryable 503 if four attempts of 2 s each fail to fetch the 4 MiB list.

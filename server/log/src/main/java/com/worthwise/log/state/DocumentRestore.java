@@ -12,6 +12,7 @@ import com.worthwise.protocol.message.WriteOperation;
 import com.worthwise.protocol.message.WriteResult;
 import com.worthwise.protocol.message.WriteResult.Outcome;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,10 +46,15 @@ final class DocumentRestore {
      * Returns the result of a restore that must not change {@code stored}, or null.
      *
      * @param deletedVersion the version of the workspace's latest deletion, or 0
+     * @param comparesNotation false in entries of earlier releases, for which the attributes 1 and 1.0 are equal
      * @param textEqual is called only for a live document with the chunks of the operation
      */
     static @Nullable WriteResult checkRestore(
-            WriteOperation operation, DocumentRow stored, long deletedVersion, BooleanSupplier textEqual) {
+            WriteOperation operation,
+            DocumentRow stored,
+            long deletedVersion,
+            boolean comparesNotation,
+            BooleanSupplier textEqual) {
         Restore restore = operation.getRestore();
         boolean unchanged = stored.getVersion() != 0 && !LostSources.isMarkAdded(stored, restore);
         for (Field field : Field.values()) {
@@ -62,10 +68,12 @@ final class DocumentRestore {
                             || (!stored.hasHeader()
                                     && SourceOrder.excludesDelayedPut(
                                             SourceOrder.getSourceVersion(stored, Field.TEXT), storedVersion)));
+            boolean mayReplace =
+                    restore.getSourcesCount() == 0 || storedVersion == SourceOrder.NONE || restore.getOverwrite();
             if (restoredVersion > storedVersion) {
                 unchanged = false;
             } else if (!dropped && !hasEqualValue(operation, field, stored, textEqual)) {
-                if (restore.getSourcesCount() > 0 && storedVersion != SourceOrder.NONE && !restore.getOverwrite()) {
+                if (!mayReplace) {
                     return WriteResult.newBuilder()
                             .setOutcome(
                                     restoredVersion < storedVersion
@@ -74,6 +82,8 @@ final class DocumentRestore {
                             .build();
                 }
                 unchanged = false;
+            } else if (field == Field.ATTRIBUTES && comparesNotation && mayReplace && !dropped) {
+                unchanged &= hasEqualNotation(operation, stored);
             }
         }
         if (!unchanged
@@ -121,6 +131,13 @@ final class DocumentRestore {
                         && restore.getSources(field.ordinal()).hasSourceVersion()
                 ? restore.getSources(field.ordinal()).getSourceVersion()
                 : SourceOrder.NONE;
+    }
+
+    private static boolean hasEqualNotation(WriteOperation operation, DocumentRow stored) {
+        PutDocument restored =
+                operation.hasPut() ? operation.getPut() : operation.getRestore().getTombstone();
+        return Set.copyOf(restored.getHeader().getAttributesList())
+                .equals(Set.copyOf(getFields(stored).getAttributesList()));
     }
 
     private static boolean hasEqualValue(

@@ -283,6 +283,7 @@ final class WriteTransaction {
                         operation,
                         previous,
                         deletedVersion,
+                        tracksLostSources,
                         () -> isCompared(hint, previous)
                                 ? hint.getTextEqual()
                                 : Changes.hasText(previous, readCurrentText(document), operation.getPut()))

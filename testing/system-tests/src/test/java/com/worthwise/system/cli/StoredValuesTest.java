@@ -57,6 +57,23 @@ final class StoredValuesTest {
     }
 
     @Test
+    void overwriteReplacesTheNotationOfANumber(@TempDir Path directory) throws IOException {
+        runIn(workspaceId, "put", "d", "--text", "page", "--attributes", "{\"n\":1.0}", "--source-version", "1")
+                .requireOutput();
+        String line = """
+                {"document_id": "d", "text": "page", "attributes": {"n": 1}, "source_version": 1}
+                """;
+        String file = Files.writeString(directory.resolve("in.jsonl"), line).toString();
+
+        assertThat(runIn(workspaceId, "import", file).requireOutput()).contains("1 unchanged");
+        runIn(workspaceId, "import", "--overwrite", file).requireOutput();
+
+        assertThat(runIn(workspaceId, "get", "d", "--json").requireOutput()).contains("{\"n\":1}");
+        assertThat(runIn(workspaceId, "import", "--overwrite", file).requireOutput())
+                .contains("1 unchanged");
+    }
+
+    @Test
     void supersededPutIsNotReportedAsSaved() {
         runIn(workspaceId, "put", "d", "--text", "new", "--source-version", "2").requireOutput();
 
