@@ -16,3 +16,5 @@ A first draft let the client choose `if_deleted_version`, which could have chang
 **Tests.** `ImportFailureTest.appliesReadersThatFollow*` and `staleReadersNeither*`, `TransferFaultTest.readersOfAStaleLineDoNotApplyAfterAReopening`.
 
 **Cost.** One more request for a batch with such lines, and one more method in the Java client. No format changes.
+
+This fix was incomplete, and needed [a second one](bug-import-patch-exposes-replaced-text.md).

@@ -33,8 +33,6 @@ been shown are in the [README](../README.md#known-issues).
 
 ## Clients and gateway
 
-- A backup carries only a workspace's latest deletion, so a later local one can get an earlier one's version. A copy's own later deletion may hide a missed one.
-- A flipped bit in a zip entry's extension may skip that page.
 - After a running cluster's directory was renamed, commands looked for `api-key` under the former path, and puts got 429.
 - The TypeScript client has no call that restores a workspace's deletion.
 - `GET /v1/admin/keys` failed once on a saturated machine, right after 140 large keys were created and revoked. Its status was not recorded.

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.worthwise.client.WorthwiseClient;
+import com.worthwise.client.model.Document;
 import com.worthwise.client.model.DocumentPage;
 import com.worthwise.client.model.DocumentWrite;
 import com.worthwise.launcher.LocalCluster;
@@ -11,6 +12,7 @@ import com.worthwise.system.ClusterExtension;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.commons.compress.archivers.zip.Zip64Mode;
 import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
@@ -20,6 +22,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -161,7 +164,7 @@ final class ImportFailureTest {
                 {"document_id": "a", "text": "two", "source_version": 2, "readers": ["ann"]}
                 {"document_id": "a", "text": "one", "source_version": 1, "readers": ["hr"]}
                 {"document_id": "b", "deleted": true, "source_version": 2}
-                {"document_id": "b", "text": "one", "source_version": 1, "readers": ["hr"]}
+                {"document_id": "b", "text": "one", "source_version": 1, "readers": ["hr"], "field_sources": {"text": "none"}}
                 {"document_id": "b", "text": "three", "source_version": 3}
                 """;
 
@@ -170,6 +173,139 @@ final class ImportFailureTest {
         assertThat(client.getDocument(workspaceId, "a").orElseThrow().readers()).containsExactly("ann");
         assertThat(client.getDocument(workspaceId, "b")).isEmpty();
         assertThat(result.errors()).contains("in.jsonl:5: not imported");
+    }
+
+    @Test
+    void tombstoneKeepsTheReadersOfAStaleLineForALaterPut() throws IOException {
+        String lines = """
+                {"document_id": "a", "deleted": true, "source_version": 2}
+                {"document_id": "a", "text": "one", "source_version": 1, "readers": ["hr"]}
+                """;
+
+        importPath(Files.writeString(directory.resolve("in.jsonl"), lines));
+
+        assertThat(client.getDocument(workspaceId, "a")).isEmpty();
+        client.putDocument(workspaceId, "a", DocumentWrite.ofText("three").withSourceVersion(3));
+        assertThat(client.getDocument(workspaceId, "a").orElseThrow().readers()).containsExactly("hr");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, hr", "3, *"})
+    void exportedReadersReplaceOnlyThoseOfALowerSourceVersion(long storedReadersVersion, String expectedReader)
+            throws IOException {
+        String sourceId = ClusterExtension.createWorkspaceId();
+        client.putDocument(
+                sourceId,
+                "a",
+                DocumentWrite.ofText("two").withReaders(List.of("hr")).withSourceVersion(2));
+        client.putDocument(sourceId, "a", DocumentWrite.ofText("four").withSourceVersion(4));
+        String lines = CommandResult.runOnCluster(cluster, "export", "--workspace", sourceId)
+                .requireOutput();
+        client.putDocument(
+                workspaceId,
+                "a",
+                DocumentWrite.ofText("public").withReaders(List.of("*")).withSourceVersion(storedReadersVersion));
+        client.putDocument(workspaceId, "a", DocumentWrite.ofText("five").withSourceVersion(5));
+
+        importPath(Files.writeString(directory.resolve("in.jsonl"), lines));
+
+        Document document = client.getDocument(workspaceId, "a").orElseThrow();
+        assertThat(document.readers()).containsExactly(expectedReader);
+        assertThat(document.text()).isEqualTo("five");
+    }
+
+    @Test
+    void refusesALineThatReliesOnTheReadersOfAConflictingOne() throws IOException {
+        String lines = """
+                {"document_id": "a", "text": "two", "source_version": 2}
+                {"document_id": "a", "text": "other", "source_version": 2, "readers": ["hr"]}
+                {"document_id": "a", "text": "three", "source_version": 3}
+                """;
+
+        CommandResult result = importPath(Files.writeString(directory.resolve("in.jsonl"), lines));
+
+        assertThat(client.getDocument(workspaceId, "a").orElseThrow().text()).isEqualTo("two");
+        assertThat(result.errors()).contains("in.jsonl:3: not imported");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "'text': 'redacted'",
+                "'text': 'redacted', 'field_sources': {'attributes': 'none'}",
+                "'deleted': true"
+            })
+    void readersOfARefusedLineNeverReadTheTextThatItReplaces(String fields) throws IOException {
+        client.putDocument(
+                workspaceId,
+                "a",
+                DocumentWrite.ofText("secret").withReaders(List.of("ann")).withSourceVersion(1));
+        client.patchDocument(
+                workspaceId, "a", DocumentWrite.EMPTY.withTitle("Three").withSourceVersion(3));
+        String line = "{'document_id': 'a', 'source_version': 2, 'readers': ['ann', 'guest'], " + fields + "}";
+
+        CommandResult result = importPath(Files.writeString(directory.resolve("in.jsonl"), line.replace('\'', '"')));
+
+        Document document = client.getDocument(workspaceId, "a").orElseThrow();
+        assertThat(document.readers().contains("guest"))
+                .isEqualTo(document.text().equals("redacted"));
+        assertThat(result.errors()).contains("409 stale_source_version");
+    }
+
+    @Test
+    void olderReadersDoNotReplaceThoseOfAnInvalidLine() throws IOException {
+        String lines = """
+                {"document_id": "a", "text": "two", "source_version": 2, "readers": ["*"]}
+                {"document_id": "a", "text": "three", "source_version": 3, "readers": "ann"}
+                {"document_id": "a", "text": "one", "source_version": 1, "readers": ["bob"]}
+                {"document_id": "a", "text": "four", "source_version": 4}
+                {"document_id": "b", "text": "three", "source_version": 3, "readers": "ann"}
+                {"document_id": "b", "text": "three", "source_version": 3, "readers": ["ann"]}
+                {"document_id": "b", "text": "four", "source_version": 4}
+                """;
+
+        importPath(Files.writeString(directory.resolve("in.jsonl"), lines));
+
+        assertThat(client.getDocument(workspaceId, "a").orElseThrow().text()).isEqualTo("two");
+        assertThat(client.getDocument(workspaceId, "b").orElseThrow().text()).isEqualTo("four");
+    }
+
+    @Test
+    void refusedLineDoesNotBlockThePutWithItsSourceVersion() throws IOException {
+        client.putDocument(workspaceId, "a", DocumentWrite.ofText("one").withSourceVersion(1));
+        client.patchDocument(
+                workspaceId, "a", DocumentWrite.EMPTY.withTitle("Five").withSourceVersion(5));
+        String line = """
+                {"document_id": "a", "text": "three", "source_version": 3, "readers": ["hr"]}
+                """;
+
+        importPath(Files.writeString(directory.resolve("in.jsonl"), line));
+        client.putDocument(
+                workspaceId,
+                "a",
+                DocumentWrite.ofText("three").withReaders(List.of("hr")).withSourceVersion(3));
+
+        Document document = client.getDocument(workspaceId, "a").orElseThrow();
+        assertThat(document.text()).isEqualTo("three");
+        assertThat(document.title()).isEqualTo("Five");
+        assertThat(document.readers()).containsExactly("hr");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"b.me", "c.md"})
+    void reportsADamagedNameInTheCentralDirectory(String damagedName) throws IOException {
+        Path archive = createArchive(Zip64Mode.Never, "a.md", "b.md");
+        StringBuilder content = new StringBuilder(Files.readString(archive, ISO_8859_1));
+        int nameOffset = content.lastIndexOf("b.md");
+        content.replace(nameOffset, nameOffset + damagedName.length(), damagedName);
+
+        CommandResult result = importPath(Files.writeString(archive, content, ISO_8859_1));
+
+        assertThat(result.exitCode()).isEqualTo(1);
+        assertThat(result.errors()).contains(damagedName + ": the zip archive is damaged");
+        assertThat(client.listDocuments(workspaceId, 10, null).documents())
+                .extracting(DocumentPage.Entry::documentId)
+                .containsExactly("a.md");
     }
 
     private Path createArchive(Zip64Mode mode, String... names) throws IOException {

@@ -32,6 +32,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Import and export while requests are lost or delayed, and while other clients write. */
 @ExtendWith(ClusterExtension.class)
@@ -106,14 +107,18 @@ final class TransferFaultTest {
         assertThat(readPage()).isEqualTo("imported");
     }
 
-    @Test
-    void readersOfAStaleLineDoNotApplyAfterAReopening() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"put", "patch"})
+    void readersOfAStaleLineDoNotApplyAfterAReopening(String operationName) throws IOException {
         client.putDocument(workspaceId, "page", DocumentWrite.ofText("two").withSourceVersion(2));
-        String line = "{'document_id': 'page', 'text': 'one', 'source_version': 1, 'readers': ['ann']}";
+        String line = "{'document_id': 'page', 'text': 'one', 'source_version': 1, 'readers': ['ann']"
+                + (operationName.equals("patch") ? ", 'field_sources': {'text': 'none'}}" : "}");
         CommandResult result = importLines(
                 line,
                 abandonFirst(
-                        "\"op\":\"patch\",\"workspace_id\":\"" + workspaceId + "\",\"document_id\":\"page\"", () -> {
+                        "\"op\":\"" + operationName + "\",\"workspace_id\":\"" + workspaceId
+                                + "\",\"document_id\":\"page\"",
+                        () -> {
                             deleteAndReopen(workspaceId);
                             putPage(workspaceId, "new");
                         }));
@@ -332,6 +337,21 @@ final class TransferFaultTest {
                 .requireOutput();
 
         assertThat(readDeletedVersion(workspaceId)).isGreaterThanOrEqualTo(exportedVersion);
+    }
+
+    @Test
+    @ExpectedToFail("A deletion after a restore has a version of the new cluster")
+    void deletionAfterARestoreHasNoVersionThatAnOlderDeletionCouldHave() throws IOException {
+        long exportedVersion = 1L << 52;
+        importLines(
+                        "{'workspace_id': '%s', 'deleted': false, 'reopened': true, 'deleted_version': %s}"
+                                .formatted(workspaceId, exportedVersion),
+                        FORWARD_ALL)
+                .requireOutput();
+
+        deleteAndReopen(workspaceId);
+
+        assertThat(readDeletedVersion(workspaceId)).isGreaterThan(exportedVersion);
     }
 
     @ParameterizedTest

@@ -21,7 +21,7 @@ import java.util.function.Supplier;
 /** Tracks the versions of the workspaces of one import, and creates, deletes and reopens them. Thread-safe. */
 final class ImportedWorkspaces {
     /** No document reaches this version. */
-    private static final long UNREACHABLE_VERSION = (1L << 53) - 1;
+    static final long UNREACHABLE_VERSION = (1L << 53) - 1;
 
     private final WorthwiseClient client;
     private final ImportReport report;

@@ -202,7 +202,7 @@ final class JsonLinesSource implements ImportSource {
         if (line.length() > MAX_LINE_LENGTH || line.contains("\"readers\"")) {
             List<String> targetIds = workspaceId != null ? List.of(workspaceId) : findIds(line, "workspace_id");
             for (String documentId : findIds(line, "document_id")) {
-                targetIds.forEach(targetId -> unappliedReaders.addFailedLine(targetId, documentId, location));
+                targetIds.forEach(targetId -> unappliedReaders.addFailedLine(targetId, documentId, location, null));
             }
         }
     }
@@ -224,7 +224,8 @@ final class JsonLinesSource implements ImportSource {
                 unappliedReaders.addFailedLine(
                         Objects.toString(object.get("workspace_id"), String.valueOf(workspaceId)),
                         String.valueOf(object.get("document_id")),
-                        location);
+                        location,
+                        tryParseSourceVersion(object));
             }
             throw e;
         }
@@ -337,6 +338,14 @@ final class JsonLinesSource implements ImportSource {
             case Map<?, ?> fields -> (Map<String, Object>) fields;
             default -> throw new IllegalArgumentException("field \"" + name + "\" must be an object");
         };
+    }
+
+    private static @Nullable Long tryParseSourceVersion(Map<String, Object> object) {
+        try {
+            return parseVersion(object, "source_version");
+        } catch (IllegalArgumentException _) {
+            return null;
+        }
     }
 
     private static @Nullable Long parseVersion(Map<String, Object> object, String name) {

@@ -55,7 +55,7 @@ final class RecordWriter {
         @Nullable
         BatchResult result;
 
-        /** The 409 of the restore. Once it is set, the attempts and {@code result} are those of a patch of the readers. */
+        /** The 409 of the restore. Once it is set, the attempts and {@code result} are those of the write of the readers. */
         @Nullable
         Problem restoreConflict;
 
@@ -161,7 +161,7 @@ final class RecordWriter {
                                 entry.record,
                                 entry.restoreConflict,
                                 entry.mayHaveApplied,
-                                "; its readers were applied");
+                                "; its readers were sent in an ordinary write, which replaces only older fields");
                     }
                 } else if (prepareResend(entry, mayWait)) {
                     resends.add(entry);
@@ -188,22 +188,62 @@ final class RecordWriter {
     }
 
     /**
-     * A restore applies whole or not at all, so the readers of one that got 409 are sent alone. The source version makes the patch
-     * idempotent, and keeps it from replacing newer readers.
+     * A restore applies whole or not at all, so the readers of one that got 409 are sent in an ordinary write. Its source version
+     * makes it idempotent, and keeps it from replacing newer fields.
      */
     private void patchReaders(long ifDeletedVersion, List<PendingRecord> entries) {
+        List<PendingRecord> writes = new ArrayList<>();
+        List<PendingRecord> patches = new ArrayList<>();
+        entries.forEach(entry -> (equalsOnePut(entry.document) ? writes : patches).add(entry));
+        List<BatchResult> probeResults = client.writeBatch(
+                patches.stream().map(RecordWriter::createTextProbe).toList(), ifDeletedVersion);
+        for (int index = 0; index < patches.size(); index++) {
+            BatchResult result = probeResults.get(index);
+            if (result.status() == 409 || result.isAcknowledged()) {
+                writes.add(patches.get(index));
+            } else {
+                recordResult(patches.get(index), result);
+            }
+        }
         List<BatchResult> results = client.writeBatch(
-                entries.stream().map(RecordWriter::createReadersPatch).toList(), ifDeletedVersion);
-        for (int index = 0; index < entries.size(); index++) {
-            recordResult(entries.get(index), results.get(index));
+                writes.stream().map(RecordWriter::createReadersPatch).toList(), ifDeletedVersion);
+        for (int index = 0; index < writes.size(); index++) {
+            recordResult(writes.get(index), results.get(index));
         }
     }
 
+    private static boolean equalsOnePut(DocumentRecord document) {
+        return !document.deleted() && document.fieldSources() == null;
+    }
+
+    /**
+     * Returns a delete whose condition fails. It gets 412 if the stored text is older than the record's, and a patch could
+     * therefore show a replaced text to new readers. Otherwise the check of its source version answers first.
+     */
+    private static WriteOperation createTextProbe(PendingRecord entry) {
+        return WriteOperation.delete(entry.record.workspaceId(), entry.document.documentId())
+                .withSourceVersion(getFieldSourceVersion(entry.document, "text"))
+                .withIfVersion(ImportedWorkspaces.UNREACHABLE_VERSION);
+    }
+
+    /**
+     * A put is replayed whole. Unlike a patch, it replaces an older text together with its readers, sets the readers of a tombstone,
+     * and does not conflict with a later delivery of itself.
+     */
     private static WriteOperation createReadersPatch(PendingRecord entry) {
         DocumentRecord document = entry.document;
-        // With the opaque field_sources, the readers can be older than the record, and only 0 is a safe lower bound.
-        long sourceVersion =
-                document.fieldSources() == null ? Objects.requireNonNullElse(document.sourceVersion(), 0L) : 0;
+        long sourceVersion = getFieldSourceVersion(document, "readers");
+        if (equalsOnePut(document)) {
+            return WriteOperation.put(
+                    entry.record.workspaceId(),
+                    document.documentId(),
+                    new DocumentWrite(
+                            document.text(),
+                            document.title(),
+                            document.readers(),
+                            document.attributes(),
+                            sourceVersion));
+        }
         return WriteOperation.patch(
                 entry.record.workspaceId(),
                 document.documentId(),
@@ -212,16 +252,30 @@ final class RecordWriter {
                         .withSourceVersion(sourceVersion));
     }
 
+    /** The gateway has validated {@code field_sources}. An entry is {@code VERSION:DIGEST}, or a word if there is no version. */
+    private static long getFieldSourceVersion(DocumentRecord document, String fieldName) {
+        String source =
+                document.fieldSources() == null ? null : document.fieldSources().get(fieldName);
+        if (source == null) {
+            return Objects.requireNonNullElse(document.sourceVersion(), 0L);
+        }
+        int colonIndex = source.indexOf(':');
+        return colonIndex < 0 ? 0 : Long.parseLong(source.substring(0, colonIndex));
+    }
+
     private void recordFailedPatch(PendingRecord entry, Problem restoreConflict) {
         Problem problem = entry.getResult().toProblem();
-        // A tombstone takes no patch.
-        boolean isTombstone = problem.status() == 404;
-        if (isTombstone) {
-            unappliedReaders.addFailedLine(
-                    entry.record.workspaceId(), entry.record.document().documentId(), entry.record.location());
+        // A tombstone takes no patch, a conflict can be with a write that set no readers, and a mismatch is that of the
+        // probe.
+        boolean mayHaveOlderReaders = problem.status() == 404
+                || problem.code().equals("source_version_conflict")
+                || problem.code().equals("version_mismatch");
+        if (mayHaveOlderReaders) {
+            unappliedReaders.addFailedRecord(entry.record);
+            reportRefusal(entry.record, restoreConflict, entry.mayHaveApplied, "; its readers were not applied");
+        } else {
+            recordProblem(entry.record, problem.status() == 409 ? restoreConflict : problem, entry.mayHaveApplied);
         }
-        recordProblem(
-                entry.record, isTombstone || problem.status() == 409 ? restoreConflict : problem, entry.mayHaveApplied);
     }
 
     /** Learns the version of each new workspace, and the ID under which each page is stored. */
@@ -313,7 +367,7 @@ final class RecordWriter {
     /** Returns whether to send {@code entry} again, after reopening its workspace if that is needed. */
     private boolean prepareResend(PendingRecord entry, boolean mayWait) throws InterruptedException {
         BatchResult result = entry.getResult();
-        if (entry.restoreConflict != null && result.deletedVersion() != null) {
+        if (entry.restoreConflict != null && (result.deletedVersion() != null || result.committedVersion() != null)) {
             return false;
         }
         if (result.committedVersion() != null) {
@@ -340,12 +394,11 @@ final class RecordWriter {
         if (isUnavailable(problem) || fatalStatuses.contains(status)) {
             throw new CommandException(describeProblem(problem));
         }
-        // After a 409, the stored document is at least as new as the line.
+        // After a 409, recordFailedPatch has decided that, or the readers include "*".
         if (record instanceof ImportRecord.OfDocument refused
                 && refused.document().readers() != null
                 && problem.status() != 409) {
-            unappliedReaders.addFailedLine(
-                    record.workspaceId(), refused.document().documentId(), record.location());
+            unappliedReaders.addFailedRecord(refused);
         }
         reportRefusal(record, problem, mayHaveApplied, "");
     }

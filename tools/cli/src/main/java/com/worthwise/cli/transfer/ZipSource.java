@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.Charset;
@@ -27,6 +28,8 @@ import org.apache.commons.io.input.ChecksumInputStream;
 /** The pages in a zip archive. If it holds nothing but further archives, as a large export of Notion does, those in these. */
 final class ZipSource implements ImportSource {
     private static final int END_RECORD_BYTES = 22;
+    /** In a local header. The length of the extra field follows, and then the name. */
+    private static final int LOCAL_NAME_LENGTH_OFFSET = 26;
     /** The Zip64 end record and its locator. */
     private static final int ZIP64_END_BYTES = 76;
     /** Covers the end records and the longest comment. */
@@ -54,8 +57,11 @@ final class ZipSource implements ImportSource {
 
     private void readArchive(
             Path archiveFile, String archiveLocation, Consumer<ImportRecord> uploader, ImportReport report) {
-        try (ZipFile archive =
-                ZipFile.builder().setPath(archiveFile).setCharset(nameEncoding).get()) {
+        try (ZipFile archive = ZipFile.builder()
+                        .setPath(archiveFile)
+                        .setCharset(nameEncoding)
+                        .get();
+                RandomAccessFile headers = new RandomAccessFile(archiveFile.toFile(), "r")) {
             List<ZipArchiveEntry> entries = Collections.list(archive.getEntries());
             if (archive.getFirstLocalFileHeaderOffset() > 0 && startsWithEntry(archiveFile)) {
                 throw new ZipException("it is truncated or concatenated: its central directory omits the first entry");
@@ -75,7 +81,11 @@ final class ZipSource implements ImportSource {
             for (ZipArchiveEntry entry : entries) {
                 String path = getPath(entry);
                 String location = archiveLocation + "/" + path;
-                if (hasParts && !PageFiles.isHidden(path)) {
+                if (!hasEqualLocalName(headers, entry)) {
+                    report.recordFailure(
+                            location,
+                            "the zip archive is damaged: this name in its central directory differs from the entry's local header");
+                } else if (hasParts && !PageFiles.isHidden(path)) {
                     readPart(archive, entry, location, uploader, report);
                 } else if (PageFiles.isPage(path) && !entry.isUnixSymlink()) {
                     pages.readFile(location, path, entry.getCompressedSize(), () -> openEntry(archive, entry), report)
@@ -113,6 +123,22 @@ final class ZipSource implements ImportSource {
         }
         int zip64Offset = signatures.lastIndexOf("PK\6\6", endOffset - ZIP64_END_BYTES);
         return zip64Offset < 0 ? entryCount >= 0xFFFF : fields.getLong(zip64Offset + 32) == entryCount;
+    }
+
+    /**
+     * No checksum covers a name, and the library ignores its second copy. Some archivers write the copies in different code pages,
+     * or with different separators, so only the other ASCII characters are compared.
+     */
+    private static boolean hasEqualLocalName(RandomAccessFile archiveFile, ZipArchiveEntry entry) throws IOException {
+        archiveFile.seek(entry.getLocalHeaderOffset() + LOCAL_NAME_LENGTH_OFFSET);
+        byte[] localName = new byte[Short.toUnsignedInt(Short.reverseBytes(archiveFile.readShort()))];
+        archiveFile.skipBytes(Short.BYTES);
+        archiveFile.readFully(localName);
+        return normalizeRawName(localName).equals(normalizeRawName(entry.getRawName()));
+    }
+
+    private static String normalizeRawName(byte[] name) {
+        return new String(name, StandardCharsets.ISO_8859_1).replace('\\', '/').replaceAll("\\P{ASCII}+", "?");
     }
 
     private static void reportUnreadable(String location, IOException error, ImportReport report) {
