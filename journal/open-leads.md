@@ -22,7 +22,6 @@ been shown are in the [README](../README.md#known-issues).
 - `hasSkippedOnlyAdditions` ignores a put and its delete that a low disk both skipped. If space returns within 10 s, the text may be written after `compact`.
 - One node's harmful text may make another vector node count crashes against harmless workspaces. So may repeated outages with status 500, if the
   first failed chunk is replaced or embedded by another node.
-- `import --overwrite` of an older backup clears `sources_lost` with old source versions, so intermediate replays may be accepted.
 - A last text replica with permanent EIO, and one damaged text in the log, may leave the whole shard unavailable.
 - `WriteStallLimits.setLimits` writes an OPTIONS file on a nearly full disk.
 - Under faults, a history check of `e4d6857` noted `lag_ms` over 5 s too high 33 times and 1,305 chunks that were embedded again. Nobody has compared
@@ -33,8 +32,6 @@ been shown are in the [README](../README.md#known-issues).
 
 ## Clients and gateway
 
-- After a running cluster's directory was renamed, commands looked for `api-key` under the former path, and puts got 429.
-- The TypeScript client has no call that restores a workspace's deletion.
 - `GET /v1/admin/keys` failed once on a saturated machine, right after 140 large keys were created and revoked. Its status was not recorded.
   140 listings during such a rotation on 2 cores all succeeded within 0.7 s. By reading, it gets a retryable 503 if four attempts of 2 s each fail to fetch the 4 MiB list.
 
