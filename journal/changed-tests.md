@@ -79,8 +79,10 @@ The first two remedies were applied. The new simulation, `OverloadSimulationTest
 
 | Test | Change | Verdict | Remedy |
 |---|---|---|---|
-| `ClusterFaultTest.servesNoStaleHitFromStoresThatAreCutOffFromTheLog` | Over 100 answered searches, with one complete and one partial, instead of over 20 complete ones | The old count included [wrongly complete responses](bug-lagging-store-drops-a-hit-silently.md). Every hit is still checked. But only a complete response is checked for missing hits, so it was weaker | The cut-off repeats, up to four times, until over 20 were complete. It took two, with 16 and 7 |
+| `ClusterFaultTest.servesNoStaleHitFromStoresThatAreCutOffFromTheLog` | Over 100 answered searches, with one complete and one partial, instead of over 20 complete ones | The old count included [wrongly complete responses](bug-lagging-store-drops-a-hit-silently.md). Every hit is still checked. But only a complete response is checked for missing hits, so it was weaker | The cut-off repeats, up to four times, until over 20 were complete. It took two, with 16 and 7. The hits are checked before the counts, so that the mutation `version-check` fails on a stale hit |
 | `RecoveryAfterMissedSplitTest.secondRecoveryOfAnOverlappingParent*` | New. It restarts the nodes cleanly before it kills them | It fails without its fix. It also fails without that restart: the child then reports epoch 9 from a database that lacks the first recovery, and the parent takes its range. That needs a setup that counts this recovery in both epochs, which `e4d6857` does not. So the restart is justified, and the rest is [a lead](open-leads.md) | It also checks searches and the number of partitions |
+| `SearchTest.largeWorkspacesDoNotEvict*` | Both were marked as expected to fail, for one bound each | Weaker than in the release, because the mark also disabled every other assertion. A bisection found `5259ea50` | A fix of the cache removed both marks |
+| `SearchTest.largeWorkspacesDoNotEvictEachOthersResidualPlanes` | With that fix, 1 to 4 plane loads instead of 2 to 4, and a bound on the full codes that a search of each workspace scores | The lower bound was wrong: planes that are never lost need no second load. The new bound checks the planes of each workspace directly, which two loads did not prove. The seed and the workload are the same | None |
 | `SlowTenantSimulationTest`, `ImportFailureTest`, `TransferFaultTest` | Three cases are no longer expected to fail | Stricter: the same workloads, and one more assertion | None |
 | `PipeSpoolTest` | Unchanged when `PipeSpool` gained the check of a prefix | As strict, but it did not cover the new methods | Cases without a directory, and an assertion on `isCopyComplete` |
 | `MemoryPlanTest`, `LowDiskTest`, `CutOverConditionTest` | Added cases | Equivalent | None |

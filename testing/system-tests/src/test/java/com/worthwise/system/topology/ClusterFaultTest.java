@@ -50,6 +50,7 @@ class ClusterFaultTest {
         long partialCount = countOutcomes("search partial");
         runSeconds(20);
 
+        loaded.checkViolations();
         // A search is partial once a candidate's page has changed since the stores were cut off.
         assertThat(countOutcomes("search partial")).isGreaterThan(partialCount);
         assertThat(countOutcomes("search (200|partial)")).isGreaterThan(completeCount + partialCount + 100);
