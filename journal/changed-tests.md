@@ -85,5 +85,8 @@ The first two remedies were applied. The new simulation, `OverloadSimulationTest
 | `SearchTest.largeWorkspacesDoNotEvictEachOthersResidualPlanes` | With that fix, 1 to 4 plane loads instead of 2 to 4, and a bound on the full codes that a search of each workspace scores | The lower bound was wrong: planes that are never lost need no second load. The new bound checks the planes of each workspace directly, which two loads did not prove. The seed and the workload are the same | None |
 | `SlowTenantSimulationTest`, `ImportFailureTest`, `TransferFaultTest` | Three cases are no longer expected to fail | Stricter: the same workloads, and one more assertion | None |
 | `PipeSpoolTest` | Unchanged when `PipeSpool` gained the check of a prefix | As strict, but it did not cover the new methods | Cases without a directory, and an assertion on `isCopyComplete` |
+| `ConditionalFailoverTest` | Runs three commands against a silent and an answering server, instead of requiring an attempt timeout below 15 s | The old test, which was expected to fail, prescribed a fix that brings back [another bug](bug-slow-conditional-write-is-abandoned.md). The new one checks the outcome with the default timeouts, and that each write keeps its condition | None |
+| `ImportFailureTest.staleReadersNeither*`, `TransferFaultTest.readersOfAStaleLine*` | A line gained `field_sources`, without which it is now resent as a put and not as a patch | As strict: the assertions are the same, and the former inputs run in `tombstoneKeepsTheReaders*` and in the case `put` | None |
 | `MemoryPlanTest`, `LowDiskTest`, `CutOverConditionTest` | Added cases | Equivalent | None |
+| `bin/test-mutations` | A run of 100 seeds ends at its first failure | Equivalent, since one failure detects a mutation | None |
 | `bin/test` | 6 GiB of heap for a test JVM on large machines, instead of 3 | No assertion depends on it. Nobody has ruled out a leak in the simulations | None |
