@@ -197,6 +197,11 @@ final class VectorStore implements Store, VectorSink {
         return CompletableFuture.completedFuture(true);
     }
 
+    @Override
+    public void addToStatus(StoreReplicaStatus.Builder status) {
+        status.setPostingsProgress(indexes.getLoadProgress());
+    }
+
     ReplicaIndexes getIndexes() {
         return indexes;
     }

@@ -6,17 +6,27 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Limits the number of index builds that run on one executor, because each holds megabytes of rows. Thread-safe. */
 public final class BuildQueue {
     private final Executor executor;
     private final int maxRunningCount;
+    private final AtomicLong startedStepCount = new AtomicLong();
     private final Set<Object> runningOwners = new HashSet<>();
     private final SequencedMap<Object, Runnable> waitingBuilds = new LinkedHashMap<>();
 
     public BuildQueue(Executor executor, int maxRunningCount) {
         this.executor = executor;
         this.maxRunningCount = maxRunningCount;
+    }
+
+    void recordStartedStep() {
+        startedStepCount.incrementAndGet();
+    }
+
+    long getStartedStepCount() {
+        return startedStepCount.get();
     }
 
     Executor getExecutor() {

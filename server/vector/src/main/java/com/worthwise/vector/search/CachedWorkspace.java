@@ -195,12 +195,7 @@ final class CachedWorkspace {
     private void submitBuild(BuildQueue queue, Consumer<IndexBuilder> build) {
         building = true;
         IndexBuilder builder = new IndexBuilder(
-                replica,
-                workspaceKey,
-                queue.getExecutor(),
-                () -> dropped,
-                persistence::recordNewAssignments,
-                this::handleFailure);
+                replica, workspaceKey, queue, () -> dropped, persistence::recordNewAssignments, this::handleFailure);
         synchronized (cache) {
             if (!dropped) {
                 queue.submitBuild(this, () -> replica.getLoop().execute(() -> build.accept(builder)));

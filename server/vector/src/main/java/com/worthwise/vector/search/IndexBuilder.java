@@ -11,7 +11,6 @@ import com.worthwise.store.ReplicaHandle;
 import com.worthwise.vector.rows.VectorRows;
 import com.worthwise.vector.rows.VectorTables;
 import java.util.List;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -21,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The passes over one workspace's rows that train a codebook, load an index and rebuild it. Each step of a pass has a
- * snapshot of its own. Methods and callbacks run on the replica's loop, and the steps on {@code executor}.
+ * snapshot of its own. Methods and callbacks run on the replica's loop, and the steps on the executor of {@code queue}.
  *
  * @param onNewAssignments gets the number of vectors of each step whose centroids had to be searched for
  * @param onFailure gets an unexpected exception of a step, on the executor. The pass does not continue
@@ -29,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 record IndexBuilder(
         ReplicaHandle replica,
         ByteString workspaceKey,
-        Executor executor,
+        BuildQueue queue,
         BooleanSupplier isCancelled,
         LongConsumer onNewAssignments,
         Consumer<RuntimeException> onFailure) {
@@ -147,7 +146,8 @@ record IndexBuilder(
     }
 
     private void runStep(Runnable step) {
-        replica.runOnExecutor(executor, () -> {
+        replica.runOnExecutor(queue.getExecutor(), () -> {
+            queue.recordStartedStep();
             try {
                 step.run();
             } catch (DiskException e) {

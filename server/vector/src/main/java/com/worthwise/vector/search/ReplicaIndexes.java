@@ -83,6 +83,11 @@ public final class ReplicaIndexes {
                 && workspaces.values().stream().allMatch(cached -> !cached.isEssential() || cached.isLoaded());
     }
 
+    /** Returns 0 if {@link #areLargeWorkspacesLoaded}. Otherwise it counts the steps of all loads of the node, which share one queue. */
+    public long getLoadProgress() {
+        return areLargeWorkspacesLoaded() ? 0 : context.loadQueue().getStartedStepCount();
+    }
+
     /** A centroid can equal a vector, so this deletes every codebook that may derive from a removed one. */
     public void eraseCodebooks() {
         codebooks.recordErasure();
