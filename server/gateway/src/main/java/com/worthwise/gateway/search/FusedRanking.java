@@ -104,8 +104,13 @@ final class FusedRanking implements Ranking {
     @Override
     public boolean acceptsHit(Hit hit) {
         ChunkKey chunk = ChunkKey.fromCandidate(hit.candidate());
-        return sources.stream()
+        boolean accepted = sources.stream()
                 .anyMatch(source -> source.takenChunks.contains(chunk) && source.ranking.acceptsHit(hit));
+        if (!accepted) {
+            // The other source can still return the chunk in a later round.
+            fusedChunks.remove(chunk);
+        }
+        return accepted;
     }
 
     @Override
