@@ -2,8 +2,13 @@ package com.worthwise.keyword;
 
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.lucene.analysis.TokenFilter;
 import org.apache.lucene.analysis.TokenStream;
@@ -30,9 +35,14 @@ final class IdentifierFilter extends TokenFilter {
             // The single letter of ETag or IPsec is no part.
             "(?<!\\p{Lu})\\p{Lu}(?=" + CAPITALIZED_WORD + ")"));
 
-    /** Each divides the parts of the previous one. The second is that of userName. */
-    private static final List<Pattern> BOUNDARIES = List.of(
-            Pattern.compile(DELIMITER + "+"), Pattern.compile("(?=\\p{Lu})(?<=\\p{Ll}\\p{M}{0,2})"), ACRONYM_BOUNDARY);
+    /** That of userName. */
+    private static final Pattern CAMEL_CASE_BOUNDARY = Pattern.compile("(?=\\p{Lu})(?<=\\p{Ll}\\p{M}{0,2})");
+
+    private static final Pattern CASE_BOUNDARY = Pattern.compile(CAMEL_CASE_BOUNDARY + "|" + ACRONYM_BOUNDARY);
+
+    /** Each divides the parts of the previous one. */
+    private static final List<Pattern> BOUNDARIES =
+            List.of(Pattern.compile(DELIMITER + "+"), CAMEL_CASE_BOUNDARY, ACRONYM_BOUNDARY);
 
     /** A decimal, a range or a power. Its concatenation would be another number. */
     private static final Pattern NUMBER_PAIR =
@@ -48,8 +58,12 @@ final class IdentifierFilter extends TokenFilter {
     private final TypeAttribute type = addAttribute(TypeAttribute.class);
     private final Deque<String> pendingTerms = new ArrayDeque<>();
 
-    IdentifierFilter(TokenStream input) {
+    private final boolean emitsPairs;
+
+    /** With {@code emitsPairs}, it also emits each two adjacent parts that only a change of case divides, as GitHub in GitHubClient. */
+    IdentifierFilter(TokenStream input, boolean emitsPairs) {
         super(input);
+        this.emitsPairs = emitsPairs;
     }
 
     @Override
@@ -95,9 +109,33 @@ final class IdentifierFilter extends TokenFilter {
         if (boundaryIndex > 0 && parts.length > 1) {
             pendingTerms.add(text);
         }
+        if (boundaryIndex == 1 && emitsPairs) {
+            addPairs(text, parts);
+        }
         for (String part : parts) {
             if (!part.isEmpty()) {
                 addParts(part, boundaryIndex + 1);
+            }
+        }
+    }
+
+    /** Omits {@code word} and its {@code camelCaseParts}, which {@link #addParts} emits. */
+    private void addPairs(String word, String[] camelCaseParts) {
+        List<Integer> offsets = new ArrayList<>(List.of(0));
+        for (Matcher boundary = CASE_BOUNDARY.matcher(word); boundary.find(); ) {
+            if (boundary.start() > offsets.getLast()) {
+                offsets.add(boundary.start());
+            }
+        }
+        offsets.add(word.length());
+        if (offsets.size() <= 3) {
+            return;
+        }
+        Set<String> emittedParts = new HashSet<>(Arrays.asList(camelCaseParts));
+        for (int index = 2; index < offsets.size(); index++) {
+            String pair = word.substring(offsets.get(index - 2), offsets.get(index));
+            if (!emittedParts.contains(pair)) {
+                pendingTerms.add(pair);
             }
         }
     }

@@ -24,7 +24,7 @@ import org.apache.lucene.util.BytesRef;
 
 /** Turns a word or an identifier into terms with Lucene's filters. Thread-safe. Stored postings depend on its output. */
 final class WordAnalyzer extends Analyzer {
-    /** Also emits single CJK characters, so that a query of one character matches. */
+    /** Also emits single CJK characters and pairs of identifier parts, so that a query of one such term matches. */
     static final WordAnalyzer FOR_DOCUMENTS = new WordAnalyzer(true, CharArraySet.EMPTY_SET);
 
     static final WordAnalyzer FOR_QUERIES = new WordAnalyzer(false, EnglishAnalyzer.ENGLISH_STOP_WORDS_SET);
@@ -91,7 +91,7 @@ final class WordAnalyzer extends Analyzer {
                 tokenizer,
                 CJKBigramFilter.HAN | CJKBigramFilter.HIRAGANA | CJKBigramFilter.KATAKANA | CJKBigramFilter.HANGUL,
                 emitsUnigrams);
-        stream = new IdentifierFilter(new EnglishPossessiveFilter(stream));
+        stream = new IdentifierFilter(new EnglishPossessiveFilter(stream), emitsUnigrams);
         // The Greek filter lowercases every script, and also folds Greek accents and the final sigma.
         stream = new StopFilter(new GreekLowerCaseFilter(stream), stopWords);
         return new TokenStreamComponents(

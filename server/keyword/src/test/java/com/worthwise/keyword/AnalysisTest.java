@@ -25,6 +25,13 @@ class AnalysisTest {
             oauth         | OAuth-based
             OAUTH         | useOAuthToken
             github        | GitHub-hosted
+            github        | GitHubClient
+            GITHUB        | createGitHubClient
+            mysql         | java.sql.MySQLConnection
+            macos         | macOSVersion
+            iphone        | iPhoneApp
+            s3bucket      | getS3BucketName
+            etag          | getETagValue
             iphone        | iPhone-App
             httpresponse  | parseHTTPResponse
             response      | parseHTTPResponse
@@ -91,6 +98,8 @@ class AnalysisTest {
             IPv6     | I agree
             IPsec    | I agree
             NVMe     | ask me
+            gettag   | getETagValue
+            getname  | getUserName
             ⚠\uFE0F  | ❤\uFE0F thanks
             ℹ\uFE0F  | I agree
             👍🏽       | 👎🏽
