@@ -37,7 +37,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SearchTest {
     private static final Settings SMALL_THRESHOLDS = Settings.DEFAULTS
@@ -243,7 +242,6 @@ class SearchTest {
     }
 
     @Test
-    @ExpectedToFail("21 sections are evicted")
     void largeWorkspacesDoNotEvictEachOthersFullCodes() {
         TestReplica replica = searchTwoLargeWorkspaces("27MiB", 1500, 220);
 
@@ -253,11 +251,19 @@ class SearchTest {
     }
 
     @Test
-    @ExpectedToFail("residual planes are loaded only once")
     void largeWorkspacesDoNotEvictEachOthersResidualPlanes() {
         TestReplica replica = searchTwoLargeWorkspaces("18MiB", 1000, 150);
 
-        assertThat(replica.getMeter("index.plane_loads")).isBetween(2.0, 4.0);
+        // A workspace that keeps the planes of its first load needs no further one.
+        assertThat(replica.getMeter("index.plane_loads")).isBetween(1.0, 4.0);
+        for (String workspaceId : List.of("v", "w")) {
+            double previousCount = replica.getMeter("searches.index_reranks");
+            cluster.searchReplica(2, createSearch(workspaceId, "document0", 1000));
+            // With both planes a search scores about 2,100 full codes, and with one about 3,700.
+            assertThat(replica.getMeter("searches.index_reranks") - previousCount)
+                    .as(workspaceId)
+                    .isBetween(1000.0, 2500.0);
+        }
     }
 
     /** Requires that no index is ever evicted, and nothing at all in the second half of the rounds. */

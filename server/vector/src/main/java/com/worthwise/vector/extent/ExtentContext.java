@@ -99,13 +99,15 @@ public final class ExtentContext {
         SectionCache.Key key = new SectionCache.Key(extent, section);
         if (loadingKeys.size() >= MAX_QUEUED_LOAD_COUNT
                 || !cache.isAdmissible(extent.getSizeBytes(section), savedCost, logRate - LOAD_MARGIN)
+                || !cache.mayPrefetchSection(extent.getSizeBytes(section), logRate)
                 || !loadingKeys.add(key)) {
             return;
         }
         extent.file().addReference();
         loadExecutor.execute(() -> {
             try {
-                if (cache.isAdmissible(extent.getSizeBytes(section), savedCost, logRate - LOAD_MARGIN)) {
+                if (cache.isAdmissible(extent.getSizeBytes(section), savedCost, logRate - LOAD_MARGIN)
+                        && cache.mayPrefetchSection(extent.getSizeBytes(section), logRate)) {
                     cache.offerSection(
                             key,
                             extent.getSizeBytes(section),

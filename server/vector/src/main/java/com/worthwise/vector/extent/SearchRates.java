@@ -11,6 +11,9 @@ import java.util.Arrays;
  * So an estimate stays comparable with all later ones.
  */
 final class SearchRates {
+    /** Relative to the weight of a new search. One search alone gives 0, and two consecutive ones nearly 1. */
+    private static final double MIN_REPEATED_LOG_RATE = 0.25;
+
     private final double[] logWeights;
     private long searchCount;
 
@@ -32,6 +35,11 @@ final class SearchRates {
         logWeights[firstIndex] = Math.max(logWeights[firstIndex], logRate);
         logWeights[secondIndex] = Math.max(logWeights[secondIndex], logRate);
         return logRate;
+    }
+
+    /** Returns true if {@code logRate}, a recent result of {@link #recordSearch}, includes an earlier recent search. */
+    synchronized boolean isRepeatedSearch(double logRate) {
+        return logRate - (double) searchCount / logWeights.length >= MIN_REPEATED_LOG_RATE;
     }
 
     static double computeLog2(double value) {

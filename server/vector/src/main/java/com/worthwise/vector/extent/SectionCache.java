@@ -126,6 +126,11 @@ final class SectionCache {
         return usedBytes + sizeBytes <= capacityBytes.getAsLong() / 2;
     }
 
+    /** Returns false if a single search would fill memory that the sections of the next searches are likely to need. */
+    boolean mayPrefetchSection(long sizeBytes, double logRate) {
+        return rates.isRepeatedSearch(logRate) || hasSpareMemory(sizeBytes);
+    }
+
     boolean containsSection(Key key) {
         return sections.containsKey(key);
     }
