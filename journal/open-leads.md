@@ -7,7 +7,6 @@ been shown are in the [README](../README.md#known-issues).
 
 - A partition that an earlier release split off, and that has no complete replica, can block copies of its parent.
 - After a recovery by `e4d6857`, a lost child stays at 503 until its parent is forced again, and an overlapping parent keeps rows that `compact` does not erase.
-- In one run without a controller quorum, `recover --lost-node` of a node that was no voter forced two partitions, then exited with 1 without its warning.
 - `recover --lost-node` does not end a damaged row's wait for a lost text node. After a lossy recovery, small edits of later texts are dropped.
 - A lossy recovery lowers the directory's version, so a paused gateway may get an incremental directory with a gap.
 - A forced recovery takes a child's epoch from its database, which after a kill can lack the child's own last forced recovery. An overlapping parent then takes its range.

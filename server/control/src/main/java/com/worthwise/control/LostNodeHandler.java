@@ -78,7 +78,18 @@ final class LostNodeHandler {
         if (response.getRefusedGroupIdsCount() + response.getPendingGroupIdsCount() > 0) {
             return CompletableFuture.completedFuture(response);
         }
-        return sendDeclaration(declaration, MAX_DECLARATION_RETRY_COUNT).thenApply(_ -> response);
+        return sendDeclaration(declaration, MAX_DECLARATION_RETRY_COUNT)
+                .thenApply(_ -> response)
+                .exceptionally(failure -> {
+                    RpcException cause = RpcException.fromFailure(failure);
+                    if (cause.getStatus() == RpcStatus.REJECTED) {
+                        throw cause;
+                    }
+                    // The controller can wait for another lost node. A failure would hide which groups were forced.
+                    return response.toBuilder()
+                            .addPendingGroupIds(RaftHost.CONTROLLER_GROUP_ID)
+                            .build();
+                });
     }
 
     /** The controller rejects {@code declaration} until heartbeats have reported the node's removal from every partition. */

@@ -111,8 +111,9 @@ public final class RecoverCommand extends PrintingCommand {
                     + ". These groups are unchanged; start their other members, or add --accept-data-loss");
         }
         if (response.getPendingGroupIdsCount() > 0) {
-            throw new CommandException("the recovery has not finished in: "
-                    + describeGroups(response.getPendingGroupIdsList()) + ". Run the command again");
+            throw new CommandException(
+                    "the recovery has not finished in: " + describeGroups(response.getPendingGroupIdsList())
+                            + ". Run the command again, after running it for any other lost node");
         }
         printResult(
                 Map.of(
