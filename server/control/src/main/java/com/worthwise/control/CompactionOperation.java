@@ -29,7 +29,7 @@ final class CompactionOperation extends Operation {
     @Override
     void advance() {
         // A partition whose shards are unknown may have replicas on any node.
-        cluster.partitions().getPartitions().forEach(TrackedPartition::getDescriptor);
+        cluster.partitions().listPartitions(getErasedRange()).forEach(TrackedPartition::getDescriptor);
         List<String> waitReasons = new ArrayList<>();
         List<String> absentNames = new ArrayList<>();
         double remainingShare = 0;
@@ -86,8 +86,12 @@ final class CompactionOperation extends Operation {
         return reason;
     }
 
+    private KeyRange getErasedRange() {
+        return Keys.getPrefixRange(record.getCompaction().getWorkspaceKey());
+    }
+
     private List<Assignment> listAssignments(TrackedNode node) {
-        KeyRange range = Keys.getPrefixRange(record.getCompaction().getWorkspaceKey());
+        KeyRange range = getErasedRange();
         return cluster.partitions().getAssignments(node.descriptor.getAddress()).stream()
                 .filter(assignment ->
                         KeyRanges.isOverlapping(assignment.getLocation().getRange(), range))

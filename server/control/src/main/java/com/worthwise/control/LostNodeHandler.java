@@ -9,6 +9,7 @@ import com.worthwise.control.message.ControllerCommand;
 import com.worthwise.control.message.NodeRecord;
 import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.message.DeclareNodeLostRequest;
+import com.worthwise.protocol.message.GetClusterStatusRequest;
 import com.worthwise.protocol.message.KnownNodes;
 import com.worthwise.protocol.message.NodeDescriptor;
 import com.worthwise.protocol.message.RecoverLostNodeRequest;
@@ -33,6 +34,7 @@ final class LostNodeHandler {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration DECLARATION_TIMEOUT = Duration.ofSeconds(20);
     private static final int MAX_DECLARATION_RETRY_COUNT = 60;
+    private static final int MAX_STATUS_RETRY_COUNT = 20;
 
     private final NodeContext context;
     private final RaftHost host;
@@ -79,7 +81,7 @@ final class LostNodeHandler {
             return CompletableFuture.completedFuture(response);
         }
         return sendDeclaration(declaration, MAX_DECLARATION_RETRY_COUNT)
-                .thenApply(_ -> response)
+                .thenCompose(_ -> removeSupersededPartitions(response, MAX_STATUS_RETRY_COUNT))
                 .exceptionally(failure -> {
                     RpcException cause = RpcException.fromFailure(failure);
                     if (cause.getStatus() == RpcStatus.REJECTED) {
@@ -89,6 +91,34 @@ final class LostNodeHandler {
                     return response.toBuilder()
                             .addPendingGroupIds(RaftHost.CONTROLLER_GROUP_ID)
                             .build();
+                });
+    }
+
+    /** A recovered parent takes the range of an abandoned child, which leaves the status after the parent's next heartbeat. */
+    private CompletableFuture<RecoverLostNodeResponse> removeSupersededPartitions(
+            RecoverLostNodeResponse response, int retryCount) {
+        if (response.getAbandonedGroupIdsCount() == 0 || retryCount == 0) {
+            return CompletableFuture.completedFuture(response);
+        }
+        return Futures.createDelay(context.environment().getTimer(), ControllerLink.HEARTBEAT_INTERVAL)
+                .thenCompose(_ -> context.controllerLink()
+                        .getController()
+                        .callLeader(
+                                ControlMethods.GET_CLUSTER_STATUS,
+                                GetClusterStatusRequest.getDefaultInstance(),
+                                CALL_TIMEOUT,
+                                DECLARATION_TIMEOUT))
+                .thenCompose(status -> {
+                    List<Long> listedIds = response.getAbandonedGroupIdsList().stream()
+                            .filter(groupId ->
+                                    status.getShardsList().stream().anyMatch(shard -> shard.getShardId() == groupId))
+                            .toList();
+                    return removeSupersededPartitions(
+                            response.toBuilder()
+                                    .clearAbandonedGroupIds()
+                                    .addAllAbandonedGroupIds(listedIds)
+                                    .build(),
+                            retryCount - 1);
                 });
     }
 

@@ -165,6 +165,7 @@ public final class LostNodeRecovery {
             if (isRefused(group)) {
                 response.addRefusedGroupIds(group.groupId());
             } else if (isAbandoned(group)) {
+                response.addAbandonedGroupIds(group.groupId());
                 lossyGroupIds.add(group.groupId());
             } else {
                 response.addPendingGroupIds(group.groupId());

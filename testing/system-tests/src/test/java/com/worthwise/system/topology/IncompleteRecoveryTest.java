@@ -6,6 +6,7 @@ import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.message.RecoverLostNodeRequest;
 import com.worthwise.protocol.message.RecoverLostNodeResponse;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -23,6 +24,68 @@ class IncompleteRecoveryTest {
 
         split.followerNames.forEach(name -> declareNodeLost(split, name));
         assertThat(declareNodeLost(split, storeName).getPendingGroupIdsList()).isEmpty();
+    }
+
+    @Test
+    void partitionWithoutAReplicaIsReportedAsAbandoned() {
+        SplitCluster split = new SplitCluster(5, Map.of());
+
+        assertThat(losePartition(split, "w0").getAbandonedGroupIdsList()).containsExactly(1L);
+    }
+
+    @Test
+    void intactWorkspaceIsErasedAfterAnotherPartitionIsAbandoned() {
+        SplitCluster split = new SplitCluster(5, Map.of("log.initial_partition_count", "5"));
+        List<String> lostNames = listMemberNames(split, "w0");
+        String intactWorkspaceId = SplitCluster.WORKSPACE_IDS.stream()
+                .filter(workspaceId -> listMemberNames(split, workspaceId).stream()
+                                .filter(lostNames::contains)
+                                .count()
+                        == 1)
+                .findFirst()
+                .orElseThrow();
+        losePartition(split, "w0");
+        // A new controller leader has no descriptor of the abandoned partition.
+        List<String> logNames = split.cluster.listNodes("log");
+        split.cluster.waitFor(Duration.ofSeconds(15));
+        logNames.forEach(split.cluster::killNode);
+        logNames.forEach(split.cluster::startNode);
+        split.cluster.waitFor(Duration.ofSeconds(15));
+
+        split.waitForSuccess(split.operator.startOperation("compactions", Map.of("workspace_id", intactWorkspaceId)));
+    }
+
+    @Test
+    void childWhoseRangeReturnsToItsParentIsNotReportedAsAbandoned() {
+        SplitCluster split = new SplitCluster(5, Map.of());
+        String survivorName = split.followerNames.getFirst();
+        List<String> lostNames = List.of(split.leaderName, split.followerNames.getLast());
+        split.cluster.killNode(survivorName);
+        split.splitPartition(SplitCluster.listWorkspacesInKeyOrder().get(6));
+        lostNames.forEach(split.cluster::destroyNode);
+        split.cluster.startNode(survivorName);
+        split.cluster.waitFor(Duration.ofSeconds(3));
+
+        lostNames.forEach(name -> assertThat(declareNodeLost(split, name).getAbandonedGroupIdsList())
+                .isEmpty());
+    }
+
+    private static List<String> listMemberNames(SplitCluster split, String workspaceId) {
+        return split.getPartition(workspaceId).replicas().stream()
+                .map(replica -> replica.node())
+                .toList();
+    }
+
+    /** All members restart with empty disks, and one is then destroyed and declared lost. */
+    private static RecoverLostNodeResponse losePartition(SplitCluster split, String workspaceId) {
+        List<String> names = listMemberNames(split, workspaceId);
+        names.forEach(split.cluster::killNode);
+        names.forEach(split.cluster::emptyDisk);
+        names.forEach(split.cluster::startNode);
+        split.cluster.waitFor(Duration.ofSeconds(15));
+        split.cluster.destroyNode(names.getFirst());
+        split.cluster.waitFor(Duration.ofSeconds(3));
+        return declareNodeLost(split, names.getFirst());
     }
 
     private static RecoverLostNodeResponse declareNodeLost(SplitCluster split, String name) {

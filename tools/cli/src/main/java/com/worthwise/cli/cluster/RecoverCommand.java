@@ -115,6 +115,12 @@ public final class RecoverCommand extends PrintingCommand {
                     "the recovery has not finished in: " + describeGroups(response.getPendingGroupIdsList())
                             + ". Run the command again, after running it for any other lost node");
         }
+        if (response.getAbandonedGroupIdsCount() > 0) {
+            throw new CommandException(name + " is removed, but no reachable replica has data of: "
+                    + describeGroups(response.getAbandonedGroupIdsList())
+                    + ". Those ranges are unavailable. Start any other node that has a replica and recover again,"
+                    + " or restore a backup into a new cluster");
+        }
         printResult(
                 Map.of(
                         "lost_node", name,
