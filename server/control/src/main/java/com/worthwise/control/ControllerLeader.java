@@ -34,6 +34,7 @@ import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -56,6 +57,7 @@ final class ControllerLeader {
     private final ApiKeyRegistry apiKeys;
     private final long spreadDelayMillis;
     private final OptimizationBudget budget;
+    private final Map<String, Long> sentVersionsByAddress = new HashMap<>();
     private long overloadEndMillis;
     private Map<String, Long> silentNodeEpochs = Map.of();
 
@@ -116,8 +118,11 @@ final class ControllerLeader {
                     .setNodeEpoch(context.state.getEpochs().getEpoch(node.getAddress()))
                     .putAllSilentNodeEpochs(silentNodeEpochs);
         }
-        if (heartbeat.getDirectoryVersion() != context.state.getDirectoryVersion()) {
-            response.setDirectory(createDirectory(heartbeat.getDirectoryVersion()));
+        Long sentVersion = sentVersionsByAddress.put(node.getAddress(), context.state.getDirectoryVersion());
+        // A lossy recovery reuses versions, so one that another leader sent can stand for another directory.
+        long knownVersion = sentVersion != null && sentVersion == heartbeat.getDirectoryVersion() ? sentVersion : 0;
+        if (knownVersion != context.state.getDirectoryVersion()) {
+            response.setDirectory(createDirectory(knownVersion));
         }
         operations.findErasureRequest(heartbeat).ifPresent(response::setErasure);
         return CompletableFuture.completedFuture(response.build());

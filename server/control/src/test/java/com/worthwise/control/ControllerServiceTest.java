@@ -201,6 +201,25 @@ class ControllerServiceTest {
         assertThat(changes.getApiKeysList()).containsExactly(revoked);
     }
 
+    /** After a lossy recovery, the controller reaches versions that a paused gateway has from the lost entries. */
+    @Test
+    void sendsTheWholeDirectoryToANodeWhoseVersionItDidNotSend() {
+        FakeCluster cluster = FakeCluster.startCluster(3, SETTINGS);
+        long version = fetchDirectory(cluster, "new", 0).getVersion();
+
+        assertThat(fetchDirectory(cluster, "lower", version - 1).getPartitionsList())
+                .hasSize(6);
+        assertThat(fetchDirectory(cluster, "equal", version).getPartitionsList())
+                .hasSize(6);
+    }
+
+    private static ClusterDirectory fetchDirectory(FakeCluster cluster, String nodeName, long knownVersion) {
+        HeartbeatRequest.Builder heartbeat = HeartbeatRequest.newBuilder().setDirectoryVersion(knownVersion);
+        heartbeat.getNodeBuilder().setName(nodeName).setAddress(nodeName + ":7400");
+        return cluster.callController(ControlMethods.HEARTBEAT, heartbeat.build())
+                .getDirectory();
+    }
+
     @Test
     void splitsALogPartitionOnceForARepeatedRequestAndFailsWhenNothingIsLeft() {
         FakeCluster cluster = FakeCluster.startCluster(3, SETTINGS);
