@@ -3,6 +3,7 @@ package com.worthwise.consensus;
 import com.google.protobuf.ByteString;
 import com.worthwise.consensus.message.Entry;
 import com.worthwise.consensus.message.MembershipRecord;
+import com.worthwise.consensus.message.RecoveryStep;
 import com.worthwise.consensus.message.SnapshotManifest;
 import com.worthwise.consensus.replica.LogContent;
 import com.worthwise.consensus.replica.Positions;
@@ -21,15 +22,18 @@ final class ForcedRecovery {
      * Durably commits the whole log, followed by the recovery command, the intact commands after a gap in a damaged WAL, and a
      * membership of this replica alone.
      */
-    static void makeSoleVoter(
-            ReplicaContext context, ReplicaState state, int highestKnownTerm, List<ByteString> stateDescriptions) {
+    static void makeSoleVoter(ReplicaContext context, ReplicaState state, int highestKnownTerm, RecoveryStep step) {
         ReplicaLog log = context.log();
         List<Entry> salvagedEntries = log.listSalvagedEntries();
         int term = highestKnownTerm + TERM_INCREMENT;
         log.storeTerm(term, context.self().getReplicaId());
         extendLogOverState(context, state);
         long coveredIndex = context.getContent().getLastIndex();
-        appendCommand(context, term, state.machine.createForcedRecoveryCommand(stateDescriptions));
+        appendCommand(
+                context,
+                term,
+                state.machine.createForcedRecoveryCommand(
+                        step.getStateDescriptionsList(), step.getRecoveredDescriptionsList()));
         for (Entry entry : salvagedEntries) {
             if (entry.getIndex() > coveredIndex && entry.hasCommand()) {
                 appendCommand(context, term, state.machine.createSalvagedCommand(entry.getCommand()));

@@ -292,7 +292,7 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
         return this.<Boolean>callOnLoop(done -> {
             try {
                 if (step.hasForceAfterTerm()) {
-                    getLifecycle().forceRecovery(step.getForceAfterTerm(), step.getStateDescriptionsList());
+                    getLifecycle().forceRecovery(step);
                 } else {
                     getLifecycle().skipMembers(step.getSkip());
                 }

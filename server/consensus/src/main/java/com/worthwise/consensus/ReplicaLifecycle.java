@@ -314,8 +314,8 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
         }
     }
 
-    /** Throws REJECTED, or makes this replica the only voter, in a term after {@code reportedTerm}. */
-    void forceRecovery(int reportedTerm, List<ByteString> stateDescriptions) {
+    /** Throws REJECTED, or makes this replica the only voter, in a term after that of {@code step}. */
+    void forceRecovery(RecoveryStep step) {
         if (!hasCompleteState()) {
             throw rejectRecovery("the replica has no complete state");
         }
@@ -324,7 +324,7 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
         }
         LOGGER.warn("forcing recovery: {} lastIndex={}", context.describeReplica(), content.getLastIndex());
         stopAllPhases("recovery was forced");
-        ForcedRecovery.makeSoleVoter(context, state, Math.max(content.getTerm(), reportedTerm), stateDescriptions);
+        ForcedRecovery.makeSoleVoter(context, state, Math.max(content.getTerm(), step.getForceAfterTerm()), step);
         markTrusted();
         resumeRaft();
     }

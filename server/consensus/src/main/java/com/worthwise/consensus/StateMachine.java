@@ -94,8 +94,14 @@ public interface StateMachine {
         return ByteString.EMPTY;
     }
 
-    /** Like {@link #createRecoveryCommand}, for a replica that continues alone, given each surviving group's {@link #describeState}. */
-    default ByteString createForcedRecoveryCommand(List<ByteString> stateDescriptions) {
+    /**
+     * Like {@link #createRecoveryCommand}, for a replica that continues alone.
+     *
+     * @param stateDescriptions each surviving group's {@link #describeState}
+     * @param recoveredDescriptions what the running nodes have cached about groups that were forced earlier, and can be lost by now
+     */
+    default ByteString createForcedRecoveryCommand(
+            List<ByteString> stateDescriptions, List<ByteString> recoveredDescriptions) {
         return createRecoveryCommand();
     }
 

@@ -12,11 +12,13 @@ import com.worthwise.protocol.message.DeclareNodeLostRequest;
 import com.worthwise.protocol.message.GetClusterStatusRequest;
 import com.worthwise.protocol.message.KnownNodes;
 import com.worthwise.protocol.message.NodeDescriptor;
+import com.worthwise.protocol.message.PartitionLocation;
 import com.worthwise.protocol.message.RecoverLostNodeRequest;
 import com.worthwise.protocol.message.RecoverLostNodeResponse;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.routing.ControllerLink;
 import com.worthwise.routing.NodeContext;
+import com.worthwise.routing.PeerDiscovery;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
@@ -135,16 +137,21 @@ final class LostNodeHandler {
     }
 
     private CompletableFuture<Discovery> discoverNodes() {
-        return context.peerDiscovery().findLogAddresses().thenCompose(this::readControllerReplicas);
+        return context.peerDiscovery().surveyNodes().thenCompose(this::readControllerReplicas);
     }
 
-    private CompletableFuture<Discovery> readControllerReplicas(Set<String> runningAddresses) {
-        return fetchKnownNodes(runningAddresses).thenApply(known -> {
-            Set<String> logAddresses = new TreeSet<>(runningAddresses);
+    private CompletableFuture<Discovery> readControllerReplicas(PeerDiscovery.Result survey) {
+        return fetchKnownNodes(survey.logAddresses()).thenApply(known -> {
+            Set<String> logAddresses = new TreeSet<>(survey.logAddresses());
             known.getNodesList().stream()
                     .filter(node -> node.getRolesList().contains(Role.LOG))
                     .forEach(node -> logAddresses.add(node.getAddress()));
-            return new Discovery(known, new RecoveryDirectory(logAddresses, known.getPartitionMembershipsList()));
+            List<ByteString> recoveredDescriptions = survey.recoveredPartitionsById().values().stream()
+                    .map(PartitionLocation::toByteString)
+                    .toList();
+            return new Discovery(
+                    known,
+                    new RecoveryDirectory(logAddresses, known.getPartitionMembershipsList(), recoveredDescriptions));
         });
     }
 

@@ -256,9 +256,10 @@ final class PartitionReplica implements StateMachine {
     }
 
     @Override
-    public ByteString createForcedRecoveryCommand(List<ByteString> stateDescriptions) {
+    public ByteString createForcedRecoveryCommand(
+            List<ByteString> stateDescriptions, List<ByteString> recoveredDescriptions) {
         return RecoveryCommands.createCommand(
-                context.getEnvironment(), getPartition().getRange(), stateDescriptions);
+                context.getEnvironment(), getPartition(), stateDescriptions, recoveredDescriptions);
     }
 
     @Override

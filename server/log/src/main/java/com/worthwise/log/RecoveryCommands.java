@@ -6,12 +6,14 @@ import com.worthwise.log.message.SurvivingPartitions;
 import com.worthwise.log.state.LogTables;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.PartitionEpochs;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.PartitionDescriptor;
 import com.worthwise.protocol.message.PartitionLocation;
 import com.worthwise.protocol.message.Replica;
 import com.worthwise.runtime.NodeEnvironment;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Builds the command of a forced recovery, from what the surviving partitions report about themselves. */
 final class RecoveryCommands {
@@ -43,20 +45,50 @@ final class RecoveryCommands {
                 .toByteString();
     }
 
-    /** {@code descriptions} are results of {@link #describePartition}, and {@code range} is that of the recovering replica. */
-    static ByteString createCommand(NodeEnvironment environment, KeyRange range, List<ByteString> descriptions) {
+    /**
+     * @param partition the descriptor of the recovering replica
+     * @param descriptions results of {@link #describePartition}
+     * @param recoveredDescriptions the cached locations of the partitions whose epoch counts a forced recovery
+     */
+    static ByteString createCommand(
+            NodeEnvironment environment,
+            PartitionDescriptor partition,
+            List<ByteString> descriptions,
+            List<ByteString> recoveredDescriptions) {
+        KeyRange range = partition.getRange();
+        List<PartitionLocation> survivingLocations = parseLocations(descriptions);
+        List<PartitionLocation> knownLocations = Stream.concat(
+                        survivingLocations.stream(), parseLocations(recoveredDescriptions).stream())
+                .toList();
+        LogCommand.Builder command = LogCommand.newBuilder().setSkipVersions(true);
+        if (knownLocations.stream().anyMatch(owner -> isSupersededBy(partition, owner))) {
+            // With a higher recovery count it would take its keys back, and hide the writes that their owner has
+            // acknowledged.
+            return command.build().toByteString();
+        }
         SurvivingPartitions.Builder survivors = SurvivingPartitions.newBuilder()
                 .setFirstUnusedId(environment.createRandom().nextLong(MIN_RANDOM_ID, MAX_RANDOM_ID))
-                .setOwnAddress(environment.getAddress());
-        descriptions.stream()
-                .map(description -> LogTables.parseMessage(PartitionLocation.parser(), description))
+                .setOwnAddress(environment.getAddress())
+                .setHighestKnownEpoch(knownLocations.stream()
+                        .filter(location -> KeyRanges.isOverlapping(range, location.getRange()))
+                        .mapToLong(PartitionLocation::getEpoch)
+                        .reduce(0, Math::max));
+        survivingLocations.stream()
                 .filter(location ->
                         KeyRanges.containsKey(range, location.getRange().getStartKey()))
                 .forEach(survivors::addLocations);
-        return LogCommand.newBuilder()
-                .setSkipVersions(true)
-                .setSurvivors(survivors)
-                .build()
-                .toByteString();
+        return command.setSurvivors(survivors).build().toByteString();
+    }
+
+    private static boolean isSupersededBy(PartitionDescriptor partition, PartitionLocation owner) {
+        return owner.getPartitionId() != partition.getPartitionId()
+                && KeyRanges.containsKey(owner.getRange(), partition.getRange().getStartKey())
+                && PartitionEpochs.hasLaterRecovery(owner.getEpoch(), partition.getEpoch());
+    }
+
+    private static List<PartitionLocation> parseLocations(List<ByteString> descriptions) {
+        return descriptions.stream()
+                .map(description -> LogTables.parseMessage(PartitionLocation.parser(), description))
+                .toList();
     }
 }

@@ -18,7 +18,7 @@ public record NodeContext(
         ControllerLink link = new ControllerLink(environment, node, seedAddresses);
         PartitionRouter router = new PartitionRouter(environment, link.getController());
         link.addParticipant(router);
-        PeerDiscovery peerDiscovery = new PeerDiscovery(environment, link);
+        PeerDiscovery peerDiscovery = new PeerDiscovery(environment, link, router);
         peerDiscovery.registerHandler();
         return new NodeContext(environment, link, router, new FileTransfers(environment), peerDiscovery);
     }

@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.LogMethods;
+import com.worthwise.protocol.PartitionEpochs;
 import com.worthwise.protocol.message.Assignment;
 import com.worthwise.protocol.message.GetPartitionRequest;
 import com.worthwise.protocol.message.HeartbeatResponse;
@@ -18,6 +19,7 @@ import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -80,6 +82,18 @@ public final class PartitionRouter implements ControllerLink.Participant {
     /** Returns true if a forced recovery has returned the keys of {@code route} to an ancestor. */
     public synchronized boolean isSuperseded(PartitionRoute route) {
         return routeIndex.isSuperseded(route);
+    }
+
+    /** Returns the ID, epoch and range of each cached partition whose epoch counts a forced recovery. */
+    synchronized List<PartitionLocation> listRecoveredPartitions() {
+        return routesById.values().stream()
+                .filter(route -> PartitionEpochs.getRecoveryCount(route.rangeEpoch) > 0)
+                .map(route -> PartitionLocation.newBuilder()
+                        .setPartitionId(route.getPartitionId())
+                        .setEpoch(route.rangeEpoch)
+                        .setRange(route.range)
+                        .build())
+                .toList();
     }
 
     /** Returns the route of {@code key}, or fails with UNAVAILABLE if neither the cache nor the controller has one. */

@@ -2,16 +2,21 @@ package com.worthwise.routing;
 
 import com.google.protobuf.Empty;
 import com.worthwise.protocol.ControlMethods;
+import com.worthwise.protocol.message.PartitionLocation;
 import com.worthwise.protocol.message.PeerAddresses;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.NodeEnvironment;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.BinaryOperator;
 
 /**
  * Finds the running log nodes without a controller, for an operator's recovery. This node's disk can predate the nodes with the
@@ -25,10 +30,18 @@ public final class PeerDiscovery {
 
     private final NodeEnvironment environment;
     private final ControllerLink link;
+    private final PartitionRouter router;
     private final Set<String> knownAddresses = new ConcurrentSkipListSet<>();
     private volatile long earliestSearchMillis;
 
-    PeerDiscovery(NodeEnvironment environment, ControllerLink link) {
+    /**
+     * @param logAddresses the log nodes that answered
+     * @param recoveredPartitionsById the newest location that any node has cached of each partition with a forced recovery
+     */
+    public record Result(Set<String> logAddresses, Map<Long, PartitionLocation> recoveredPartitionsById) {}
+
+    PeerDiscovery(NodeEnvironment environment, ControllerLink link, PartitionRouter router) {
+        this.router = router;
         this.environment = environment;
         this.link = link;
         knownAddresses.add(environment.getAddress());
@@ -44,6 +57,7 @@ public final class PeerDiscovery {
                         _ -> CompletableFuture.completedFuture(PeerAddresses.newBuilder()
                                 .setNode(link.getNode())
                                 .addAllAddresses(listKnownAddresses())
+                                .addAllRecoveredPartitions(router.listRecoveredPartitions())
                                 .build()));
     }
 
@@ -58,14 +72,14 @@ public final class PeerDiscovery {
         }
     }
 
-    /** Returns the addresses of the log nodes that answer. Never fails. */
-    public CompletableFuture<Set<String>> findLogAddresses() {
+    /** Never fails. */
+    public CompletableFuture<Result> surveyNodes() {
         long delayMillis =
                 Math.max(0, earliestSearchMillis - environment.getClock().getMonotonicMillis());
-        Set<String> logAddresses = new ConcurrentSkipListSet<>();
+        Result result = new Result(new ConcurrentSkipListSet<>(), new ConcurrentSkipListMap<>());
         return Futures.createDelay(environment.getTimer(), Duration.ofMillis(delayMillis))
-                .thenCompose(_ -> askNodes(listKnownAddresses(), new ConcurrentSkipListSet<>(), logAddresses))
-                .thenApply(_ -> logAddresses);
+                .thenCompose(_ -> askNodes(listKnownAddresses(), new ConcurrentSkipListSet<>(), result))
+                .thenApply(_ -> result);
     }
 
     private List<String> listKnownAddresses() {
@@ -74,25 +88,32 @@ public final class PeerDiscovery {
     }
 
     private CompletableFuture<Boolean> askNodes(
-            Collection<String> addresses, Set<String> visitedAddresses, Set<String> logAddresses) {
+            Collection<String> addresses, Set<String> visitedAddresses, Result result) {
         List<String> newAddresses =
                 addresses.stream().filter(visitedAddresses::add).toList();
         return Futures.collectResults(newAddresses.stream()
-                        .map(address -> askNode(address, visitedAddresses, logAddresses))
+                        .map(address -> askNode(address, visitedAddresses, result))
                         .toList())
                 .thenApply(_ -> true);
     }
 
-    private CompletableFuture<Boolean> askNode(String address, Set<String> visitedAddresses, Set<String> logAddresses) {
+    private CompletableFuture<Boolean> askNode(String address, Set<String> visitedAddresses, Result result) {
         return environment
                 .getTransport()
                 .call(address, ControlMethods.LIST_PEER_ADDRESSES, Empty.getDefaultInstance(), CALL_TIMEOUT)
                 .exceptionally(_ -> PeerAddresses.getDefaultInstance())
                 .thenCompose(peers -> {
                     if (peers.getNode().getRolesList().contains(Role.LOG)) {
-                        logAddresses.add(peers.getNode().getAddress());
+                        result.logAddresses().add(peers.getNode().getAddress());
                     }
-                    return askNodes(peers.getAddressesList(), visitedAddresses, logAddresses);
+                    for (PartitionLocation location : peers.getRecoveredPartitionsList()) {
+                        result.recoveredPartitionsById()
+                                .merge(
+                                        location.getPartitionId(),
+                                        location,
+                                        BinaryOperator.maxBy(Comparator.comparingLong(PartitionLocation::getEpoch)));
+                    }
+                    return askNodes(peers.getAddressesList(), visitedAddresses, result);
                 });
     }
 }

@@ -30,24 +30,22 @@ public final class GroupRecovery {
 
     /** Runs {@link #forceBestReplica} for a group that has a replica on this node or on one of its peers. */
     public static CompletableFuture<Empty> forceGroup(HostContext host, long groupId) {
-        return host.epochs
-                .recordedMemberships
-                .fetchDirectory()
-                .thenCompose(directory -> {
-                    Set<String> addresses = new TreeSet<>(directory.logAddresses());
-                    addresses.add(host.environment.getAddress());
-                    return ClusterSurvey.surveyGroups(
-                            host.environment.getTransport(), addresses, Set.of(), directory.indexMemberships());
-                })
-                .thenCompose(groups -> groups.stream()
-                        .filter(group -> group.groupId() == groupId)
-                        .findFirst()
-                        .map(group -> new GroupRecovery(host, group).forceBestReplica(groups))
-                        .orElseGet(() -> rejectRecovery(groupId, "no reachable node has a replica")));
+        return host.epochs.recordedMemberships.fetchDirectory().thenCompose(directory -> {
+            Set<String> addresses = new TreeSet<>(directory.logAddresses());
+            addresses.add(host.environment.getAddress());
+            return ClusterSurvey.surveyGroups(
+                            host.environment.getTransport(), addresses, Set.of(), directory.indexMemberships())
+                    .thenCompose(groups -> groups.stream()
+                            .filter(group -> group.groupId() == groupId)
+                            .findFirst()
+                            .map(group -> new GroupRecovery(host, group)
+                                    .forceBestReplica(groups, directory.recoveredDescriptions()))
+                            .orElseGet(() -> rejectRecovery(groupId, "no reachable node has a replica")));
+        });
     }
 
     /** Makes the reachable replica with the best log the only voter, and tells it which of {@code allGroups} survive. */
-    CompletableFuture<Empty> forceBestReplica(List<GroupSummary> allGroups) {
+    CompletableFuture<Empty> forceBestReplica(List<GroupSummary> allGroups, List<ByteString> recoveredDescriptions) {
         ReplicaSummary leader = group.findLeader().orElse(null);
         if (leader != null) {
             return rejectRecovery(
@@ -67,7 +65,8 @@ public final class GroupRecovery {
                 best,
                 RecoveryStep.newBuilder()
                         .setForceAfterTerm(group.getHighestTerm())
-                        .addAllStateDescriptions(descriptions));
+                        .addAllStateDescriptions(descriptions)
+                        .addAllRecoveredDescriptions(recoveredDescriptions));
     }
 
     /** Lets the replicas that wait under the restart rule skip the unreachable members, if a majority is intact. */

@@ -1,5 +1,6 @@
 package com.worthwise.consensus.recovery;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import com.worthwise.consensus.message.MembershipRecord;
 import com.worthwise.consensus.replica.ConsensusMethods;
@@ -19,6 +20,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.CopyOnWriteArraySet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,6 +48,7 @@ public final class LostNodeRecovery {
     private final Set<Long> affectedGroupIds = new TreeSet<>();
     private final Set<Long> lossyGroupIds = new TreeSet<>();
     private final Map<Long, MembershipRecord> recordedMemberships = new ConcurrentSkipListMap<>();
+    private final Set<ByteString> recoveredDescriptions = new CopyOnWriteArraySet<>();
     private int settledRoundCount;
 
     public LostNodeRecovery(HostContext host, String lostAddress, boolean dataLossAccepted) {
@@ -115,7 +118,7 @@ public final class LostNodeRecovery {
                 if (!group.hasAllCommittedEntries()) {
                     lossyGroupIds.add(group.groupId());
                 }
-                steps.add(recovery.forceBestReplica(allGroups));
+                steps.add(recovery.forceBestReplica(allGroups, List.copyOf(recoveredDescriptions)));
             }
         }
         if (settled) {
@@ -139,6 +142,7 @@ public final class LostNodeRecovery {
 
     private void mergeDirectory(RecoveryDirectory directory) {
         logAddresses.addAll(directory.logAddresses());
+        recoveredDescriptions.addAll(directory.recoveredDescriptions());
         directory.indexMemberships().forEach(recordedMemberships::putIfAbsent);
     }
 

@@ -1,5 +1,6 @@
 package com.worthwise.consensus.replica;
 
+import com.google.protobuf.ByteString;
 import com.worthwise.consensus.message.MembershipRecord;
 import com.worthwise.protocol.message.GroupMembership;
 import java.util.List;
@@ -11,8 +12,10 @@ import java.util.Set;
  *
  * @param logAddresses the known log nodes, whose replicas name any others
  * @param partitionMemberships the records of all reachable controller replicas, so a partition can occur several times
+ * @param recoveredDescriptions what any node has cached about groups with an earlier forced recovery, in the state machine's format
  */
-public record RecoveryDirectory(Set<String> logAddresses, List<GroupMembership> partitionMemberships) {
+public record RecoveryDirectory(
+        Set<String> logAddresses, List<GroupMembership> partitionMemberships, List<ByteString> recoveredDescriptions) {
     /** Returns the newest recorded membership of each partition, by its ID. */
     public Map<Long, MembershipRecord> indexMemberships() {
         return RecordedMemberships.indexByGroupId(partitionMemberships);

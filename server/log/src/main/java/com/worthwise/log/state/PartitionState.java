@@ -10,6 +10,7 @@ import com.worthwise.log.message.PositionRow;
 import com.worthwise.log.message.RowHint;
 import com.worthwise.log.message.WorkspaceRow;
 import com.worthwise.protocol.DocumentText;
+import com.worthwise.protocol.PartitionEpochs;
 import com.worthwise.protocol.TextDeltas;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.ChangePartitionRequest;
@@ -37,8 +38,14 @@ import org.jspecify.annotations.Nullable;
  * several if its rows are large. The group's event loop calls the methods that write; those that read are thread-safe.
  */
 public final class PartitionState {
-    /** More versions than a replica can be behind by, and few enough for 2^17 forced recoveries below 2^53. */
+    /** More writes than a replica can be behind by. */
     private static final long SKIPPED_VERSION_COUNT = 1L << 36;
+
+    /** A replica that continues alone can also have missed skips. This covers 127 of them. */
+    private static final long VERSION_COUNT_PER_FORCED_RECOVERY = 1L << 43;
+
+    /** Keeps versions below 2^53. Later forced recoveries skip only {@link #SKIPPED_VERSION_COUNT}. */
+    private static final long MAX_ALIGNED_RECOVERY_COUNT = 1000;
 
     private static final long CHILD_APPLIED_INDEX = 1;
 
@@ -147,11 +154,21 @@ public final class PartitionState {
 
     private void skipVersions(PositionRow position, LogCommand command) {
         long afterVersion = position.getAppliedVersion();
-        PositionRow skipped = position.toBuilder()
-                .setAppliedVersion(afterVersion + SKIPPED_VERSION_COUNT)
-                .build();
+        long beforeVersion = afterVersion + SKIPPED_VERSION_COUNT;
+        long recoveryCountIncrement = command.hasSurvivors() ? 1 : 0;
+        if (command.getSurvivors().hasHighestKnownEpoch()) {
+            long ownCount = PartitionEpochs.getRecoveryCount(applied.partition().getEpoch());
+            long knownCount =
+                    PartitionEpochs.getRecoveryCount(command.getSurvivors().getHighestKnownEpoch());
+            long newCount = Math.max(ownCount, knownCount) + 1;
+            recoveryCountIncrement = newCount - ownCount;
+            beforeVersion = Math.max(
+                    beforeVersion, Math.min(newCount, MAX_ALIGNED_RECOVERY_COUNT) * VERSION_COUNT_PER_FORCED_RECOVERY);
+        }
+        PositionRow skipped =
+                position.toBuilder().setAppliedVersion(beforeVersion).build();
         PartitionDescriptor recovered = new ShardTableEditor(applied.partition())
-                .recordLostVersions(afterVersion, skipped.getAppliedVersion(), command.hasSurvivors());
+                .recordLostVersions(afterVersion, beforeVersion, recoveryCountIncrement);
         MissedSplits.Result result = new MissedSplits(recovered, command.getSurvivors())
                 .divideRange(applied.partition().getEpoch(), position.getAppliedIndex());
         for (MissedSplits.Child child : result.newChildren()) {

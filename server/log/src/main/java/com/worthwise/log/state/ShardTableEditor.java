@@ -72,14 +72,20 @@ final class ShardTableEditor {
         return new Result(next.build(), child);
     }
 
-    /** Returns the descriptor after a forced recovery. Its epochs are above those that the lost entries assigned. */
-    PartitionDescriptor recordLostVersions(long afterVersion, long beforeVersion, boolean continuesAlone) {
+    /**
+     * Returns the descriptor after a recovery. Its epochs are above those that the lost entries assigned.
+     *
+     * @param recoveryCountIncrement 0 unless one replica continues alone
+     */
+    PartitionDescriptor recordLostVersions(long afterVersion, long beforeVersion, long recoveryCountIncrement) {
         PartitionDescriptor.Builder next = current.toBuilder()
                 .addLostVersions(
                         LostVersions.newBuilder().setAfterVersion(afterVersion).setBeforeVersion(beforeVersion));
         if (current.getEpoch() != 0) {
             next.setEpoch(current.getEpoch()
-                    + (continuesAlone ? PartitionEpochs.FORCED_RECOVERY_INCREMENT : SKIPPED_EPOCH_COUNT));
+                    + (recoveryCountIncrement > 0
+                            ? recoveryCountIncrement * PartitionEpochs.FORCED_RECOVERY_INCREMENT
+                            : SKIPPED_EPOCH_COUNT));
             next.getShardsBuilderList().forEach(shard -> shard.setEpoch(next.getEpoch()));
         }
         return next.build();

@@ -185,6 +185,88 @@ class RecoveryAfterMissedSplitTest {
         assertThat(split.listPartitions("")).hasSize(2);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void parentIsForcedAfterItsChild(boolean childSurvives) {
+        startCluster(5);
+        cluster.killNode(survivorName);
+        split.splitPartition(WORKSPACE_IDS.get(6));
+        ClusterStatus.Shard child = addSpareMember(WORKSPACE_IDS.get(6));
+        String spareName = split.listSpareNames().getFirst();
+        lostNames.forEach(cluster::destroyNode);
+        cluster.waitFor(Duration.ofSeconds(3));
+        forcePartition(spareName, child);
+        String workspaceId = WORKSPACE_IDS.get(6);
+        long childVersion = split.writePage(workspaceId);
+        cluster.waitFor(Duration.ofSeconds(2));
+        if (!childSurvives) {
+            lostNames = List.of(lostNames.getFirst(), lostNames.getLast(), spareName);
+            split.textsByWorkspace.putAll(oldTextsByWorkspace);
+        }
+
+        recoverFromSurvivor();
+
+        split.assertPagesReadable();
+        assertThat(split.writePage(workspaceId)).isGreaterThan(childVersion);
+        assertServes(childSurvives ? 2 : 1);
+    }
+
+    @Test
+    void supersededChildDoesNotRegainItsRangeWhenItIsForced() {
+        startCluster(5);
+        cluster.killNode(survivorName);
+        split.splitPartition(WORKSPACE_IDS.get(6));
+        ClusterStatus.Shard child = addSpareMember(WORKSPACE_IDS.get(6));
+        String spareName = split.listSpareNames().getFirst();
+        cluster.killNode(spareName);
+        recoverFromSurvivor();
+        split.writePages(1);
+        cluster.startNode(spareName);
+        cluster.waitFor(Duration.ofMillis(500));
+
+        forcePartition(survivorName, child);
+
+        cluster.waitFor(Duration.ofSeconds(10));
+        cluster.listNodes("gateway").forEach(cluster::killNode);
+        cluster.listNodes("gateway").forEach(cluster::startNode);
+        assertServes(1);
+    }
+
+    /** The first recovery removes the survivor without a loss, or continues from another replica alone. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void survivorThatMissedARecoveryAssignsNoVersionAgain(boolean firstRecoveryIsLossy) {
+        startCluster(3);
+        cluster.killNode(survivorName);
+        lostNames.forEach(cluster::killNode);
+        (firstRecoveryIsLossy ? lostNames.subList(0, 1) : lostNames).forEach(cluster::startNode);
+        cluster.waitFor(Duration.ofSeconds(3));
+        cluster.callNode(
+                lostNames.getFirst(),
+                ControlMethods.RECOVER_LOST_NODE,
+                RecoverLostNodeRequest.newBuilder()
+                        .setNode(survivorName)
+                        .setAcceptDataLoss(firstRecoveryIsLossy)
+                        .build());
+        split.writePages(1);
+        long lostVersion = split.writePage("w0");
+
+        recoverFromSurvivor();
+
+        split.textsByWorkspace.putAll(oldTextsByWorkspace);
+        assertThat(split.writePage("w0")).isGreaterThan(lostVersion);
+        assertServes(1);
+    }
+
+    private void forcePartition(String calledName, ClusterStatus.Shard partition) {
+        cluster.callNode(
+                calledName,
+                LogMethods.FORCE_RECOVERY,
+                ForceRecoveryRequest.newBuilder()
+                        .setPartitionId(Long.parseLong(partition.shardId()))
+                        .build());
+    }
+
     /**
      * Produces the state that a recovery by an earlier release left: the parent still has the range of a child that serves it.
      * Store splits then raise the parent's epoch above the child's.

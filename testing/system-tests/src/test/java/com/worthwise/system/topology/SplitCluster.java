@@ -63,6 +63,18 @@ final class SplitCluster {
         cluster.waitFor(Duration.ofSeconds(2));
     }
 
+    /** Replaces the page of {@code workspaceId}, and returns its new version. */
+    long writePage(String workspaceId) {
+        operator.waitForValue(
+                "a put in " + workspaceId,
+                TIMEOUT,
+                () -> Optional.of(workspaceId).filter(this::tryWritePage));
+        return operator.sendRequest("GET", getPagePath(workspaceId), null)
+                .parseTree()
+                .path("version")
+                .longValue();
+    }
+
     /** Returns true if the put was acknowledged. */
     boolean tryWritePage(String workspaceId) {
         String text = createText();
