@@ -35,6 +35,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -146,10 +147,11 @@ public final class RaftHost {
      * answers at that address.
      *
      * @param directory a recent result of the directory reader
+     * @param lossyGroupIds a thread-safe set with the lossy groups of earlier attempts, to which this one adds its own
      */
     public CompletableFuture<RecoverLostNodeResponse> recoverFromLostNode(
-            String lostAddress, RecoveryDirectory directory, boolean dataLossAccepted) {
-        return new LostNodeRecovery(host, lostAddress, dataLossAccepted).start(directory);
+            String lostAddress, RecoveryDirectory directory, boolean dataLossAccepted, Set<Long> lossyGroupIds) {
+        return new LostNodeRecovery(host, lostAddress, dataLossAccepted, lossyGroupIds).start(directory);
     }
 
     /**

@@ -8,8 +8,10 @@ import com.worthwise.consensus.replica.RecoveryDirectory;
 import com.worthwise.control.message.ControllerCommand;
 import com.worthwise.control.message.NodeRecord;
 import com.worthwise.protocol.ControlMethods;
+import com.worthwise.protocol.message.ClusterStatus;
 import com.worthwise.protocol.message.DeclareNodeLostRequest;
 import com.worthwise.protocol.message.GetClusterStatusRequest;
+import com.worthwise.protocol.message.GroupMembership;
 import com.worthwise.protocol.message.KnownNodes;
 import com.worthwise.protocol.message.NodeDescriptor;
 import com.worthwise.protocol.message.PartitionLocation;
@@ -30,6 +32,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.stream.Collectors;
 
 /** Serves an operator's declaration that a node is gone for good. It needs no controller leader to begin. Thread-safe. */
 final class LostNodeHandler {
@@ -41,8 +45,15 @@ final class LostNodeHandler {
     private final NodeContext context;
     private final RaftHost host;
     private final LocalReplicas<ControllerStateMachine> replicas;
+    private final Map<String, LossReport> lossReportsByAddress = new TreeMap<>();
 
     private record Discovery(KnownNodes known, RecoveryDirectory directory) {}
+
+    /** Outlives a request, because its repeat no longer finds the lost node in the groups that were forced. */
+    private static final class LossReport {
+        final Set<Long> groupIds = new ConcurrentSkipListSet<>();
+        volatile boolean declared;
+    }
 
     LostNodeHandler(NodeContext context, RaftHost host, LocalReplicas<ControllerStateMachine> replicas) {
         this.context = context;
@@ -66,24 +77,54 @@ final class LostNodeHandler {
                     .orElseThrow(() -> new RpcException(
                             RpcStatus.REJECTED,
                             "no reachable controller replica knows a node named \"" + request.getNode() + "\""));
-            return host.recoverFromLostNode(lost.getAddress(), discovery.directory(), request.getAcceptDataLoss())
+            LossReport report = getLossReport(lost, known);
+            return host.recoverFromLostNode(
+                            lost.getAddress(), discovery.directory(), request.getAcceptDataLoss(), report.groupIds)
                     .thenCompose(response -> declareIfRecovered(
                             DeclareNodeLostRequest.newBuilder()
                                     .setNode(lost)
                                     .setAcceptDataLoss(request.getAcceptDataLoss())
                                     .build(),
-                            response));
+                            response,
+                            discovery.directory(),
+                            report));
         });
+    }
+
+    /** Starts a new report if the address has joined again since it was declared lost. */
+    private synchronized LossReport getLossReport(NodeDescriptor lost, KnownNodes known) {
+        LossReport report = lossReportsByAddress.get(lost.getAddress());
+        if (report == null
+                || (report.declared
+                        && findNode(known.getRemovedNodesList(), lost.getAddress())
+                                .isEmpty())) {
+            report = new LossReport();
+            lossReportsByAddress.put(lost.getAddress(), report);
+        }
+        return report;
     }
 
     /** A node stays able to return while a group still needs its replica. */
     private CompletableFuture<RecoverLostNodeResponse> declareIfRecovered(
-            DeclareNodeLostRequest declaration, RecoverLostNodeResponse response) {
+            DeclareNodeLostRequest declaration,
+            RecoverLostNodeResponse response,
+            RecoveryDirectory directory,
+            LossReport report) {
         if (response.getRefusedGroupIdsCount() + response.getPendingGroupIdsCount() > 0) {
             return CompletableFuture.completedFuture(response);
         }
         return sendDeclaration(declaration, MAX_DECLARATION_RETRY_COUNT)
-                .thenCompose(_ -> removeSupersededPartitions(response, MAX_STATUS_RETRY_COUNT))
+                .thenCompose(_ -> {
+                    report.declared = true;
+                    return response.getLossyGroupIdsCount() == 0
+                            ? CompletableFuture.completedFuture(response)
+                            : waitForRecoveredPartitions(
+                                            declaration.getNode(),
+                                            response.getLossyGroupIdsList(),
+                                            MAX_STATUS_RETRY_COUNT)
+                                    .thenApply(
+                                            shards -> reportSupersededPartitions(response, shards, directory, report));
+                })
                 .exceptionally(failure -> {
                     RpcException cause = RpcException.fromFailure(failure);
                     if (cause.getStatus() == RpcStatus.REJECTED) {
@@ -96,12 +137,9 @@ final class LostNodeHandler {
                 });
     }
 
-    /** A recovered parent takes the range of an abandoned child, which leaves the status after the parent's next heartbeat. */
-    private CompletableFuture<RecoverLostNodeResponse> removeSupersededPartitions(
-            RecoverLostNodeResponse response, int retryCount) {
-        if (response.getAbandonedGroupIdsCount() == 0 || retryCount == 0) {
-            return CompletableFuture.completedFuture(response);
-        }
+    /** Returns the partitions of the status once those of {@code lossyGroupIds} have reported, or after the last retry. */
+    private CompletableFuture<List<ClusterStatus.Shard>> waitForRecoveredPartitions(
+            NodeDescriptor lost, List<Long> lossyGroupIds, int retryCount) {
         return Futures.createDelay(context.environment().getTimer(), ControllerLink.HEARTBEAT_INTERVAL)
                 .thenCompose(_ -> context.controllerLink()
                         .getController()
@@ -111,17 +149,49 @@ final class LostNodeHandler {
                                 CALL_TIMEOUT,
                                 DECLARATION_TIMEOUT))
                 .thenCompose(status -> {
-                    List<Long> listedIds = response.getAbandonedGroupIdsList().stream()
-                            .filter(groupId ->
-                                    status.getShardsList().stream().anyMatch(shard -> shard.getShardId() == groupId))
+                    List<ClusterStatus.Shard> partitions = status.getShardsList().stream()
+                            .filter(shard -> shard.getStore() == Role.LOG)
                             .toList();
-                    return removeSupersededPartitions(
-                            response.toBuilder()
-                                    .clearAbandonedGroupIds()
-                                    .addAllAbandonedGroupIds(listedIds)
-                                    .build(),
-                            retryCount - 1);
+                    boolean reported = partitions.stream()
+                            .filter(partition -> lossyGroupIds.contains(partition.getShardId()))
+                            .allMatch(partition -> isLedWithoutNode(partition, lost));
+                    return reported || retryCount == 0
+                            ? CompletableFuture.completedFuture(partitions)
+                            : waitForRecoveredPartitions(lost, lossyGroupIds, retryCount - 1);
                 });
+    }
+
+    /** The status names an unregistered node by its address. */
+    private static boolean isLedWithoutNode(ClusterStatus.Shard partition, NodeDescriptor lost) {
+        return !partition.getLeaderName().isEmpty()
+                && partition.getReplicasList().stream()
+                        .map(ClusterStatus.ShardReplica::getNodeName)
+                        .noneMatch(name -> name.equals(lost.getName()) || name.equals(lost.getAddress()));
+    }
+
+    /**
+     * A child whose range a recovered parent has taken is no longer in {@code partitions}. It is not abandoned, but its writes are
+     * lost, even if the lost node was none of its members.
+     */
+    private static RecoverLostNodeResponse reportSupersededPartitions(
+            RecoverLostNodeResponse response,
+            List<ClusterStatus.Shard> partitions,
+            RecoveryDirectory directory,
+            LossReport report) {
+        Set<Long> listedIds =
+                partitions.stream().map(ClusterStatus.Shard::getShardId).collect(Collectors.toSet());
+        directory.partitionMemberships().stream()
+                .map(GroupMembership::getGroupId)
+                .filter(groupId -> !listedIds.contains(groupId))
+                .forEach(report.groupIds::add);
+        return response.toBuilder()
+                .clearLossyGroupIds()
+                .addAllLossyGroupIds(report.groupIds)
+                .clearAbandonedGroupIds()
+                .addAllAbandonedGroupIds(response.getAbandonedGroupIdsList().stream()
+                        .filter(listedIds::contains)
+                        .toList())
+                .build();
     }
 
     /** The controller rejects {@code declaration} until heartbeats have reported the node's removal from every partition. */

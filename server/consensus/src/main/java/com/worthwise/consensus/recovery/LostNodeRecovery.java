@@ -46,12 +46,14 @@ public final class LostNodeRecovery {
     private final boolean dataLossAccepted;
     private final long deadlineMillis;
     private final Set<Long> affectedGroupIds = new TreeSet<>();
-    private final Set<Long> lossyGroupIds = new TreeSet<>();
+    private final Set<Long> lossyGroupIds;
     private final Map<Long, MembershipRecord> recordedMemberships = new ConcurrentSkipListMap<>();
     private final Set<ByteString> recoveredDescriptions = new CopyOnWriteArraySet<>();
     private int settledRoundCount;
 
-    public LostNodeRecovery(HostContext host, String lostAddress, boolean dataLossAccepted) {
+    /** @param lossyGroupIds a thread-safe set, to which a group is added before it is forced with a possible loss */
+    public LostNodeRecovery(HostContext host, String lostAddress, boolean dataLossAccepted, Set<Long> lossyGroupIds) {
+        this.lossyGroupIds = lossyGroupIds;
         this.host = host;
         this.lostAddress = lostAddress;
         this.dataLossAccepted = dataLossAccepted;

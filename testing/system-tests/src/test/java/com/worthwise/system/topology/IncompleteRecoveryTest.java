@@ -70,6 +70,27 @@ class IncompleteRecoveryTest {
                 .isEmpty());
     }
 
+    @Test
+    void repeatedRequestReportsTheLossAgainUntilTheAddressRejoins() {
+        SplitCluster split = new SplitCluster(3, Map.of());
+        String lostName = split.followerNames.getFirst();
+        split.cluster.killNode(lostName);
+        split.cluster.destroyNode(split.followerNames.getLast());
+        split.cluster.waitFor(Duration.ofSeconds(3));
+
+        assertThat(declareNodeLost(split, lostName).getLossyGroupIdsList()).containsExactly(0L, 1L);
+        assertThat(declareNodeLost(split, lostName).getLossyGroupIdsList()).containsExactly(0L, 1L);
+
+        declareNodeLost(split, split.followerNames.getLast());
+        split.cluster.addNode("log");
+        split.cluster.emptyDisk(lostName);
+        split.cluster.startNode(lostName);
+        split.cluster.waitFor(Duration.ofSeconds(30));
+        split.cluster.destroyNode(lostName);
+        split.cluster.waitFor(Duration.ofSeconds(3));
+        assertThat(declareNodeLost(split, lostName).getLossyGroupIdsList()).isEmpty();
+    }
+
     private static List<String> listMemberNames(SplitCluster split, String workspaceId) {
         return split.getPartition(workspaceId).replicas().stream()
                 .map(replica -> replica.node())

@@ -1,10 +1,23 @@
 package com.worthwise.system.topology;
 
+import java.util.Comparator;
+import com.worthwise.consensus.message.ReadRowsResponse;
+import com.worthwise.consensus.message.ReadRowsRequest;
+import com.worthwise.log.message.RepairRows;
+import com.worthwise.log.message.RepairQuery;
+import com.worthwise.protocol.message.PartitionLocation;
+import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.PartitionEpochs;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.ByteString;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.Empty;
 import com.worthwise.client.model.ClusterStatus;
 import com.worthwise.client.model.Operation;
 import com.worthwise.consensus.message.RecoveryStep;
+import com.worthwise.consensus.replica.ConsensusMethods;
 import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.LogMethods;
 import com.worthwise.protocol.message.ChangeMembershipRequest;
@@ -232,6 +245,44 @@ class RecoveryAfterMissedSplitTest {
         assertServes(1);
     }
 
+    /** The child has moved away from one of the parent's lost members. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void supersededChildIsReportedAsLossyWhicheverLostNodeIsNamedFirst(boolean childMemberFirst) {
+        startCluster(7);
+        // Voters of the controller survive, and know the child.
+        List<String> voterNames = split.operator.findStatus("").orElseThrow().controllerVoters();
+        List<String> spareNames = split.listSpareNames().stream()
+                .sorted(Comparator.comparing(voterNames::contains))
+                .limit(2)
+                .toList();
+        cluster.killNode(survivorName);
+        split.splitPartition(WORKSPACE_IDS.get(6));
+        ClusterStatus.Shard child = replaceMember(WORKSPACE_IDS.get(6), survivorName, spareNames.getFirst());
+        cluster.killNode(lostNames.getLast());
+        cluster.waitFor(Duration.ofSeconds(10));
+        replaceMember(
+                WORKSPACE_IDS.get(6),
+                lostNames.getLast(),
+                spareNames.getLast());
+        cluster.waitFor(Duration.ofSeconds(3));
+        spareNames.forEach(cluster::destroyNode);
+        lostNames.forEach(cluster::destroyNode);
+        cluster.startNode(survivorName);
+        cluster.waitFor(Duration.ofSeconds(3));
+
+        RecoverLostNodeResponse response = cluster.callNode(
+                survivorName,
+                ControlMethods.RECOVER_LOST_NODE,
+                RecoverLostNodeRequest.newBuilder()
+                        .setNode(childMemberFirst ? lostNames.getFirst() : lostNames.getLast())
+                        .setAcceptDataLoss(true)
+                        .build());
+
+        assertThat(response.getLossyGroupIdsList()).contains(1L, Long.parseLong(child.shardId()));
+        assertThat(response.getAbandonedGroupIdsList()).isEmpty();
+    }
+
     /** The first recovery removes the survivor without a loss, or continues from another replica alone. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -325,17 +376,32 @@ class RecoveryAfterMissedSplitTest {
 
     /** Adds a learner to the partition of {@code workspaceId}. The controller then exchanges the stopped member for it. */
     private ClusterStatus.Shard addSpareMember(String workspaceId) {
+        return replaceMember(workspaceId, survivorName, split.listSpareNames().getFirst());
+    }
+
+    private ClusterStatus.Shard replaceMember(String workspaceId, String stoppedName, String spareName) {
         cluster.waitFor(Duration.ofSeconds(2));
         ClusterStatus.Shard partition = split.getPartition(workspaceId);
         long partitionId = Long.parseLong(partition.shardId());
         Replica learner = cluster.callNode(
-                        split.listSpareNames().getFirst(),
+                        spareName,
                         LogMethods.CREATE_PARTITION_REPLICA,
                         CreatePartitionReplicaRequest.newBuilder()
                                 .setPartitionId(partitionId)
                                 .addMemberAddresses(SimulatedCluster.getAddress(partition.leader()))
                                 .build())
                 .getReplica();
+        long membershipIndex = cluster
+                .callNode(partition.leader(), ConsensusMethods.LIST_REPLICAS, Empty.getDefaultInstance())
+                .getReplicasList()
+                .stream()
+                .filter(replica -> replica.getGroupId() == partitionId)
+                .findFirst()
+                .orElseThrow()
+                .getReport()
+                .getCommittedMembership()
+                .getPosition()
+                .getIndex();
         cluster.callNode(
                 partition.leader(),
                 LogMethods.CHANGE_MEMBERSHIP,
@@ -343,14 +409,14 @@ class RecoveryAfterMissedSplitTest {
                         .setPartitionId(partitionId)
                         .setAction(ChangeMembershipRequest.Action.ADD_LEARNER)
                         .setReplica(learner)
-                        .setExpectedMembershipIndex(1)
+                        .setExpectedMembershipIndex(membershipIndex)
                         .build());
         split.operator.waitForValue(
                 "the move",
                 SplitCluster.TIMEOUT,
                 () -> Optional.of(split.getPartition(workspaceId))
                         .filter(moved -> moved.replicas().stream()
-                                .noneMatch(replica -> replica.node().equals(survivorName))));
+                                .noneMatch(replica -> replica.node().equals(stoppedName))));
         return partition;
     }
 

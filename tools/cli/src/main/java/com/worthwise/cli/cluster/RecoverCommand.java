@@ -16,7 +16,9 @@ import com.worthwise.runtime.network.Addresses;
 import com.worthwise.runtime.network.NetworkThreads;
 import com.worthwise.runtime.network.TlsContexts;
 import com.worthwise.runtime.rpc.NettyTransport;
+import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcMethod;
+import com.worthwise.runtime.rpc.RpcStatus;
 import com.worthwise.runtime.settings.Settings;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -119,6 +121,7 @@ public final class RecoverCommand extends PrintingCommand {
             throw new CommandException(name + " is removed, but no reachable replica has data of: "
                     + describeGroups(response.getAbandonedGroupIdsList())
                     + ". Those ranges are unavailable. Start any other node that has a replica and recover again,"
+                    + " run the command for the other lost nodes,"
                     + " or restore a backup into a new cluster");
         }
         printResult(
@@ -171,7 +174,13 @@ public final class RecoverCommand extends PrintingCommand {
             return transport.call(address, method, request, TIMEOUT).get();
         } catch (ExecutionException e) {
             throw new CommandException("recovery at " + address + " failed: "
-                    + Objects.requireNonNullElse(e.getCause(), e).getMessage());
+                    + Objects.requireNonNullElse(e.getCause(), e).getMessage()
+                    + (dataLossAccepted
+                                    && RpcException.fromFailure(Objects.requireNonNullElse(e.getCause(), e))
+                                                    .getStatus()
+                                            != RpcStatus.REJECTED
+                            ? ". Groups may already have been forced, and have lost acknowledged writes. Repeat the command with the same --node"
+                            : ""));
         }
     }
 }
