@@ -157,7 +157,7 @@ final class Leadership {
         if (!awaitsTarget && refuseUnlessLeading(outcome)) {
             return;
         }
-        String overloadReason = context.host().wal.getOverloadReason();
+        String overloadReason = context.host().wal.getOverloadReason(command.size());
         if (overloadReason.isEmpty() && engine.appendCommand(command)) {
             proposals.awaitLastEntry(outcome);
             return;

@@ -1,6 +1,7 @@
 package com.worthwise.consensus;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.consensus.message.DiskStatus;
 import com.worthwise.consensus.message.Entry;
 import com.worthwise.consensus.message.LogPosition;
 import com.worthwise.consensus.message.Member;
@@ -24,6 +25,7 @@ import com.worthwise.consensus.restart.LostEntryCheck;
 import com.worthwise.consensus.restart.MemberReports;
 import com.worthwise.consensus.restart.MemberSurvey;
 import com.worthwise.consensus.restart.RestartRule;
+import com.worthwise.consensus.wal.WriteAheadLog;
 import com.worthwise.protocol.message.Replica;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
@@ -366,13 +368,19 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
         context.host().epochs.registerAbove(context.getOwnFencedEpoch());
         current.runMaintenance();
         leadership.runMaintenance(current);
-        if (leadership.isActive()
-                && nowMillis >= nextHandoverMillis
-                && !context.host().wal.getOverloadReason().isEmpty()) {
+        if (leadership.isActive() && nowMillis >= nextHandoverMillis && shouldHandOverForDisk()) {
             // Another voter may have a disk that works.
             nextHandoverMillis = nowMillis + OVERLOAD_HANDOVER_INTERVAL_MILLIS;
             leadership.handOver(current);
         }
+    }
+
+    /** Elections among nearly full disks would only interrupt the operations that free them. */
+    private boolean shouldHandOverForDisk() {
+        WriteAheadLog wal = context.host().wal;
+        return !wal.getOverloadReason(0).isEmpty()
+                || (wal.getDiskStatus().getNearlyFull()
+                        && !contacts.listVoterDiskStatuses().stream().allMatch(DiskStatus::getNearlyFull));
     }
 
     private void startRestartRule() {

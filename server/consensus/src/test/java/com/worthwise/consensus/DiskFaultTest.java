@@ -231,6 +231,28 @@ final class DiskFaultTest {
     }
 
     @Test
+    void keepsItsLeaderAndTakesSmallCommandsWhileEveryDiskHasOnlyItsReserve() {
+        cluster.runFor(3000);
+        for (String address : FOUNDERS) {
+            try (DiskFile ballast = cluster.getNode(address).getDisk().openFile("ballast")) {
+                ballast.write(0, ByteBuffer.allocate(64 << 20));
+            }
+            SimulatedDisk disk = cluster.simulation.getDisk(address);
+            disk.setTotalBytes(disk.getUsedBytes() + (1 << 20));
+        }
+        cluster.runFor(15_000);
+        String leader = cluster.awaitLeader(GROUP);
+        long term = cluster.getGroup(leader).getStatus().term();
+
+        assertThat(cluster.awaitStatus(cluster.proposeCommand(GROUP, leader, 100)))
+                .isNull();
+        assertThat(cluster.awaitStatus(cluster.proposeCommand(GROUP, leader, 300 << 10)))
+                .isEqualTo(RpcStatus.OVERLOADED);
+        cluster.runFor(30_000);
+        assertThat(cluster.getGroup(leader).getStatus().term()).isEqualTo(term);
+    }
+
+    @Test
     void haltsWhenTheStateMachineThrows() {
         cluster.proposeNamed(GROUP, A, "throw", 0);
         assertThatThrownBy(() -> cluster.runFor(1000)).hasMessageContaining(HistoryMachine.FAILURE_MESSAGE);

@@ -37,6 +37,12 @@ public final class WriteAheadLog {
     private static final int STATE_BYTES_PER_WAL_BYTE = 6;
     private static final long MAX_QUEUED_BYTES = 128 << 20;
     private static final long MAX_RESERVED_DISK_BYTES = 512 << 20;
+
+    private static final int MAX_SMALL_COMMAND_BYTES = 256 << 10;
+
+    /** Small commands can use all but this share of the reserved space. */
+    private static final int MIN_FREE_DIVISOR = 32;
+
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
 
     private final NodeEnvironment environment;
@@ -73,6 +79,7 @@ public final class WriteAheadLog {
     private volatile long currentSegment;
     private volatile long minRetainedSegment;
     private volatile boolean queueFull;
+    private volatile long minFreeBytes;
     private volatile DiskStatus diskStatus;
 
     /**
@@ -102,6 +109,7 @@ public final class WriteAheadLog {
         manifest.recordSync(currentSegment, 0, Map.of());
         manifest.syncManifest(firstSegment);
         this.diskStatus = measureDiskStatus(environment.getDisk());
+        this.minFreeBytes = computeMinFreeBytes(environment.getDisk());
         this.loop = environment.createEventLoop("raft-wal");
     }
 
@@ -218,9 +226,14 @@ public final class WriteAheadLog {
         return pinnedSegmentsByLogId.getOrDefault(logId, currentSegment);
     }
 
-    /** Returns why new commands must be refused, or an empty string. */
-    public String getOverloadReason() {
-        if (diskStatus.getNearlyFull()) {
+    /**
+     * Returns why a command of {@code commandBytes} must be refused, or an empty string. A nearly full disk still takes small ones,
+     * because registrations, moves and workspace deletions are how an operator frees it.
+     */
+    public String getOverloadReason(int commandBytes) {
+        DiskStatus status = diskStatus;
+        if (status.getNearlyFull()
+                && (commandBytes > MAX_SMALL_COMMAND_BYTES || status.getFreeBytes() < minFreeBytes)) {
             return "the disk is nearly full";
         }
         if (queueFull) {
@@ -341,12 +354,21 @@ public final class WriteAheadLog {
         long freeBytes = disk.getFreeBytes();
         return DiskStatus.newBuilder()
                 .setFreeBytes(freeBytes)
-                .setNearlyFull(freeBytes < Math.min(MAX_RESERVED_DISK_BYTES, disk.getTotalBytes() / 50))
+                .setNearlyFull(freeBytes < computeReservedBytes(disk))
                 .build();
+    }
+
+    private static long computeReservedBytes(Disk disk) {
+        return Math.min(MAX_RESERVED_DISK_BYTES, disk.getTotalBytes() / 50);
+    }
+
+    private static long computeMinFreeBytes(Disk disk) {
+        return Math.max(MAX_SMALL_COMMAND_BYTES, computeReservedBytes(disk) / MIN_FREE_DIVISOR);
     }
 
     private void runMaintenance() {
         diskStatus = measureDiskStatus(environment.getDisk());
+        minFreeBytes = computeMinFreeBytes(environment.getDisk());
         boolean salvageDeleted = salvage.deleteUnusedFiles(pinnedSegmentsByLogId.keySet());
         synchronized (fileLock) {
             long oldestNeeded = currentSegment;
