@@ -60,6 +60,7 @@ final class ControllerLeader {
     private final Map<String, Long> sentVersionsByAddress = new HashMap<>();
     private long overloadEndMillis;
     private Map<String, Long> silentNodeEpochs = Map.of();
+    private List<String> declaredLostAddresses = List.of();
 
     ControllerLeader(LeaderContext context, List<String> seedAddresses) {
         this.seedAddresses = seedAddresses;
@@ -116,7 +117,8 @@ final class ControllerLeader {
                             .setIndex(controllers.index())
                             .addAllMembers(controllers.listMembers()))
                     .setNodeEpoch(context.state.getEpochs().getEpoch(node.getAddress()))
-                    .putAllSilentNodeEpochs(silentNodeEpochs);
+                    .putAllSilentNodeEpochs(silentNodeEpochs)
+                    .addAllDeclaredLostAddresses(declaredLostAddresses);
         }
         Long sentVersion = sentVersionsByAddress.put(node.getAddress(), context.state.getDirectoryVersion());
         // A lossy recovery reuses versions, so one that another leader sent can stand for another directory.
@@ -238,6 +240,10 @@ final class ControllerLeader {
         partitions.synchronizePartitions();
         bootstrap.advancePlacement();
         silentNodeEpochs = registry.getSilentNodeEpochs();
+        declaredLostAddresses = context.state.getNodes().stream()
+                .map(record -> record.getNode().getAddress())
+                .filter(registry::isDeclaredLost)
+                .toList();
         if (!registry.isLivenessKnown()) {
             return;
         }

@@ -14,6 +14,7 @@ import com.worthwise.runtime.memory.HeapBudget;
 import com.worthwise.runtime.memory.OffHeapBudget;
 import com.worthwise.runtime.settings.Settings;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
@@ -41,6 +42,7 @@ final class LogContext {
     private final Map<Long, KeyRange> recoveredRangesByPartition = new ConcurrentHashMap<>();
     private final Queue<Runnable> compactions = new ArrayBlockingQueue<>(MAX_QUEUED_COMPACTION_COUNT);
     private final AtomicInteger unfinishedCompactionCount = new AtomicInteger();
+    private volatile List<String> declaredLostAddresses = List.of();
 
     LogContext(NodeEnvironment environment) {
         this.environment = environment;
@@ -69,6 +71,15 @@ final class LogContext {
 
     NodeEnvironment getEnvironment() {
         return environment;
+    }
+
+    void setDeclaredLostAddresses(List<String> addresses) {
+        declaredLostAddresses = addresses;
+    }
+
+    /** Returns true if the controller's last response lists {@code address} as gone for good. */
+    boolean isDeclaredLost(String address) {
+        return declaredLostAddresses.contains(address);
     }
 
     LogMetrics getMetrics() {

@@ -17,12 +17,14 @@ import com.worthwise.protocol.LogMethods;
 import com.worthwise.protocol.message.ChangeMembershipRequest;
 import com.worthwise.protocol.message.CreatePartitionReplicaRequest;
 import com.worthwise.protocol.message.CreatePartitionReplicaResponse;
+import com.worthwise.protocol.message.HeartbeatResponse;
 import com.worthwise.protocol.message.ReadConfirmation;
 import com.worthwise.protocol.message.Replica;
 import com.worthwise.protocol.message.ReportBacklogRequest;
 import com.worthwise.protocol.message.ReportBacklogsRequest;
 import com.worthwise.protocol.message.ReportBacklogsResponse;
 import com.worthwise.routing.ClosedReplica;
+import com.worthwise.routing.ControllerLink;
 import com.worthwise.routing.ErasureTarget;
 import com.worthwise.routing.NodeContext;
 import com.worthwise.routing.RoleService;
@@ -106,6 +108,12 @@ public final class LogService implements RoleService {
         reconciler = new ReplicaReconciler(nodeContext, getReplicas());
         nodeContext.controllerLink().addParticipant(reconciler);
         nodeContext.controllerLink().addParticipant(leaderDelays);
+        nodeContext.controllerLink().addParticipant(new ControllerLink.Participant() {
+            @Override
+            public void handleHeartbeatResponse(HeartbeatResponse response) {
+                context.setDeclaredLostAddresses(List.copyOf(response.getDeclaredLostAddressesList()));
+            }
+        });
     }
 
     @Override

@@ -325,7 +325,7 @@ final class PartitionReplica implements StateMachine {
     }
 
     private RepairSource addTextStores(RepairSource members) {
-        return new TextStoreCopies(members, context.getEnvironment().getTransport());
+        return new TextStoreCopies(members, context.getEnvironment().getTransport(), context::isDeclaredLost);
     }
 
     private void handleRepair(TextRepair.Result result) {

@@ -191,7 +191,9 @@ final class DamagedRowRepairTest {
             return null;
         });
         target.state.applyCopyBatch(CopyRepair.completeBatch(
-                        batch.build().toByteString(), new TextStoreCopies(this::queryMembers, transport), loop)
+                        batch.build().toByteString(),
+                        new TextStoreCopies(this::queryMembers, transport, _ -> false),
+                        loop)
                 .join());
     }
 

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -25,8 +26,11 @@ public final class TextStoreCopies implements RepairSource {
 
     private final RepairSource members;
     private final Transport transport;
+    private final Predicate<String> isDeclaredLost;
 
-    public TextStoreCopies(RepairSource members, Transport transport) {
+    /** @param isDeclaredLost accepts the address of a node whose copy must not be waited for */
+    public TextStoreCopies(RepairSource members, Transport transport, Predicate<String> isDeclaredLost) {
+        this.isDeclaredLost = isDeclaredLost;
         this.members = members;
         this.transport = transport;
     }
@@ -47,7 +51,11 @@ public final class TextStoreCopies implements RepairSource {
     }
 
     private CompletableFuture<Answers> addStoreAnswers(
-            Answers memberAnswers, List<Replica> replicas, RepairQuery query, boolean rowMissing) {
+            Answers memberAnswers, List<Replica> listedReplicas, RepairQuery query, boolean rowMissing) {
+        // The replacement of such a replica can itself be waiting for this document.
+        List<Replica> replicas = listedReplicas.stream()
+                .filter(replica -> !isDeclaredLost.test(replica.getAddress()))
+                .toList();
         List<CompletableFuture<Optional<Change>>> calls = replicas.stream()
                 .map(replica -> transport
                         .call(

@@ -2,6 +2,8 @@ package com.worthwise.system.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.worthwise.protocol.ControlMethods;
+import com.worthwise.protocol.message.RecoverLostNodeRequest;
 import com.worthwise.simulator.SimulatedDisk;
 import com.worthwise.system.simulation.SimulatedCluster;
 import java.time.Duration;
@@ -65,6 +67,35 @@ class DamagedTextSimulationTest {
 
     private String readPageText() {
         return api.workspace.getDocument("page").requireSuccess().path("text").asText();
+    }
+
+    @Test
+    void stopsWaitingForATextNodeThatIsDeclaredLost() {
+        List<String> textNodes = cluster.listNodes("text");
+        cluster.destroyNode(textNodes.getFirst());
+        cluster.killNode(textNodes.getLast());
+        cluster.emptyDisk(textNodes.getLast());
+        logNodes.forEach(this::damageText);
+        cluster.startNode(textNodes.getLast());
+        cluster.waitFor(Duration.ofSeconds(30));
+        api.workspace.getDocument("page").requireProblem(503, "unavailable", "documentId=page is damaged");
+
+        cluster.callNode(
+                logNodes.getFirst(),
+                ControlMethods.RECOVER_LOST_NODE,
+                RecoverLostNodeRequest.newBuilder()
+                        .setNode(textNodes.getFirst())
+                        .build());
+        cluster.waitFor(Duration.ofSeconds(30));
+
+        assertThat(cluster.getOperator()
+                        .sendRequest("GET", "/v1/workspaces/workspace-1/documents/page", null)
+                        .parseTree()
+                        .path("code")
+                        .asText())
+                .isEqualTo("document_damaged");
+        api.workspace.putText("other", "other text");
+        assertThat(api.workspace.searchAllChunks().listHitValues("document_id")).containsExactly("other");
     }
 
     private void damageText(String node) {
