@@ -16,5 +16,5 @@ used their hints only for the conditions on a document and for the readers that 
 
 **Cost.** After such a recovery, a patch that has no hint or an outdated one keeps only the readers that the page already had.
 
-**Part of the accepted loss.** A deletion that no later write saw stays lost. An edit that was stored as a delta of a text from after the gap is still dropped.
+**Part of the accepted loss.** A deletion that no later write saw stays lost. An edit that was stored as a delta of a text from after the gap was dropped until [a later fix](bug-salvaged-edit-is-dropped.md).
 The manual says to send that period's changes again.

@@ -7,7 +7,6 @@ been shown are in the [README](../README.md#known-issues).
 
 - A partition that an earlier release split off, and that has no complete replica, can block copies of its parent.
 - After a recovery by `e4d6857`, a lost child stays at 503 until its parent is forced again, and an overlapping parent keeps rows that `compact` does not erase.
-- After a lossy recovery, small edits of later texts are dropped.
 - A forced recovery takes a child's epoch from its database, which after a kill can lack the child's own last forced recovery. An overlapping parent then takes its range.
   The simulator shows that only with altered messages. No way is known to get such a pair of partitions otherwise.
 - With three seeds, heartbeats of nodes with data do not block founding. A stray `new-cluster` file, or a renamed secret, disables the history file.

@@ -5,14 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import com.worthwise.log.message.DocumentRow;
 import com.worthwise.log.message.LogCommand;
+import com.worthwise.log.state.PartitionQueries;
 import com.worthwise.log.write.PreparedWrite;
+import com.worthwise.protocol.DocumentText;
+import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.Restore;
 import com.worthwise.protocol.message.WriteOperation;
 import com.worthwise.protocol.message.WriteResponse;
 import com.worthwise.protocol.message.WriteResult;
+import com.worthwise.protocol.message.WriteResult.Outcome;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -22,6 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class SalvagedWritesTest {
     private static final ByteString KEY = Operations.createKey(0, "page");
     private static final ByteString OTHER_KEY = Operations.createKey(0, "other");
+    private static final String LONG_TEXT = "a".repeat(100) + " " + "b".repeat(100) + " " + "c".repeat(100);
 
     private final TestReplica original = TestReplica.createInitialized(TestReplica.createSimulatedDisk());
     private final TestReplica recovered = TestReplica.createInitialized(TestReplica.createSimulatedDisk());
@@ -132,6 +137,46 @@ final class SalvagedWritesTest {
         assertThat(readRow().hasHeader()).isFalse();
     }
 
+    @Test
+    void smallEditsOfATextFromAfterTheGapAreKept() {
+        loseWrite(Operations.createPut(KEY, "lost"));
+        salvageWrite(createPlainPut(LONG_TEXT));
+
+        for (String text : List.of(LONG_TEXT + " first", "second  " + LONG_TEXT)) {
+            salvageWrite(createPlainPut(text));
+
+            assertThat(readRow().hasDelta()).isTrue();
+            assertThat(readText()).isEqualTo(text);
+        }
+    }
+
+    @Test
+    void smallEditOfALostTextIsNotAppliedToAnEarlierOne() {
+        String earlierText = LONG_TEXT.replace('a', 'x').replace('b', 'y');
+        writeBeforeTheGap(Operations.createPut(KEY, earlierText));
+        loseWrite(Operations.createPut(KEY, LONG_TEXT));
+
+        PreparedWrite write = original.prepareWrite(List.of(createPlainPut(LONG_TEXT + " edited")));
+        original.applyWrite(write);
+
+        assertThat(applySalvagedWrite(write).getResults(0).getOutcome()).isEqualTo(Outcome.BASE_REPLACED);
+        assertThat(readText()).isEqualTo(earlierText);
+    }
+
+    /** The leader encodes such a put as a delta if it can. */
+    private static WriteOperation createPlainPut(String text) {
+        WriteOperation.Builder operation = Operations.createPut(KEY, text).toBuilder();
+        operation.getPutBuilder().setPlainText(ByteString.copyFromUtf8(text));
+        return operation.build();
+    }
+
+    private String readText() {
+        Change document = recovered
+                .read(reader -> PartitionQueries.getDocument(reader, KEY))
+                .getDocument();
+        return new String(DocumentText.fromChange(document).readText(), StandardCharsets.UTF_8);
+    }
+
     private static WriteOperation createReadersPatch(String... readers) {
         WriteOperation.Builder patch = WriteOperation.newBuilder().setKey(KEY);
         patch.getPatchBuilder().getReadersBuilder().addAllValues(List.of(readers));
@@ -156,19 +201,24 @@ final class SalvagedWritesTest {
     private long salvageWrite(WriteOperation... operations) {
         PreparedWrite write = original.prepareWrite(List.of(operations));
         List<WriteResult> results = original.applyWrite(write);
-        WriteResponse response = applyCommand(LogCommand.newBuilder()
-                .setSalvaged(true)
-                .setOrdersFields(true)
-                .setLogTimeMillis(original.state.getApplied().position().getLogTimeMillis())
-                .setHintVersion(write.hintVersion())
-                .addAllHints(write.hints())
-                .addAllOperations(
-                        Stream.of(operations).map(WriteOperation::toByteString).toList()));
+        WriteResponse response = applySalvagedWrite(write);
 
         assertThat(response.getResultsList())
                 .extracting(WriteResult::getOutcome)
                 .isEqualTo(results.stream().map(WriteResult::getOutcome).toList());
         return results.getLast().getVersion();
+    }
+
+    private WriteResponse applySalvagedWrite(PreparedWrite write) {
+        return applyCommand(LogCommand.newBuilder()
+                .setSalvaged(true)
+                .setOrdersFields(true)
+                .setLogTimeMillis(original.state.getApplied().position().getLogTimeMillis())
+                .setHintVersion(write.hintVersion())
+                .addAllHints(write.hints())
+                .addAllOperations(write.operations().stream()
+                        .map(WriteOperation::toByteString)
+                        .toList()));
     }
 
     private WriteResponse applyCommand(LogCommand.Builder command) {

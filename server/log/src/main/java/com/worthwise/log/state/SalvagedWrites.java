@@ -3,6 +3,8 @@ package com.worthwise.log.state;
 import com.worthwise.log.message.DocumentRow;
 import com.worthwise.log.message.RowHint;
 import com.worthwise.protocol.message.StringList;
+import com.worthwise.protocol.message.TextDelta;
+import com.worthwise.protocol.message.WriteOperation;
 import java.util.Set;
 
 /**
@@ -36,6 +38,30 @@ final class SalvagedWrites {
     static boolean hasHintedContent(RowHint hint, DocumentRow stored) {
         return hint.hasDocument()
                 && LogTables.decodeDocument(hint.getDocument()).getHeader().equals(stored.getHeader());
+    }
+
+    /**
+     * A text that was put after the gap has a new version, which the deltas of its later edits do not name. Returns {@code operation}
+     * with a delta against {@code row} if that has the chunks of {@code hint} at the same offsets of its base, and otherwise unchanged.
+     */
+    static WriteOperation rebaseDelta(WriteOperation operation, RowHint hint, DocumentRow row) {
+        DocumentRow hinted = LogTables.decodeDocument(hint.getDocument());
+        TextDelta delta = operation.getPut().getDelta();
+        if (!operation.getPut().hasDelta()
+                || !row.hasHeader()
+                || !hinted.hasHeader()
+                || delta.getPreviousTextVersion() != hinted.getTextVersion()
+                || !row.getHeader().getChunkList().equals(hinted.getHeader().getChunkList())
+                || !row.getDelta().getBaseOffsets().equals(hinted.getDelta().getBaseOffsets())
+                || row.getDelta().getBaseBytes() != hinted.getDelta().getBaseBytes()) {
+            return operation;
+        }
+        WriteOperation.Builder rebased = operation.toBuilder();
+        rebased.getPutBuilder()
+                .getDeltaBuilder()
+                .setBaseVersion(Changes.getBaseVersion(row))
+                .setPreviousTextVersion(row.getTextVersion());
+        return rebased.build();
     }
 
     static StringList intersectReaders(StringList readers, StringList allowedReaders) {

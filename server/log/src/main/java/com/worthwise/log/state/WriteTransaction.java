@@ -107,7 +107,8 @@ final class WriteTransaction {
         rowBytes += CHANGE_OVERHEAD_BYTES
                 + document.row.getReaders().getValuesCount()
                 + document.row.getHeader().getAttributesCount();
-        WriteResult result = applyToDocument(operation, hint, document);
+        WriteResult result = applyToDocument(
+                salvaged ? SalvagedWrites.rebaseDelta(operation, hint, document.row) : operation, hint, document);
         document.mayBeOutdated |= salvaged && result.getOutcome() == Outcome.BASE_REPLACED;
         return result;
     }
@@ -347,7 +348,13 @@ final class WriteTransaction {
     private static @Nullable WriteResult checkSalvagedConditions(
             WriteOperation operation, RowHint hint, Set<Field> fields, DocumentRow previous) {
         DocumentRow original = SalvagedWrites.selectConditionRow(hint, previous);
-        WriteResult result = checkConditions(operation, SourceOrder.selectFields(operation, original), original);
+        // The second check covers the base of a delta, which can have been rebased.
+        WriteOperation withoutDelta = operation.getPut().hasDelta()
+                ? operation.toBuilder()
+                        .setPut(operation.getPut().toBuilder().clearDelta())
+                        .build()
+                : operation;
+        WriteResult result = checkConditions(withoutDelta, SourceOrder.selectFields(operation, original), original);
         return result != null
                 ? result
                 : checkConditions(operation.toBuilder().clearIfVersion().build(), fields, previous);
