@@ -9,7 +9,6 @@ been shown are in the [README](../README.md#known-issues).
 - After a recovery by `e4d6857`, a lost child stays at 503 until its parent is forced again, and an overlapping parent keeps rows that `compact` does not erase.
 - A forced recovery takes a child's epoch from its database, which after a kill can lack the child's own last forced recovery. An overlapping parent then takes its range.
   The simulator shows that only with altered messages. No way is known to get such a pair of partitions otherwise.
-- With three seeds, heartbeats of nodes with data do not block founding. A stray `new-cluster` file, or a renamed secret, disables the history file.
 - `SegmentFile.copyReplayedRecords` reads a segment again without checking its frames. `raft/wal-cut` may outlast an erasure while a group never recovers.
 
 ## Stores, search and embedder

@@ -9,8 +9,10 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
+import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,7 +23,9 @@ final class SeedHistoryFiles implements SeedHistory {
 
     private final Path secretFile;
     private final Path growthFile;
+    private final String growthFileSuffix;
     private final Path newClusterFile;
+    private final Path replicaDirectory;
     private final String address;
     private @Nullable GroupMembership recordedMembership;
     private boolean failureLogged;
@@ -30,8 +34,9 @@ final class SeedHistoryFiles implements SeedHistory {
         newClusterFile = dataDirectory.resolve(SecretOrigin.NEW_CLUSTER_FILE_NAME);
         this.secretFile = secretFile.toAbsolutePath();
         this.address = address;
-        growthFile = historyDirectory.resolve(secretFile.getFileName() + ".grown-"
-                + UUID.nameUUIDFromBytes((clusterId + address).getBytes(StandardCharsets.UTF_8)));
+        replicaDirectory = dataDirectory.resolve("raft/replicas");
+        growthFileSuffix = ".grown-" + UUID.nameUUIDFromBytes((clusterId + address).getBytes(StandardCharsets.UTF_8));
+        growthFile = historyDirectory.resolve(secretFile.getFileName() + growthFileSuffix);
     }
 
     @Override
@@ -42,9 +47,13 @@ final class SeedHistoryFiles implements SeedHistory {
     @Override
     public GroupMembership readMembership() {
         try {
-            if (Files.exists(growthFile) && !Files.exists(newClusterFile)) {
-                return GroupMembership.parseFrom(
-                        Base64.getDecoder().decode(Files.readString(growthFile).strip()));
+            List<Path> files = Files.exists(growthFile) ? List.of(growthFile) : listGrowthFilesOfOtherSecretNames();
+            // Beside replicas, the file is a leftover and no declaration.
+            boolean declaredNew = Files.exists(newClusterFile)
+                    && listDirectory(replicaDirectory).isEmpty();
+            if (!files.isEmpty() && !declaredNew) {
+                return GroupMembership.parseFrom(Base64.getDecoder()
+                        .decode(Files.readString(files.getFirst()).strip()));
             }
         } catch (IOException | IllegalArgumentException e) {
             LOGGER.warn("ignoring the unreadable file {} until the controller answers: {}", growthFile, e.toString());
@@ -83,10 +92,29 @@ final class SeedHistoryFiles implements SeedHistory {
         } else if (Files.exists(growthFile)) {
             deleteDurably(growthFile);
         }
+        for (Path file : listGrowthFilesOfOtherSecretNames()) {
+            deleteDurably(file);
+        }
         if (membership.getMembersList().stream()
                         .anyMatch(member -> !member.getAddress().equals(address))
                 && SecretOrigin.isUnshared(secretFile)) {
             SecretOrigin.recordSharing(secretFile);
+        }
+    }
+
+    /** Returns the files that this node wrote before the secret's file was renamed. */
+    private List<Path> listGrowthFilesOfOtherSecretNames() throws IOException {
+        return listDirectory(growthFile.toAbsolutePath().resolveSibling("")).stream()
+                .filter(file -> file.toString().endsWith(growthFileSuffix) && !file.endsWith(growthFile.getFileName()))
+                .toList();
+    }
+
+    private static List<Path> listDirectory(Path directory) throws IOException {
+        if (!Files.isDirectory(directory) || !Files.isReadable(directory)) {
+            return List.of();
+        }
+        try (Stream<Path> files = Files.list(directory)) {
+            return files.sorted().toList();
         }
     }
 

@@ -38,6 +38,28 @@ final class SeedHistoryFilesTest {
         assertThat(history.isClusterNew()).isFalse();
     }
 
+    @Test
+    void newClusterFileBesideReplicasDoesNotOverrideTheHistory(@TempDir Path directory) throws IOException {
+        openHistory(directory).recordMembership(MEMBERSHIP);
+        Files.createFile(
+                Files.createDirectories(directory.resolve("raft/replicas")).resolve("0"));
+        Files.createFile(directory.resolve("new-cluster"));
+
+        assertThat(openHistory(directory).readMembership()).isEqualTo(MEMBERSHIP);
+    }
+
+    @Test
+    void historyOutlastsARenamingOfTheSecret(@TempDir Path directory) {
+        openHistory(directory).recordMembership(MEMBERSHIP);
+        SeedHistoryFiles renamed = new SeedHistoryFiles(
+                directory.resolve("renamed"), directory.resolve("history"), directory, "cluster", "seed:1");
+        assertThat(renamed.readMembership()).isEqualTo(MEMBERSHIP);
+
+        renamed.recordMembership(GroupMembership.newBuilder().setIndex(1).build());
+
+        assertThat(renamed.readMembership().getIndex()).isZero();
+    }
+
     private static SeedHistoryFiles openHistory(Path directory) {
         return new SeedHistoryFiles(
                 directory.resolve("secret"), directory.resolve("history"), directory, "cluster", "seed:1");
