@@ -14,4 +14,5 @@ range stayed at 503, and `compact -w` of a workspace in another partition never 
 
 **Test.** `IncompleteRecoveryTest`.
 
-**Still open.** No command creates an empty partition for the lost range (`LostPartitionTest`).
+**Still open.** No command creates an empty partition for the lost range (`LostPartitionTest`). `compact -w` still waits if a node runs with an
+empty replica of it ([the open bugs](bug-lost-partitions-leave-waits.md)). The fix was run only in the simulator.

@@ -5,11 +5,8 @@ been shown are in the [README](../README.md#known-issues).
 
 ## Log and controller
 
-- A partition that an earlier release split off, and that has no complete replica, can block copies of its parent.
-- After a recovery by `e4d6857`, a lost child stays at 503 until its parent is forced again, and an overlapping parent keeps rows that `compact` does not erase.
 - A forced recovery takes a child's epoch from its database, which after a kill can lack the child's own last forced recovery. An overlapping parent then takes its range.
   The simulator shows that only with altered messages. No way is known to get such a pair of partitions otherwise.
-- `SegmentFile.copyReplayedRecords` reads a segment again without checking its frames. `raft/wal-cut` may outlast an erasure while a group never recovers.
 
 ## Stores, search and embedder
 

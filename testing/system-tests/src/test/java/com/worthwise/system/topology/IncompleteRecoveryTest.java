@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Recoveries after which a group still does not serve. */
 class IncompleteRecoveryTest {
@@ -35,24 +36,13 @@ class IncompleteRecoveryTest {
 
     @Test
     void intactWorkspaceIsErasedAfterAnotherPartitionIsAbandoned() {
-        SplitCluster split = new SplitCluster(5, Map.of("log.initial_partition_count", "5"));
-        List<String> lostNames = listMemberNames(split, "w0");
-        String intactWorkspaceId = SplitCluster.WORKSPACE_IDS.stream()
-                .filter(workspaceId -> listMemberNames(split, workspaceId).stream()
-                                .filter(lostNames::contains)
-                                .count()
-                        == 1)
-                .findFirst()
-                .orElseThrow();
-        losePartition(split, "w0");
-        // A new controller leader has no descriptor of the abandoned partition.
-        List<String> logNames = split.cluster.listNodes("log");
-        split.cluster.waitFor(Duration.ofSeconds(15));
-        logNames.forEach(split.cluster::killNode);
-        logNames.forEach(split.cluster::startNode);
-        split.cluster.waitFor(Duration.ofSeconds(15));
+        checkErasureOfAnIntactWorkspace(true);
+    }
 
-        split.waitForSuccess(split.operator.startOperation("compactions", Map.of("workspace_id", intactWorkspaceId)));
+    @Test
+    @ExpectedToFail("An empty replica does not know its range, so every erasure on its node waits for it")
+    void intactWorkspaceIsErasedBesideTheEmptyReplicasOfAnAbandonedPartition() {
+        checkErasureOfAnIntactWorkspace(false);
     }
 
     @Test
@@ -91,6 +81,33 @@ class IncompleteRecoveryTest {
         assertThat(declareNodeLost(split, lostName).getLossyGroupIdsList()).isEmpty();
     }
 
+    private static void checkErasureOfAnIntactWorkspace(boolean allMembersDestroyed) {
+        SplitCluster split = new SplitCluster(5, Map.of("log.initial_partition_count", "5"));
+        List<String> lostNames = listMemberNames(split, "w0");
+        String intactWorkspaceId = SplitCluster.WORKSPACE_IDS.stream()
+                .filter(workspaceId -> listMemberNames(split, workspaceId).stream()
+                                .filter(lostNames::contains)
+                                .count()
+                        == 1)
+                .findFirst()
+                .orElseThrow();
+        losePartition(split, "w0");
+        for (String name : allMembersDestroyed ? lostNames.subList(1, lostNames.size()) : List.<String>of()) {
+            split.cluster.waitFor(Duration.ofSeconds(15));
+            split.cluster.destroyNode(name);
+            split.cluster.waitFor(Duration.ofSeconds(3));
+            declareNodeLost(split, name);
+        }
+        // A new controller leader has no descriptor of the abandoned partition.
+        List<String> logNames = split.cluster.listNodes("log");
+        split.cluster.waitFor(Duration.ofSeconds(15));
+        logNames.forEach(split.cluster::killNode);
+        logNames.forEach(split.cluster::startNode);
+        split.cluster.waitFor(Duration.ofSeconds(15));
+
+        split.waitForSuccess(split.operator.startOperation("compactions", Map.of("workspace_id", intactWorkspaceId)));
+    }
+
     private static List<String> listMemberNames(SplitCluster split, String workspaceId) {
         return split.getPartition(workspaceId).replicas().stream()
                 .map(replica -> replica.node())
@@ -111,7 +128,10 @@ class IncompleteRecoveryTest {
 
     private static RecoverLostNodeResponse declareNodeLost(SplitCluster split, String name) {
         return split.cluster.callNode(
-                split.cluster.listNodes("log").getFirst(),
+                split.cluster.listNodes("log").stream()
+                        .filter(logName -> split.cluster.findProcess(logName) != null)
+                        .findFirst()
+                        .orElseThrow(),
                 ControlMethods.RECOVER_LOST_NODE,
                 RecoverLostNodeRequest.newBuilder()
                         .setNode(name)

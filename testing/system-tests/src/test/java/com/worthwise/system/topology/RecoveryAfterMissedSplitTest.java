@@ -1,29 +1,27 @@
 package com.worthwise.system.topology;
 
-import java.util.Comparator;
-import com.worthwise.consensus.message.ReadRowsResponse;
-import com.worthwise.consensus.message.ReadRowsRequest;
-import com.worthwise.log.message.RepairRows;
-import com.worthwise.log.message.RepairQuery;
-import com.worthwise.protocol.message.PartitionLocation;
-import com.worthwise.protocol.Keys;
-import com.worthwise.protocol.PartitionEpochs;
-import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.ByteString;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.worthwise.client.model.ClusterStatus;
 import com.worthwise.client.model.Operation;
+import com.worthwise.consensus.message.ReadRowsRequest;
+import com.worthwise.consensus.message.ReadRowsResponse;
 import com.worthwise.consensus.message.RecoveryStep;
 import com.worthwise.consensus.replica.ConsensusMethods;
+import com.worthwise.log.message.RepairQuery;
+import com.worthwise.log.message.RepairRows;
 import com.worthwise.protocol.ControlMethods;
+import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.LogMethods;
+import com.worthwise.protocol.PartitionEpochs;
 import com.worthwise.protocol.message.ChangeMembershipRequest;
 import com.worthwise.protocol.message.ChangePartitionRequest;
 import com.worthwise.protocol.message.CreatePartitionReplicaRequest;
 import com.worthwise.protocol.message.ForceRecoveryRequest;
+import com.worthwise.protocol.message.PartitionLocation;
 import com.worthwise.protocol.message.RecoverLostNodeRequest;
 import com.worthwise.protocol.message.RecoverLostNodeResponse;
 import com.worthwise.protocol.message.Replica;
@@ -35,6 +33,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -43,6 +42,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A partition loses two members, and a forced recovery continues from the third, which has missed splits. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -251,7 +251,12 @@ class RecoveryAfterMissedSplitTest {
     void supersededChildIsReportedAsLossyWhicheverLostNodeIsNamedFirst(boolean childMemberFirst) {
         startCluster(7);
         // Voters of the controller survive, and know the child.
-        List<String> voterNames = split.operator.findStatus("").orElseThrow().controllerVoters();
+        List<String> voterNames = new ArrayList<>();
+        split.operator
+                .sendRequest("GET", "/v1/admin/cluster", null)
+                .parseTree()
+                .path("controller_voters")
+                .forEach(name -> voterNames.add(name.asText()));
         List<String> spareNames = split.listSpareNames().stream()
                 .sorted(Comparator.comparing(voterNames::contains))
                 .limit(2)
@@ -261,10 +266,7 @@ class RecoveryAfterMissedSplitTest {
         ClusterStatus.Shard child = replaceMember(WORKSPACE_IDS.get(6), survivorName, spareNames.getFirst());
         cluster.killNode(lostNames.getLast());
         cluster.waitFor(Duration.ofSeconds(10));
-        replaceMember(
-                WORKSPACE_IDS.get(6),
-                lostNames.getLast(),
-                spareNames.getLast());
+        replaceMember(WORKSPACE_IDS.get(6), lostNames.getLast(), spareNames.getLast());
         cluster.waitFor(Duration.ofSeconds(3));
         spareNames.forEach(cluster::destroyNode);
         lostNames.forEach(cluster::destroyNode);
@@ -281,6 +283,55 @@ class RecoveryAfterMissedSplitTest {
 
         assertThat(response.getLossyGroupIdsList()).contains(1L, Long.parseLong(child.shardId()));
         assertThat(response.getAbandonedGroupIdsList()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail("A recovery by e4d6857 left no mark in the epoch, so nothing shows that the child is superseded")
+    void parentThatAnEarlierReleaseRecoveredServesTheRangeOfALostChild() {
+        startCluster(5);
+        cluster.killNode(survivorName);
+        split.splitPartition(WORKSPACE_IDS.get(6));
+        // A replica that takes itself for superseded appends the recovery command of that release.
+        ByteString owner = PartitionLocation.newBuilder()
+                .setEpoch(PartitionEpochs.FORCED_RECOVERY_INCREMENT)
+                .build()
+                .toByteString();
+        cluster.getSimulation()
+                .getNetwork()
+                .setInterceptor((message, deliver) -> deliver.accept(
+                        message.payload() instanceof RecoveryStep step
+                                ? step.toBuilder()
+                                        .addRecoveredDescriptions(owner)
+                                        .build()
+                                : message.payload()));
+
+        recoverFromSurvivor();
+
+        split.assertPagesReadable();
+    }
+
+    @Test
+    @ExpectedToFail("Only a forced recovery takes the range of a live child from its parent")
+    void compactionErasesTheRowsThatAnOverlappingParentHasOfItsChild() throws InvalidProtocolBufferException {
+        recoverParentOverLiveChild();
+        String workspaceId = WORKSPACE_IDS.get(6);
+        split.operator.sendRequest("DELETE", SplitCluster.getPagePath(workspaceId), null);
+        split.waitForSuccess(split.operator.startOperation("compactions", Map.of()));
+
+        RepairQuery query = RepairQuery.newBuilder()
+                .setKey(Keys.createDocumentKey(Keys.createWorkspaceKey(workspaceId), "page"))
+                .build();
+        ReadRowsResponse response = cluster.callNode(
+                split.getPartition(WORKSPACE_IDS.getFirst()).leader(),
+                ConsensusMethods.READ_ROWS,
+                ReadRowsRequest.newBuilder()
+                        .setGroupId(1)
+                        .setQuery(query.toByteString())
+                        .build());
+
+        assertThat(RepairRows.parseFrom(response.getAnswers(0).getRows()).hasPageText())
+                .as("the parent has the deleted text")
+                .isFalse();
     }
 
     /** The first recovery removes the survivor without a loss, or continues from another replica alone. */
