@@ -181,6 +181,8 @@ final class BalanceRules {
         String leaderAddress = shard == null ? group.leaderAddress() : Transitions.getOwnerAddress(shard);
         NodeLoad successor = set.addresses().stream()
                 .filter(address -> !address.equals(leaderAddress) && pool.getHealth(address) == Health.STABLE)
+                // A log replica on a nearly full disk would hand the leadership over again.
+                .filter(address -> shard != null || !pool.isDiskLow(address))
                 .map(pool::getLoad)
                 .min(NodeLoad.orderByLeaders(set.load()))
                 .orElse(null);

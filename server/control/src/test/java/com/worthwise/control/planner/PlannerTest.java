@@ -287,6 +287,17 @@ class PlannerTest {
     }
 
     @Test
+    void givesNoLeadershipToANodeWithAFullDisk() {
+        PlannerHarness harness = PlannerHarness.createCluster(3, 6);
+        harness.updateNode("n0", Health.STABLE, false, 1 << 20);
+        harness.model.partitions.values().forEach(partition -> partition.leaderAddress = "n1");
+        harness.runUntilQuiet();
+        assertThat(harness.model.partitions.values())
+                .extracting(partition -> partition.leaderAddress)
+                .containsOnly("n1", "n2");
+    }
+
+    @Test
     void swapsShardsUntilTheBytesAreNearTheMean() {
         PlannerHarness harness = PlannerHarness.createCluster(6, 30);
         harness.setChunkCounts(
