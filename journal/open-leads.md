@@ -11,7 +11,6 @@ been shown are in the [README](../README.md#known-issues).
 ## Stores, search and embedder
 
 - An embedder that refuses the probe text itself stays marked as failing after any outage. If only long probes fail on one node, it never hands over.
-- `hasSkippedOnlyAdditions` ignores a put and its delete that a low disk both skipped. If space returns within 10 s, the text may be written after `compact`.
 - One node's harmful text may make another vector node count crashes against harmless workspaces. So may repeated outages with status 500, if the
   first failed chunk is replaced or embedded by another node.
 - A last text replica with permanent EIO, and one damaged text in the log, may leave the whole shard unavailable.

@@ -168,7 +168,8 @@ final class PartitionReads {
         long afterVersion = request.getAfterVersion();
         long maxWaitMillis = Math.min(Integer.toUnsignedLong(request.getMaxWaitMillis()), MAX_WAIT_MILLIS);
         Supplier<FetchChangesResponse> read = () -> readFeedBatch(request);
-        if (afterVersion < current.getAppliedVersion() && !tail.hasChangeAfter(afterVersion)) {
+        if (afterVersion < current.getAppliedVersion()
+                && (request.getOmitSuperseded() || !tail.hasChangeAfter(afterVersion))) {
             CompletableFuture<FetchChangesResponse> result = admitRead();
             context.getBacklogExecutor().execute(() -> runReadAtVersion(result, afterVersion, read));
             return result;
@@ -197,6 +198,7 @@ final class PartitionReads {
     FetchChangesResponse findRecentChanges(FetchChangesRequest fetch) {
         long afterVersion = fetch.getAfterVersion();
         if (!group.isServing()
+                || fetch.getOmitSuperseded()
                 || (afterVersion != state.getApplied().getAppliedVersion() && !tail.hasChangeAfter(afterVersion))) {
             return null;
         }

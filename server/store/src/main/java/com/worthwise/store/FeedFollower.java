@@ -67,6 +67,9 @@ final class FeedFollower implements FeedFetch.Listener {
     /** Until the end of the feed, a batch can omit a change that a later one supersedes. */
     private boolean lookAheadComplete;
 
+    /** An erasure can have completed without the changes up to this version, so those that are superseded must never be written. */
+    private long skippedThroughVersion;
+
     private long nextSpaceCheckMillis = Long.MIN_VALUE;
     private long lastInSyncMillis;
     private long lastResponseMillis;
@@ -116,6 +119,7 @@ final class FeedFollower implements FeedFetch.Listener {
     /** Starts the next fetch. Call it once from outside. */
     void fetchChanges() {
         if (lookAheadVersion >= 0 && !checkLackOfSpace()) {
+            skippedThroughVersion = Math.max(skippedThroughVersion, lookAheadVersion);
             lookAheadVersion = -1;
             replacedWorkspaceKeys.clear();
         }
@@ -183,6 +187,7 @@ final class FeedFollower implements FeedFetch.Listener {
                 .setAfterVersion(afterVersion)
                 .setIncludeText(store.needsPageText() && lookAheadVersion < 0)
                 .setOmitUnchangedText(hasEveryDocument)
+                .setOmitSuperseded(afterVersion < skippedThroughVersion)
                 .setCompleteVersion(checkpoint.getCompleteVersion())
                 .setMaxBytes(
                         recovery.isThrottled() || recovery.isAfterOutage()

@@ -45,7 +45,9 @@ public final class FeedBatch {
         applied.requireRange(request.getRange());
         FeedBatch batch = new FeedBatch(state, request);
         batch.response.setSourceAppliedVersion(applied.getAppliedVersion());
-        batch.addFromTail(tail, applied.getAppliedVersion());
+        if (!request.getOmitSuperseded()) {
+            batch.addFromTail(tail, applied.getAppliedVersion());
+        }
         if (batch.response.getThroughVersion() == applied.getAppliedVersion()) {
             batch.response.setThroughLogTimeMillis(applied.position().getLogTimeMillis());
         } else if (batch.response.getThroughVersion() == request.getAfterVersion()) {

@@ -2,12 +2,19 @@ package com.worthwise.system.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.message.Change;
+import com.worthwise.protocol.message.FetchChangesResponse;
+import com.worthwise.runtime.disk.DiskFile;
 import com.worthwise.simulator.SimulatedDisk;
 import com.worthwise.system.operations.DataDirectorySearch;
 import com.worthwise.system.simulation.SimulatedCluster;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -43,6 +50,48 @@ class ErasureSimulationTest {
         runUntilMillis(editMillis + 1000 * MAX_DELAY_SECONDS);
 
         assertThat(nodeNames).noneMatch(this::holdsSecret);
+    }
+
+    @Test
+    void storeThatRegainsSpaceWritesNoPageThatWasErasedMeanwhile() {
+        api = new SimulatedApi(1, Map.of("store.batch_size", "4KiB", "placement.min_free_disk", "0"));
+        api.workspace.putText("first", "harmless");
+        api.waitUntilSettled();
+        try (DiskFile file = api.cluster.findProcess("text-1").getDisk().openFile("other")) {
+            file.write(0, ByteBuffer.allocate(16 << 20));
+        }
+        SimulatedDisk disk = api.simulation.getDisk(SimulatedCluster.getAddress("text-1"));
+        // Under half of the minimum, which is a 25th of the disk.
+        disk.setTotalBytes(disk.getUsedBytes() + (250 << 10));
+        api.simulation.runFor(Duration.ofSeconds(1));
+        api.workspace.putText("page", SECRET + " " + TestWorkspace.createPage("a", 12));
+        api.workspace.putText("second", TestWorkspace.createPage("b", 12));
+        api.workspace.deleteDocument("page").requireSuccess();
+        runOperation("compactions", Map.of());
+        assertThat(holdsSecret("text-1")).isFalse();
+
+        List<Change> receivedChanges = new ArrayList<>();
+        api.simulation.getNetwork().setInterceptor((message, deliver) -> {
+            if (message.payload() instanceof FetchChangesResponse batch
+                    && message.receiver().startsWith("text-1")) {
+                receivedChanges.addAll(batch.getChangesList());
+            }
+            deliver.accept(message.payload());
+        });
+        disk.setTotalBytes(Long.MAX_VALUE);
+        api.simulation.runFor(Duration.ofSeconds(10));
+
+        // The simulated row store keeps no obsolete values, so the disk would not show a text that was written and
+        // deleted.
+        assertThat(receivedChanges)
+                .filteredOn(change -> change.getKind() == Change.Kind.DOCUMENT)
+                .extracting(change -> Keys.getDocumentId(change.getKey()))
+                .containsOnly("second");
+        api.cluster.killNode("text-2");
+        assertThat(api.workspace
+                        .searchLatest("{'mode': 'keyword', 'query': 'b0'}")
+                        .listHitValues("document_id"))
+                .containsExactly("second");
     }
 
     private boolean holdsSecret(String nodeName) {
