@@ -94,6 +94,15 @@ class AdminApiTest {
     }
 
     @Test
+    void documentsTheResponseForADamagedDocument() {
+        assertThat(List.of("GET", "PUT", "PATCH", "DELETE"))
+                .allMatch(method -> client.getContract()
+                        .findOperation(method, "/v1/workspaces/w/documents/d")
+                        .required("responses")
+                        .has("500"));
+    }
+
+    @Test
     void everyDocumentedEndpointExistsAndNeedsValidKey() {
         List<String> endpoints = new ArrayList<>();
         ApiClient.parseJson(fetchPath(cluster.gateways().getFirst(), "/openapi.json")

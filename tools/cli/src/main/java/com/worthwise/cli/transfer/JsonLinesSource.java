@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class JsonLinesSource implements ImportSource {
     private static final int MAX_LINE_LENGTH = 32 << 20;
     private static final int MAX_WORKSPACE_LINE_LENGTH = 4096;
+    private static final Pattern DOCUMENT_ID_FIELD = Pattern.compile("\"document_id\"\\s*:");
     private static final List<String> FIELD_NAMES = List.of(
             "document_id",
             "text",
@@ -124,7 +125,7 @@ final class JsonLinesSource implements ImportSource {
             for (String line = lines.readLine(); line != null; line = lines.readLine()) {
                 lineNumber++;
                 if (line.contains("\"deleted\"")
-                        && !line.contains("\"document_id\"")
+                        && !DOCUMENT_ID_FIELD.matcher(line).find()
                         && tryParseLine(line) instanceof ImportRecord.OfWorkspace record) {
                     cancelledLines.addWorkspaceLine(record, lineNumber);
                 }

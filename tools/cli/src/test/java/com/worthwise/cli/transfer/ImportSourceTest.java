@@ -14,6 +14,7 @@ import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -198,6 +199,19 @@ final class ImportSourceTest {
         readSource(new ZipSource(Files.write(directory.resolve("xz.zip"), archive), UTF_8, "w"));
 
         assertThat(errors.toString()).contains("xz.zip/a.md: ", "XZ is not supported");
+    }
+
+    @Test
+    void deletionCancelsTheLinesOfAWorkspaceWhoseIdIsAFieldName() throws IOException {
+        Path file = Files.writeString(directory.resolve("backup.jsonl"), """
+                {"workspace_id": "document_id", "document_id": "a", "text": "cancelled"}
+                {"workspace_id": "document_id", "deleted": true}
+                """);
+        List<ImportRecord> records = new ArrayList<>();
+
+        new JsonLinesSource(file, UTF_8, null).readRecords(records::add, report);
+
+        assertThat(records).singleElement().isInstanceOf(ImportRecord.OfWorkspace.class);
     }
 
     private static byte[] createArchive(Charset nameEncoding, Map<String, byte[]> contentsByName) throws IOException {
