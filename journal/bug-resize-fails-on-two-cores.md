@@ -43,3 +43,5 @@ eight pinned cores that other processes also used, at normal priority, with 1 Gi
 No edit got 503 or 504. So the cold cluster does not carry this load without splits either. But **each run with splits refused more after the first round than any control**,
 so this does not show that splits refuse nothing. No run reached its audit. Those with splits, and a fourth, failed because an exact search was not complete for 5 minutes.
 In the fourth, the responses that we read were partial or 429, because the vector replicas had no free thread. The controls ended before that stage.
+
+On 32 cores, the full size [refused none of 7.6 million writes](../docs/performance.md) through four rounds of splits, although other work kept the machine saturated.
