@@ -11,6 +11,8 @@ later replay drops those workspaces' earlier changes. An erasure proceeds if no 
 rose from 6 to 43 MiB within 11 s, and the other workspaces' pages became searchable.
 
 **Rejected.** Applying document deletions early too: the queue of the keyword index needs a workspace's changes in version order.
+A later prototype passed `LowDiskTest.erasureReachesAPageDeletion*` and was dropped for the same reason: by reading, indexing an early tombstone raises
+`indexedVersion` above the skipped puts, which keyword searches would then never find.
 
 **Test.** `LowDiskTest.erasureReachesADeletionBelowHalfOfTheMinimum`.
 

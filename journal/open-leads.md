@@ -10,15 +10,13 @@ been shown are in the [README](../README.md#known-issues).
 
 ## Stores, search and embedder
 
-- An embedder that refuses the probe text itself stays marked as failing after any outage. If only long probes fail on one node, it never hands over.
-- One node's harmful text may make another vector node count crashes against harmless workspaces. So may repeated outages with status 500, if the
-  first failed chunk is replaced or embedded by another node.
+- If only long probes fail on one node, it never hands over.
+- Repeated outages with status 500 may count as crashes of a harmless workspace, if the first failed chunk is replaced or embedded by another node.
 - A last text replica with permanent EIO, and one damaged text in the log, may leave the whole shard unavailable.
 - `WriteStallLimits.setLimits` writes an OPTIONS file on a nearly full disk.
 - Under faults, a history check of `e4d6857` noted `lag_ms` over 5 s too high 33 times and 1,305 chunks that were embedded again. Nobody has compared
   those with the documented exceptions.
-- After a title edit, a keyword hit may keep the replaced title's score. A chunk that the keyword source of a hybrid search rejects for that reason may not
-  be emitted again by a later vector round.
+- After a title edit, a keyword hit may keep the replaced title's score.
 - A text shard that misses the statistics read is not asked again, so a search may be `partial` well before its timeout. `KeywordSearch` may count queued documents twice in its statistics.
 
 ## Clients and gateway

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.worthwise.embedder.EmbeddingException;
 import com.worthwise.embedder.EmbeddingException.Kind;
+import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.message.Freshness;
 import com.worthwise.runtime.settings.Settings;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -308,6 +310,68 @@ class DegradedEmbedderTest {
         cluster.runFor(300_000);
 
         assertThat(cluster.embedder.calls).noneMatch(DegradedEmbedderTest::hasFailingInput);
+    }
+
+    @Test
+    void crashesByAnotherNodeSeldomExtendABackoff() {
+        assertThat(IntStream.rangeClosed(1, 12)
+                        .filter(DegradedEmbedderTest::hasLateEditAfterARestart)
+                        .count())
+                .isLessThanOrEqualTo(6);
+    }
+
+    @Test
+    @ExpectedToFail("A harmless chunk is sometimes sent again together with the other node's harmful one")
+    void crashesByAnotherNodeNeverExtendABackoff() {
+        assertThat(IntStream.rangeClosed(1, 100).anyMatch(DegradedEmbedderTest::hasLateEditAfterARestart))
+                .isFalse();
+    }
+
+    /** Node 1 has a page that crashes the server, which then answers 500 for 15 s. Node 2 has only harmless edits. */
+    private static boolean hasLateEditAfterARestart(int seed) {
+        VectorCluster cluster = new VectorCluster(seed, Settings.DEFAULTS);
+        cluster.announceShard(1, cluster.createShard(Keys.getPrefixRange(Keys.createWorkspaceKey("w")), 1));
+        cluster.announceShard(2, cluster.createShard(Keys.getPrefixRange(Keys.createWorkspaceKey("h")), 2));
+        cluster.runFor(3000);
+        AtomicLong restartMillis = new AtomicLong();
+        cluster.embedder.faults = inputs -> {
+            long nowMillis = cluster.log.getTimeMillis();
+            if (nowMillis >= restartMillis.get() && hasFailingInput(inputs)) {
+                restartMillis.set(nowMillis + 15_000);
+            }
+            return nowMillis < restartMillis.get() ? new EmbeddingException(Kind.INPUT, "failed", null, 500) : null;
+        };
+        cluster.log.putDocument(
+                "w",
+                "page",
+                IntStream.range(0, 10).mapToObj(index -> "failing " + index).toArray(String[]::new));
+        for (int index = 0; index < 1200; index++) {
+            cluster.log.putDocument("h", "p" + index, "edit " + index);
+            cluster.runFor(250);
+            if (cluster.log.getTimeMillis() > restartMillis.get() + 5000) {
+                Freshness freshness = cluster.readFreshness(2, "h");
+                assertThat(freshness.getRejectedChunkCount()).isZero();
+                // The edits of the last 2 s may be pending.
+                if (freshness.getVersion() < cluster.log.history.size() - 8L) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    @Test
+    @ExpectedToFail("After an outage, only a successful probe lets chunks be sent")
+    void serverThatRefusesTheProbeTextEmbedsAgainAfterAnOutage() {
+        cluster.embedder.faults = _ -> new EmbeddingException(Kind.RETRYABLE, "502");
+        cluster.importDocuments("w", 10, 4);
+        cluster.runFor(60_000);
+
+        cluster.embedder.faults = inputs -> inputs.getFirst().startsWith("availability probe")
+                ? new EmbeddingException(Kind.INPUT, "refused", null, 400)
+                : null;
+
+        cluster.assertConverged();
     }
 
     private void crashOnFailingInputs() {

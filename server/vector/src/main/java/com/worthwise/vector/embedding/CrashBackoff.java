@@ -3,6 +3,7 @@ package com.worthwise.vector.embedding;
 import com.google.protobuf.ByteString;
 import com.worthwise.protocol.ChunkHash;
 import com.worthwise.runtime.timing.RetryPolicy;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -26,6 +27,10 @@ final class CrashBackoff {
     private static final long REJECTED_RETRY_DELAY_MILLIS =
             Duration.ofMinutes(10).toMillis();
     private static final long MAX_DELAY_MILLIS = REJECTED_RETRY_DELAY_MILLIS / 2;
+
+    /** All nodes see the same recovery. With equal delays, one's harmless chunks would be sent together with another's harmful ones. */
+    private static final int MAX_JITTER_MILLIS = 1000;
+
     private static final int MAX_OUTAGE_SHIFT = 4;
     private static final long NO_OUTAGE = Long.MAX_VALUE;
 
@@ -139,6 +144,12 @@ final class CrashBackoff {
     /** Returns the time before which no suspect task of the workspace should be sent. */
     long getResumeMillis(ByteString workspaceKey) {
         Crashes crashes = crashesByWorkspace.get(workspaceKey);
-        return crashes == null ? Long.MIN_VALUE : crashes.recoveryMillis + crashes.computeDelayMillis();
+        if (crashes == null) {
+            return Long.MIN_VALUE;
+        }
+        long seed = crashes.recoveryMillis + workspaceKey.asReadOnlyByteBuffer().getLong();
+        return crashes.recoveryMillis
+                + crashes.computeDelayMillis()
+                + Math.floorMod(HashCommon.mix(seed), MAX_JITTER_MILLIS);
     }
 }

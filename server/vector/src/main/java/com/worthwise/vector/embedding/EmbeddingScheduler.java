@@ -425,8 +425,9 @@ public final class EmbeddingScheduler {
             batchBytesLimit = Math.clamp(callBytes / 2, MIN_BATCH_BYTES, batchBytesLimit);
         }
         if (inputSuspected || (ambiguous && slots.isOverdue(call, nowMillis))) {
+            boolean failedBefore = call.suspect || call.tasks.getFirst().isolationSize > 0;
             if (isolateTasks(call) && !call.probe) {
-                recordSuspectFailure(call, ambiguous, exception, nowMillis);
+                recordSuspectFailure(call, ambiguous, failedBefore, exception, nowMillis);
             }
         }
         EmbeddingTask first = call.tasks.getFirst();
@@ -491,7 +492,8 @@ public final class EmbeddingScheduler {
         return oneWorkspace;
     }
 
-    private void recordSuspectFailure(Call call, boolean ambiguous, EmbeddingException exception, long nowMillis) {
+    private void recordSuspectFailure(
+            Call call, boolean ambiguous, boolean failedBefore, EmbeddingException exception, long nowMillis) {
         if (ambiguous) {
             call.tasks.forEach(
                     task -> suspectDocumentKeys.addLast(task.chunk.getDocument().getKey()));
@@ -499,7 +501,11 @@ public final class EmbeddingScheduler {
                 suspectDocumentKeys.removeFirst();
             }
         }
-        if (call.afterSuccess && (ambiguous ? call.suspect : exception.isModelFailure())) {
+        // Under traffic, some new chunk is in flight whenever another node crashes the server. That must not extend a
+        // backoff.
+        boolean countable = failedBefore
+                || !crashBackoff.hasRecentCrash(call.tasks.getFirst().getWorkspaceKey());
+        if (call.afterSuccess && (ambiguous ? call.suspect : exception.isModelFailure() && countable)) {
             crashBackoff.recordFailure(call.tasks, nowMillis);
         }
     }
