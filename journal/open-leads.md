@@ -11,6 +11,9 @@ been shown are in the [README](../README.md#known-issues).
 ## Stores, search and embedder
 
 - If only long probes fail on one node, it never hands over.
+- `KeywordIndexer.runStep` flushes and commits on the indexing threads that all text replicas share, so slow fsyncs may delay keyword freshness. With 32
+  replicas on 3 cores of an overloaded machine, the reported lag had a p99 of 21 s, and once reached 107 s after faults. On a quiet machine the p99 was 2.2 s,
+  with and without commits. `GET W` does not include that lag.
 - Repeated outages with status 500 may count as crashes of a harmless workspace, if the first failed chunk is replaced or embedded by another node.
 - A last text replica with permanent EIO, and one damaged text in the log, may leave the whole shard unavailable.
 - `WriteStallLimits.setLimits` writes an OPTIONS file on a nearly full disk.
