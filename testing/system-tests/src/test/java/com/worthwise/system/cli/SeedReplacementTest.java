@@ -51,7 +51,10 @@ final class SeedReplacementTest {
 
             assertThat(directory).isDirectoryContaining("glob:**/secret.grown-*");
             cluster.deleteNodeData(SEED_NAME);
-            Path restoredFile = Files.copy(secretFile, directory.resolve("restored"));
+            // A replaced machine has a copy of the secret, and no history file beside it.
+            Path restoredFile = Files.copy(
+                    secretFile,
+                    Files.createDirectory(directory.resolve("restored")).resolve("secret"));
             cluster.updateSettings(Map.of("security.secret_file", restoredFile.toString()));
             cluster.startNode(SEED_NAME);
 
