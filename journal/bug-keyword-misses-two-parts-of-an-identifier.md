@@ -8,5 +8,6 @@
 - **Test.** `AnalysisTest.matchesVariant` and `ignoresDifferentWord`. `RelevanceTest` was not run again.
 - **Cost.** Up to n - 1 more terms for an identifier of n parts, if n is at least 3. They count towards the chunk's length. `KEYWORD_POSTINGS`
   keeps version 2, which no release has written.
+- **Base64.** The first version [slowed its analysis](bug-inline-image-fails-keyword-searches.md), so a word with over six camel-case parts gets no pairs.
 - **Limit.** A query that joins three or more parts in one case matches only a whole word: `getusername` does not find `getUserNameById`. All
   runs of parts would take quadratic space.

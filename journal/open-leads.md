@@ -16,7 +16,7 @@ been shown are in the [README](../README.md#known-issues).
   with and without commits. `GET W` does not include that lag.
 - Repeated outages with status 500 may count as crashes of a harmless workspace, if the first failed chunk is replaced or embedded by another node.
 - A last text replica with permanent EIO, and one damaged text in the log, may leave the whole shard unavailable.
-- `WriteStallLimits.setLimits` writes an OPTIONS file on a nearly full disk.
+- `WriteStallLimits.setLimits` writes an OPTIONS file on a nearly full disk. By reading, that happens only before a flush or just after opening, which write files too.
 - Under faults, a history check of `e4d6857` noted `lag_ms` over 5 s too high 33 times and 1,305 chunks that were embedded again. Nobody has compared
   those with the documented exceptions.
 - After a title edit, a keyword hit may keep the replaced title's score.

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.apache.lucene.search.similarities.Similarity;
 import org.apache.lucene.util.SmallFloat;
@@ -45,10 +46,18 @@ public final class TextScan {
 
     /** A document that does not pass the filter still counts for the statistics, as it does in postings. */
     public void addDocument(KeywordDocument document) {
+        addChunks(document, () -> false);
+    }
+
+    /** Adds the chunks of {@code document} until {@code mustStop} is true. Returns false if that omitted any. */
+    public boolean addChunks(KeywordDocument document, BooleanSupplier mustStop) {
         MetadataRow metadata = document.metadata();
         boolean visible = matcher.matchesDocument(
                 metadata.getReadersList(), metadata.getHeader().getAttributesList());
         for (KeywordDocument.Chunk chunk : document.listChunks()) {
+            if (mustStop.getAsBoolean()) {
+                return false;
+            }
             long previousTermCount = termCount;
             chunk.visitTexts(text -> TextAnalyzer.visitTerms(text, prefixFilter, this::countTerm));
             chunkCount++;
@@ -58,6 +67,7 @@ public final class TextScan {
                 matches.add(new Match(document.key(), document.version(), chunk.hash(), norm, occurrences));
             }
         }
+        return true;
     }
 
     public KeywordStatistics getStatistics() {

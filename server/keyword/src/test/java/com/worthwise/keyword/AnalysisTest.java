@@ -113,6 +113,12 @@ class AnalysisTest {
     }
 
     @Test
+    void wordWithManyPartsGetsNoPairs() {
+        assertThat(matchesText("github", "createGitHubClientForUser")).isTrue();
+        assertThat(matchesText("gkqw", "aBcDefGkQwXyZpLm")).isFalse();
+    }
+
+    @Test
     void everyEmojiIsOneDistinctTerm() {
         List<List<ByteString>> terms = IntStream.rangeClosed(0, Character.MAX_CODE_POINT)
                 .filter(codePoint -> Character.isEmoji(codePoint) && Character.isExtendedPictographic(codePoint))

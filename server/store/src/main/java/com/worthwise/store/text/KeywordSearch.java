@@ -116,10 +116,11 @@ final class KeywordSearch {
             if (cost >= maxCost) {
                 return false;
             }
-            DocumentReader reader = new DocumentReader(snapshot, this::scanDocument);
+            boolean mayStop = request.getTarget().getMinVersion() == 0;
+            DocumentReader reader = new DocumentReader(snapshot, mayStop ? this::scanUntilStop : this::scanDocument);
             try (DatabaseReader.Cursor cursor = DocumentReader.openCursor(snapshot, workspaceKey)) {
                 while (cursor.advance()) {
-                    if (request.getTarget().getMinVersion() == 0 && isNearDeadline()) {
+                    if (mayStop && isNearDeadline()) {
                         omitDocuments();
                         return true;
                     }
@@ -190,6 +191,15 @@ final class KeywordSearch {
         requireNotExpired();
         scan.addDocument(document);
         context.scannedChunks.increment(document.text().getChunks().getChunkCount());
+    }
+
+    /** One page can take longer than the whole timeout. */
+    private void scanUntilStop(KeywordDocument document) {
+        if (scan.addChunks(document, this::isNearDeadline)) {
+            context.scannedChunks.increment(document.text().getChunks().getChunkCount());
+        } else {
+            omitDocuments();
+        }
     }
 
     private SearchKeywordsResponse createResponse(@Nullable PostingsSearch postings) {
