@@ -1,0 +1,22 @@
+# The testers' scripts and the mutations, run again
+
+A model ran both on a shared machine of 32 cores, once each.
+
+## Scripts
+
+Independent testers (models) showed most bugs of release `e4d6857` with 65 scripts, each of which starts real processes. They are not in this repository.
+The 13 about clients ran on `6ac9df88`, and the others on `7cadfb9b`. **62 pass.** Three fail as written, and copies that still cause their faults passed on `43abf57f`:
+
+| Script | Why it fails |
+|---|---|
+| [A WAL entry that is damaged on two disks](bug-damaged-wal-entry-cuts-log.md) | It waits for a put, which is refused until an operator accepts the loss of that entry |
+| [An import's resend after a reopening](bug-import-resend-applies-twice.md) | It delays the first request, which no longer has the page |
+| [A revocation during a gateway's pause](bug-revoked-key-accepted.md) | It requires 200 while the gateway is paused, and gets 504 |
+
+Some scripts time a fault by a file name or a log line. For the 62 we read the verdict, and did not check that each fault still meets its moment.
+One more script, about the default delay of erasure, needs `faketime` and was not run.
+
+## Mutations
+
+`bin/test-mutations` detected all 31, in three runs on commits from `43abf57f` to `2935f654`. None needed a repair. The four `random-*` ones were
+detected by seeds 8, 2, 2 and 9.
