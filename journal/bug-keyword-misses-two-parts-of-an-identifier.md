@@ -10,4 +10,4 @@
   keeps version 2, which no release has written.
 - **Base64.** The first version [slowed its analysis](bug-inline-image-fails-keyword-searches.md), so a word with over six camel-case parts gets no pairs.
 - **Limit.** A query that joins three or more parts in one case matches only a whole word: `getusername` does not find `getUserNameById`. All
-  runs of parts would take quadratic space.
+  runs of parts would take quadratic space. Digits belong to the part before them, so `github` does not find `GitHub2Client`, nor `oauth` `OAuth2Client`.
