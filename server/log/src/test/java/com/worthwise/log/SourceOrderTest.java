@@ -12,6 +12,7 @@ import com.worthwise.protocol.message.Attribute;
 import com.worthwise.protocol.message.AttributeList;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.DocumentHeader;
+import com.worthwise.protocol.message.FieldSource;
 import com.worthwise.protocol.message.PatchDocument;
 import com.worthwise.protocol.message.StringList;
 import com.worthwise.protocol.message.WriteOperation;
@@ -200,6 +201,36 @@ final class SourceOrderTest {
                 .commitStep(replica.read(reader -> BaseTextEraser.prepareStep(reader, ByteString.EMPTY)));
 
         assertThat(replica.state.readStoredRow(key)).isEqualTo(expected);
+    }
+
+    @Test
+    void restoresOfAnEarlierReleaseCompareTheUnusableTitleOfATombstone() {
+        ByteString key = Operations.createKey(0, "page");
+        List<WriteOperation> operations = new ArrayList<>(List.of(
+                addSourceVersion(Operations.createPut(key, "text"), 1),
+                addSourceVersion(Operations.createPatch(key, "first"), 3),
+                addSourceVersion(Operations.createDelete(key), 2)));
+        for (String title : List.of("first", "second", "second", "")) {
+            WriteOperation.Builder restore = Operations.createDelete(key).toBuilder();
+            restore.getRestoreBuilder()
+                    .setOverwrite(true)
+                    .getTombstoneBuilder()
+                    .getHeaderBuilder()
+                    .setTitle(title);
+            LongStream.of(2, 3, 0, 2)
+                    .forEach(sourceVersion -> restore.getRestoreBuilder()
+                            .addSources(
+                                    sourceVersion == 0
+                                            ? FieldSource.newBuilder()
+                                            : FieldSource.newBuilder().setSourceVersion(sourceVersion)));
+            operations.add(restore.build());
+        }
+
+        assertThat(operations.stream()
+                        .map(operation -> replica.applyWrite(replica.prepareWrite(List.of(operation)), false)
+                                .getFirst()
+                                .getVersion()))
+                .containsExactly(1L, 2L, 3L, 3L, 4L, 4L, 5L);
     }
 
     private ByteString deleteBelowPatch(long patchSourceVersion) {

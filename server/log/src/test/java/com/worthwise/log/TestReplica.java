@@ -103,9 +103,14 @@ final class TestReplica implements PartitionState.Listener {
 
     /** Without hints, the entry is one of format version 1. */
     List<WriteResult> applyWrite(PreparedWrite write) {
+        return applyWrite(write, !write.hints().isEmpty());
+    }
+
+    /** Without {@code tracksLostSources}, the entry is one of an earlier release. */
+    List<WriteResult> applyWrite(PreparedWrite write, boolean tracksLostSources) {
         LogCommand.Builder command = createCommand()
                 .setOrdersFields(!write.hints().isEmpty())
-                .setTracksLostSources(!write.hints().isEmpty())
+                .setTracksLostSources(tracksLostSources)
                 .addAllHints(write.hints())
                 .setHintVersion(write.hintVersion());
         write.operations().forEach(operation -> command.addOperations(operation.toByteString()));

@@ -46,21 +46,22 @@ final class DocumentRestore {
      * Returns the result of a restore that must not change {@code stored}, or null.
      *
      * @param deletedVersion the version of the workspace's latest deletion, or 0
-     * @param comparesNotation false in entries of earlier releases, for which the attributes 1 and 1.0 are equal
+     * @param isCurrentFormat false in entries of earlier releases, which compare every retained field, and take 1 for 1.0
      * @param textEqual is called only for a live document with the chunks of the operation
      */
     static @Nullable WriteResult checkRestore(
             WriteOperation operation,
             DocumentRow stored,
             long deletedVersion,
-            boolean comparesNotation,
+            boolean isCurrentFormat,
             BooleanSupplier textEqual) {
         Restore restore = operation.getRestore();
         boolean unchanged = stored.getVersion() != 0 && !LostSources.isMarkAdded(stored, restore);
         for (Field field : Field.values()) {
             long restoredVersion = getSourceVersion(restore, field);
             long storedVersion = SourceOrder.getSourceVersion(stored, field);
-            boolean dropped = restoredVersion == storedVersion
+            boolean dropped = isCurrentFormat
+                    && restoredVersion == storedVersion
                     && (field == Field.TITLE || field == Field.ATTRIBUTES)
                     && ((!operation.hasPut()
                                     && SourceOrder.excludesDelayedPut(
@@ -82,7 +83,7 @@ final class DocumentRestore {
                             .build();
                 }
                 unchanged = false;
-            } else if (field == Field.ATTRIBUTES && comparesNotation && mayReplace && !dropped) {
+            } else if (field == Field.ATTRIBUTES && isCurrentFormat && mayReplace && !dropped) {
                 unchanged &= hasEqualNotation(operation, stored);
             }
         }

@@ -99,10 +99,14 @@ public final class LogTables {
      * tombstone of format version 2 can have fields that the result omits. Erasure rewrites it.
      */
     public static DocumentRow decodeDocument(ByteString value) {
+        return SourceOrder.dropUnusableFields(decodeWholeDocument(value));
+    }
+
+    /** Like {@link #decodeDocument(ByteString)}, but omits no field. */
+    static DocumentRow decodeWholeDocument(ByteString value) {
         return value.isEmpty()
                 ? DocumentRow.getDefaultInstance()
-                : SourceOrder.dropUnusableFields(parseInput(
-                        DocumentRow.parser(), value.substring(Long.BYTES).newCodedInput(), value.size()));
+                : parseInput(DocumentRow.parser(), value.substring(Long.BYTES).newCodedInput(), value.size());
     }
 
     /** Decodes a key of the change index, the log time of its value, or the live version of a document row. */

@@ -172,7 +172,11 @@ final class WriteTransaction {
                 ? hint.getDocument()
                 : readRow(key);
         rowBytes += value.size();
-        Document document = new Document(key, workspace, LogTables.decodeDocument(value));
+        // The restores of earlier releases compare all retained fields, and must assign the same versions in a replay.
+        Document document = new Document(
+                key,
+                workspace,
+                tracksLostSources ? LogTables.decodeDocument(value) : LogTables.decodeWholeDocument(value));
         document.mayBeOutdated = salvaged
                 && !SalvagedWrites.hasHintedContent(hint, Changes.hideIfDeleted(document.stored, workspace.row));
         return document;
@@ -326,7 +330,7 @@ final class WriteTransaction {
             applyText(operation.getPut(), hint, document, previous, row);
             document.mayBeOutdated = false;
         }
-        document.row = SourceOrder.dropUnusableFields(row.build());
+        document.row = tracksLostSources ? SourceOrder.dropUnusableFields(row.build()) : row.build();
         // Entries of earlier releases have no if_unchanged_since, so they replay as other replicas have applied them.
         boolean startsImport = operation.getRestore().hasIfUnchangedSince() && workspace.getDocumentCount() == 0;
         document.workspace.row = workspace.toBuilder()
