@@ -15,10 +15,13 @@
 | As the first, and the feed then delivers put 2 | That put got 409, so its text was lost | The patch had used its source version |
 
 **Fix.** A live line without `field_sources` equals one put, so the import replays that put. Any other line is patched with the source version of
-its readers, but only after a probe has shown that the stored text is at least as new as the line's. If the readers cannot be applied, the report says
+its readers, but only after a probe has shown that the stored text is at least as new as the line's text, title and attributes. If the readers cannot be applied, the report says
 so, and later lines without `readers` are refused. Only a line whose source version is at least as high ends that.
 
-**Limit.** An exported line with `field_sources` still sets no readers on a tombstone, or on an older text beside a newer field. The document is
+A second tester (a model) broke the first probe on real processes. It checked only the text, so the patch exposed a replaced title, and it took a conflict with
+another field for a newer text. Now only `stale_source_version` of both the restore and the probe allows the patch. `exportedReadersNeverRead*` tests that.
+
+**Limit.** An exported line with `field_sources` still sets no readers on a tombstone, on older content beside a newer field, or after a conflict. The document is
 then unchanged and the line is reported, as for any refused restore.
 
 **Tests.** In `ImportFailureTest`: `readersOfARefusedLineNeverRead*`, `exportedReadersReplace*`, `refusesALineThatReliesOnTheReadersOfAConflictingOne`,

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.commons.compress.archivers.zip.Zip64Mode;
 import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
@@ -250,6 +251,33 @@ final class ImportFailureTest {
         assertThat(document.readers().contains("guest"))
                 .isEqualTo(document.text().equals("redacted"));
         assertThat(result.errors()).contains("409 stale_source_version");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "'text': 'redacted', 'source_version': 3, 'field_sources': {'readers': '2:'}",
+                "'text': 'redacted', 'source_version': 2, 'field_sources': {'text': '1:', 'title': '1:', 'attributes': '1:'}",
+                "'text': 'secret', 'title': 'Redacted', 'source_version': 2, 'field_sources': {'text': '1:', 'attributes': '1:'}"
+            })
+    void exportedReadersNeverReadAFieldThatTheirRecordReplaces(String fields) throws IOException {
+        client.putDocument(
+                workspaceId,
+                "a",
+                DocumentWrite.ofText("secret")
+                        .withTitle("Secret")
+                        .withReaders(List.of("ann"))
+                        .withSourceVersion(1));
+        client.patchDocument(
+                workspaceId,
+                "a",
+                DocumentWrite.EMPTY.withAttributes(Map.of("n", 3)).withSourceVersion(3));
+        String line = "{'document_id': 'a', 'readers': ['ann', 'guest'], " + fields + "}";
+
+        CommandResult result = importPath(Files.writeString(directory.resolve("in.jsonl"), line.replace('\'', '"')));
+
+        assertThat(client.getDocument(workspaceId, "a").orElseThrow().readers()).containsExactly("ann");
+        assertThat(result.errors()).contains("its readers were not applied");
     }
 
     @Test

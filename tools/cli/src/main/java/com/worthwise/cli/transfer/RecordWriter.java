@@ -31,6 +31,7 @@ final class RecordWriter {
     private static final int MAX_MISMATCH_COUNT = 100;
 
     private static final String WORKSPACE_REOPENED = "workspace_reopened";
+    private static final String STALE_SOURCE_VERSION = "stale_source_version";
 
     private final WorthwiseClient client;
     private final ImportReport report;
@@ -199,10 +200,16 @@ final class RecordWriter {
                 patches.stream().map(RecordWriter::createTextProbe).toList(), ifDeletedVersion);
         for (int index = 0; index < patches.size(); index++) {
             BatchResult result = probeResults.get(index);
-            if (result.status() == 409 || result.isAcknowledged()) {
-                writes.add(patches.get(index));
+            PendingRecord entry = patches.get(index);
+            // After a conflict, a field differs at an equal source version, so either value can be the replaced one.
+            if (STALE_SOURCE_VERSION.equals(result.code())
+                    && Objects.requireNonNull(entry.restoreConflict).code().equals(STALE_SOURCE_VERSION)) {
+                writes.add(entry);
+            } else if (result.status() == 409 || result.isAcknowledged()) {
+                entry.result = BatchResult.ofProblem(new Problem(
+                        412, "version_mismatch", "a stored field can be older than the record's", false, null));
             } else {
-                recordResult(patches.get(index), result);
+                recordResult(entry, result);
             }
         }
         List<BatchResult> results = client.writeBatch(
@@ -217,12 +224,16 @@ final class RecordWriter {
     }
 
     /**
-     * Returns a delete whose condition fails. It gets 412 if the stored text is older than the record's, and a patch could
-     * therefore show a replaced text to new readers. Otherwise the check of its source version answers first.
+     * Returns a delete whose condition fails. It gets {@code stale_source_version} only if the stored text, and so the title and the
+     * attributes, are at least as new as all three of the record. Otherwise a patch could show replaced content to new readers.
      */
     private static WriteOperation createTextProbe(PendingRecord entry) {
+        long contentSourceVersion = Stream.of("text", "title", "attributes")
+                .mapToLong(fieldName -> getFieldSourceVersion(entry.document, fieldName))
+                .max()
+                .orElseThrow();
         return WriteOperation.delete(entry.record.workspaceId(), entry.document.documentId())
-                .withSourceVersion(getFieldSourceVersion(entry.document, "text"))
+                .withSourceVersion(Math.max(0, contentSourceVersion - 1))
                 .withIfVersion(ImportedWorkspaces.UNREACHABLE_VERSION);
     }
 
