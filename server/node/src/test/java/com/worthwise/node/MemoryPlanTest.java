@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.worthwise.log.LogSettings;
 import com.worthwise.runtime.RuntimeSettings;
+import com.worthwise.runtime.memory.FairPool;
 import com.worthwise.runtime.memory.HeapBudget;
 import com.worthwise.runtime.memory.MemoryPlan;
 import com.worthwise.runtime.memory.OffHeapBudget;
@@ -15,6 +16,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class MemoryPlanTest {
     private static final long MIB = 1 << 20;
@@ -31,6 +33,17 @@ final class MemoryPlanTest {
         assertThat(servingBytes).isLessThanOrEqualTo(plan.heapBytes() * 7 / 10);
         assertThat(plan.heapBytes() + sumOffHeapBytes(plan)).isBetween(totalMib * MIB / 2, (totalMib - 440) * MIB);
         plan.resolveSettings().validateAgainst(NodeSettings.ALL);
+    }
+
+    @Test
+    @ExpectedToFail("One request at a time may exceed gateway.max_in_flight_bytes without a bound")
+    void oneRequestCannotTakeTheHeapOfTheSmallestNode() {
+        MemoryPlan plan = MemoryPlan.forTotalBytes(Settings.DEFAULTS, 512L << 20);
+        FairPool requestMemory = new FairPool(plan.getBytes(HeapBudget.REQUESTS));
+
+        try (FairPool.Lease lease = requestMemory.openLease()) {
+            assertThat(lease.tryGrow(plan.heapBytes() / 2)).isFalse();
+        }
     }
 
     @Test

@@ -33,6 +33,11 @@ public interface ReadOperation<S extends Store, R> {
         return DocumentFilter.getDefaultInstance();
     }
 
+    /** Returns the size that the caller allows the response to have, or 0 if the request sets none. */
+    default long getMaxResponseBytes() {
+        return 0;
+    }
+
     /** Reads on a worker thread. {@code freshness} was read just before the call. */
     R readRows(S store, Freshness freshness);
 }

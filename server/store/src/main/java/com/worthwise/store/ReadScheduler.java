@@ -37,6 +37,8 @@ final class ReadScheduler implements ReadAdmission {
 
     /** The number of reads bounds the memory of smaller filters. */
     private static final long MIN_CHARGED_FILTER_BYTES = 4 << 10;
+    /** A gateway asks for more only after a read has shown that the rows need it. */
+    private static final long MIN_CHARGED_RESPONSE_BYTES = 2 << 20;
 
     private final StoreContext context;
     private final ReplicaRegistry registry;
@@ -44,6 +46,7 @@ final class ReadScheduler implements ReadAdmission {
     private final Map<ReadCost, ReadQueue> queuesByCost = new EnumMap<>(ReadCost.class);
     private final FairPool slots;
     private final FairPool filterMemory;
+    private final FairPool responseMemory;
 
     /** A peer that catches up requests many thousands of rows at once, which must leave cores for searches. */
     private final Executor peerReadExecutor;
@@ -57,6 +60,8 @@ final class ReadScheduler implements ReadAdmission {
         slots = new FairPool(maxReadCount);
         // The three stores share the budget.
         filterMemory = new FairPool(environment.getMemoryPlan().getBytes(HeapBudget.SEARCH_FILTERS) / 3);
+        // Each gateway bounds only its own searches, and all of them can read from this node.
+        responseMemory = new FairPool(environment.getMemoryPlan().getBytes(HeapBudget.REQUESTS) / 4);
         for (ReadCost cost : ReadCost.values()) {
             Executor executor = switch (cost) {
                 case LOOKUP -> environment.getWorkerExecutor();
@@ -88,6 +93,11 @@ final class ReadScheduler implements ReadAdmission {
             if (filterBytes >= MIN_CHARGED_FILTER_BYTES
                     && !tryAcquire(filterMemory, workspaceKey, filterBytes, result)) {
                 throw createRefusal("the workspace holds its share of the store's memory for filters");
+            }
+            long responseBytes = operation.getMaxResponseBytes();
+            if (responseBytes >= MIN_CHARGED_RESPONSE_BYTES
+                    && !tryAcquire(responseMemory, workspaceKey, responseBytes, result)) {
+                throw createRefusal("the workspace holds its share of the store's memory for large responses");
             }
             replica.countRead();
             return new AdmittedRead<>(replica, store, target, operation, slots.isLightTenant(workspaceKey), result)

@@ -24,6 +24,7 @@ import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.ShardDescriptor;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.disk.WriteBatch;
+import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import com.worthwise.runtime.settings.Settings;
 import com.worthwise.store.ChangeBatch.DocumentChange;
@@ -140,6 +141,29 @@ class ReadTest {
                     .isEqualTo(RpcStatus.OVERLOADED);
             assertThat(cluster.simulation.waitForResult(Futures.collectResults(admitted)))
                     .allMatch(response -> response.getFreshness().getVersion() == version);
+        }
+    }
+
+    @Test
+    void boundsTheMemoryOfLargeMetadataResponses() {
+        StoreCluster cluster = new StoreCluster(1, Settings.DEFAULTS, createShard(Role.METADATA, ALL_KEYS, 1));
+        long version = cluster.log.putDocument(X, "text");
+        GetMetadataRequest request = GetMetadataRequest.newBuilder()
+                .setTarget(createTarget(1, 1).setMinVersion(version + 1).setMaxWaitMillis(500))
+                .addDocumentKeys(X)
+                .setMaxResponseBytes(60 << 20)
+                .build();
+
+        for (int round = 0; round < 2; round++) {
+            List<CompletableFuture<Boolean>> refusals = Stream.generate(() -> cluster.startCall(
+                                    1, StoreMethods.GET_METADATA, request)
+                            .handle((_, failure) -> failure != null
+                                    && RpcException.fromFailure(failure).getStatus() == RpcStatus.OVERLOADED))
+                    .limit(8)
+                    .toList();
+            assertThat(cluster.readMetadata(1, X)).isNotNull();
+            assertThat(cluster.simulation.waitForResult(Futures.collectResults(refusals)))
+                    .contains(false, true);
         }
     }
 

@@ -64,6 +64,11 @@ public final class MetadataStoreFactory implements StoreFactory {
         }
 
         @Override
+        public long getMaxResponseBytes() {
+            return request.getMaxResponseBytes();
+        }
+
+        @Override
         public DocumentFilter getFilter() {
             return request.getFilter();
         }
