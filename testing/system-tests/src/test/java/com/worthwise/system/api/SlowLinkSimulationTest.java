@@ -6,6 +6,7 @@ import com.worthwise.protocol.ControlMethods;
 import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A gateway without a controller, whose log nodes answer later than the timeout of a ping. */
 class SlowLinkSimulationTest {
@@ -28,5 +29,24 @@ class SlowLinkSimulationTest {
             assertThat(api.cluster.getNode(SimulatedApi.GATEWAY).isReadyForRequests())
                     .isTrue();
         }
+    }
+
+    @Test
+    @ExpectedToFail("Each attempt of the probe of a stalled partition's leader times out after 2 s")
+    void slowLogNodesGetWritesAfterAWriteHasTimedOut() {
+        long version = api.workspace.putText("page", "apple");
+        api.simulation.getNetwork().setInterceptor((message, deliver) -> {
+            if (!message.receiver().startsWith(SimulatedApi.GATEWAY)) {
+                deliver.accept(message.payload());
+            }
+        });
+        api.workspace.putDocument("page", "{'text': 'unanswered'}");
+        api.simulation.getNetwork().setInterceptor((message, deliver) -> {
+            long delayMillis = message.receiver().startsWith(SimulatedApi.GATEWAY) ? 2300 : 0;
+            api.simulation.schedule(Duration.ofMillis(delayMillis), () -> deliver.accept(message.payload()));
+        });
+        api.simulation.runFor(Duration.ofSeconds(30));
+
+        assertThat(api.workspace.putText("page", "pear")).isGreaterThan(version);
     }
 }
