@@ -21,6 +21,10 @@ replica's keys, and versions continue at that count times 2^43, which covers 127
 `supersededChildDoesNotRegainItsRangeWhenItIsForced` failed before the fix. The first two rows showed on real processes before it, and not after it. The third ran
 only in the simulator.
 
+**A bug in the first fix.** Another independent tester (a model) recovered a second time, from a replica that had the split which the first survivor had missed. The cached
+location of the lost parent made the child count as superseded, so it served below the first recovery's versions. A cached owner no longer counts if its
+surviving replica lacks the key. `childThatASecondRecoveryBringsBackAssignsNoVersionOfTheFirst` failed before that, and the tester's script passes after it.
+
 **Cost.** One more field in the recovery command and in two messages. Versions after a forced recovery have 13 or more digits, and stay below 2^53.
 
 **Limit.** If no running node knows of the missed lossy recovery, its versions are still assigned again. So they can be after 1,000 forced recoveries of one range.

@@ -2,6 +2,7 @@ package com.worthwise.log;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.log.message.LogCommand;
+import com.worthwise.log.message.PartitionDescription;
 import com.worthwise.log.message.SurvivingPartitions;
 import com.worthwise.log.state.LogTables;
 import com.worthwise.protocol.KeyRanges;
@@ -24,7 +25,7 @@ final class RecoveryCommands {
 
     private RecoveryCommands() {}
 
-    /** Returns the location of {@code partition} before its own splits, with an epoch that supersedes none of its children. */
+    /** Returns a serialized {@link PartitionDescription}. */
     static ByteString describePartition(PartitionDescriptor partition, List<Replica> members) {
         ByteString endKey = partition.getRange().getEndKey();
         long epoch = partition.getEpoch();
@@ -36,13 +37,19 @@ final class RecoveryCommands {
                 endKey = childEndKey;
             }
         }
-        return PartitionLocation.newBuilder()
+        PartitionDescription.Builder description = PartitionDescription.newBuilder();
+        description
+                .getCurrentBuilder()
+                .setPartitionId(partition.getPartitionId())
+                .setEpoch(partition.getEpoch())
+                .setRange(partition.getRange());
+        description
+                .getBeforeSplitsBuilder()
                 .setPartitionId(partition.getPartitionId())
                 .setEpoch(epoch)
                 .setRange(partition.getRange().toBuilder().setEndKey(endKey))
-                .addAllMemberAddresses(members.stream().map(Replica::getAddress).toList())
-                .build()
-                .toByteString();
+                .addAllMemberAddresses(members.stream().map(Replica::getAddress).toList());
+        return description.build().toByteString();
     }
 
     /**
@@ -56,12 +63,18 @@ final class RecoveryCommands {
             List<ByteString> descriptions,
             List<ByteString> recoveredDescriptions) {
         KeyRange range = partition.getRange();
-        List<PartitionLocation> survivingLocations = parseLocations(descriptions);
+        List<PartitionDescription> surviving = descriptions.stream()
+                .map(description -> LogTables.parseMessage(PartitionDescription.parser(), description))
+                .toList();
+        List<PartitionLocation> currentLocations =
+                surviving.stream().map(PartitionDescription::getCurrent).toList();
         List<PartitionLocation> knownLocations = Stream.concat(
-                        survivingLocations.stream(), parseLocations(recoveredDescriptions).stream())
+                        currentLocations.stream(), parseLocations(recoveredDescriptions).stream())
                 .toList();
         LogCommand.Builder command = LogCommand.newBuilder().setSkipVersions(true);
-        if (knownLocations.stream().anyMatch(owner -> isSupersededBy(partition, owner))) {
+        if (knownLocations.stream()
+                .anyMatch(owner -> isSupersededBy(partition, owner)
+                        && !survivesWithoutKey(owner, range.getStartKey(), currentLocations))) {
             // With a higher recovery count it would take its keys back, and hide the writes that their owner has
             // acknowledged.
             return command.build().toByteString();
@@ -73,7 +86,8 @@ final class RecoveryCommands {
                         .filter(location -> KeyRanges.isOverlapping(range, location.getRange()))
                         .mapToLong(PartitionLocation::getEpoch)
                         .reduce(0, Math::max));
-        survivingLocations.stream()
+        surviving.stream()
+                .map(PartitionDescription::getBeforeSplits)
                 .filter(location ->
                         KeyRanges.containsKey(range, location.getRange().getStartKey()))
                 .forEach(survivors::addLocations);
@@ -84,6 +98,14 @@ final class RecoveryCommands {
         return owner.getPartitionId() != partition.getPartitionId()
                 && KeyRanges.containsKey(owner.getRange(), partition.getRange().getStartKey())
                 && PartitionEpochs.hasLaterRecovery(owner.getEpoch(), partition.getEpoch());
+    }
+
+    /** Returns true if {@code owner} continues from a replica that lacks {@code key}, because its recovery with that key is lost. */
+    private static boolean survivesWithoutKey(
+            PartitionLocation owner, ByteString key, List<PartitionLocation> currentLocations) {
+        return currentLocations.stream()
+                .anyMatch(current -> current.getPartitionId() == owner.getPartitionId()
+                        && !KeyRanges.containsKey(current.getRange(), key));
     }
 
     private static List<PartitionLocation> parseLocations(List<ByteString> descriptions) {

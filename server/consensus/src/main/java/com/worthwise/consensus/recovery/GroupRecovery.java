@@ -57,7 +57,8 @@ public final class GroupRecovery {
             return rejectRecovery(group.groupId(), "no reachable replica has a complete state");
         }
         List<ByteString> descriptions = allGroups.stream()
-                .flatMap(other -> other.findBestReplica().stream())
+                // A replica that a recovery has removed can have a longer log than the leader.
+                .flatMap(other -> other.findLeader().or(other::findBestReplica).stream())
                 .map(ReplicaSummary::getStateDescription)
                 .filter(description -> !description.isEmpty())
                 .toList();

@@ -334,6 +334,31 @@ class RecoveryAfterMissedSplitTest {
                 .isFalse();
     }
 
+    @Test
+    void childThatASecondRecoveryBringsBackAssignsNoVersionOfTheFirst() {
+        startCluster(3);
+        String workspaceId = WORKSPACE_IDS.get(6);
+        cluster.killNode(survivorName);
+        split.splitPartition(workspaceId);
+        split.writePages(1);
+        Map<String, String> textsAfterSplit = Map.copyOf(split.textsByWorkspace);
+        String secondSurvivorName = lostNames.getFirst();
+        cluster.killNode(secondSurvivorName);
+        cluster.destroyNode(lostNames.getLast());
+        recoverAtSurvivor();
+        long lostVersion = split.writePage(workspaceId);
+        cluster.waitFor(Duration.ofSeconds(3));
+        lostNames = List.of(survivorName, lostNames.getLast());
+        cluster.destroyNode(survivorName);
+        survivorName = secondSurvivorName;
+
+        recoverAtSurvivor();
+
+        split.textsByWorkspace.putAll(textsAfterSplit);
+        assertThat(split.writePage(workspaceId)).isGreaterThan(lostVersion);
+        assertServes(2);
+    }
+
     /** The first recovery removes the survivor without a loss, or continues from another replica alone. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -473,6 +498,10 @@ class RecoveryAfterMissedSplitTest {
 
     private void recoverFromSurvivor() {
         lostNames.forEach(cluster::destroyNode);
+        recoverAtSurvivor();
+    }
+
+    private void recoverAtSurvivor() {
         cluster.startNode(survivorName);
         cluster.waitFor(Duration.ofSeconds(3));
         for (String name : lostNames) {
