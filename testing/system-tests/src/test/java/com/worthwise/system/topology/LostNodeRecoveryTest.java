@@ -21,6 +21,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The requests of {@code worthwise recover} in a whole simulated cluster, under checked traffic. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -180,6 +181,32 @@ class LostNodeRecoveryTest {
         cluster.startNode("node-1");
         assertThat(loaded.waitUntilSettled().nodes()).hasSize(3);
         loaded.checkPromises();
+    }
+
+    @Test
+    @ExpectedToFail("A node learns of its declaration only from the controller to which it sends heartbeats")
+    void lostNodesWithAControllerOfTheirOwnHaltWhenTheNetworkHeals() {
+        loaded = new LoadedCluster(1, "all=4", Map.of());
+        cluster = loaded.cluster;
+        loaded.waitUntilSettled();
+        List<String> lostNames = List.of("node-2", "node-3", "node-4");
+        for (String name : lostNames) {
+            cluster.blockLink("node-1", name);
+            cluster.blockLink(name, "node-1");
+        }
+        cluster.waitFor(Duration.ofSeconds(40));
+        lostNames.forEach(name -> recoverLostNode("node-1", name, true));
+        cluster.getSimulation().allowHalts(cause -> cause.getMessage().contains("declared lost"));
+
+        cluster.healPartitions();
+        cluster.waitFor(Duration.ofSeconds(5));
+
+        assertThat(lostNames).allMatch(name -> cluster.findProcess(name) == null, "halted");
+        assertThat(cluster.findProcess("node-1")).isNotNull();
+        lostNames.forEach(cluster::emptyDisk);
+        lostNames.forEach(cluster::startNode);
+        cluster.waitFor(Duration.ofSeconds(10));
+        assertThat(loaded.operator.waitUntilHealthy().nodes()).hasSize(4);
     }
 
     private void startTraffic(int nodeCount) {
