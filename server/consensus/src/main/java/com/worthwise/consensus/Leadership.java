@@ -206,7 +206,9 @@ final class Leadership {
         if (engine.isLeader()) {
             context.getContent().getLatestMembership().getVotersList().stream()
                     .filter(voter -> !voter.equals(context.self()) && contacts.isFollowerResponsive(voter.getAddress()))
-                    .max(Comparator.comparingLong(engine.replication::getMatchIndex))
+                    // A voter with a nearly full disk would hand over again.
+                    .max(Comparator.<Member, Boolean>comparing(voter -> !contacts.isDiskNearlyFull(voter.getAddress()))
+                            .thenComparingLong(engine.replication::getMatchIndex))
                     .ifPresent(target -> startTransfer(engine, target, outcome));
         }
         advanceTransfer(engine);

@@ -253,6 +253,21 @@ final class DiskFaultTest {
     }
 
     @Test
+    void leadershipMovesToTheOnlyVoterWhoseDiskHasSpace() {
+        cluster.moveLeadership(GROUP, A);
+        for (String address : List.of(A, B)) {
+            try (DiskFile ballast = cluster.getNode(address).getDisk().openFile("ballast")) {
+                ballast.write(0, ByteBuffer.allocate(64 << 20));
+            }
+            SimulatedDisk disk = cluster.simulation.getDisk(address);
+            disk.setTotalBytes(disk.getUsedBytes() + (1 << 20));
+        }
+        cluster.runFor(40_000);
+
+        assertThat(cluster.awaitLeader(GROUP)).isEqualTo(FOUNDERS.getLast());
+    }
+
+    @Test
     void haltsWhenTheStateMachineThrows() {
         cluster.proposeNamed(GROUP, A, "throw", 0);
         assertThatThrownBy(() -> cluster.runFor(1000)).hasMessageContaining(HistoryMachine.FAILURE_MESSAGE);

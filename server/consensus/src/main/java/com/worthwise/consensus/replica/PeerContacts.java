@@ -92,6 +92,13 @@ public final class PeerContacts {
         }
     }
 
+    /** Returns false if {@code address} has reported no disk status. */
+    public boolean isDiskNearlyFull(String address) {
+        return diskStatusesByAddress
+                .getOrDefault(address, DiskStatus.getDefaultInstance())
+                .getNearlyFull();
+    }
+
     public void recordDiskStatus(String address, DiskStatus diskStatus) {
         diskStatusesByAddress.put(address, diskStatus);
     }
