@@ -34,6 +34,11 @@ been shown are in the [README](../README.md#known-issues).
 
 ## Fixes that no independent tester has attacked on real processes
 
-- `recover` at an outdated node, the child that survived an earlier release's recovery, and the election during a voter's removal.
-- The memory of replicas and of deleted rows, the rebuild of failing store replicas, salvaged writes, and one key's share of a gateway.
-- The latest fixes of `import`, of backups, of the embedder's crash backoff, of equal document hashes, of compounds and of the console.
+- `recover` at an outdated node, the child that survived an earlier release's recovery, the election during a voter's removal, and the handover to a voter with disk space.
+- The latest fixes of history files, of damaged WALs and salvaged writes, and of the wait for a lost text node.
+- The memory of replicas and of deleted rows, the rebuild of failing store replicas, the progress of an index load, and the eviction from the vector cache.
+- The order of one search's large reads, equal document hashes, and the console.
+
+## What no independent tester has covered since the fixes
+
+- TLS with the clients, the rotation of certificates, real power loss, and faults in workspaces of millions of chunks.

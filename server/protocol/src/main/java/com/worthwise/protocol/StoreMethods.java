@@ -24,6 +24,9 @@ import com.worthwise.runtime.rpc.RpcMethod;
 public final class StoreMethods {
     public static final int MAX_DEFERRED_CHUNK_COUNT = 1024;
 
+    /** From this {@code max_response_bytes}, a store refuses a read while its other large responses exceed a budget. */
+    public static final long MIN_CHARGED_RESPONSE_BYTES = 2 << 20;
+
     /** The most documents with rejected chunks that a verification names. */
     public static final int MAX_REJECTED_DOCUMENT_COUNT = 100;
 

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.worthwise.protocol.HeapSizes;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.StoreMethods;
 import com.worthwise.protocol.message.ReadTarget;
 import com.worthwise.protocol.message.StoreReplicaStatus;
 import com.worthwise.protocol.message.StoreReplicaStatus.State;
@@ -37,8 +38,6 @@ final class ReadScheduler implements ReadAdmission {
 
     /** The number of reads bounds the memory of smaller filters. */
     private static final long MIN_CHARGED_FILTER_BYTES = 4 << 10;
-    /** A gateway asks for more only after a read has shown that the rows need it. */
-    private static final long MIN_CHARGED_RESPONSE_BYTES = 2 << 20;
 
     private final StoreContext context;
     private final ReplicaRegistry registry;
@@ -95,7 +94,7 @@ final class ReadScheduler implements ReadAdmission {
                 throw createRefusal("the workspace holds its share of the store's memory for filters");
             }
             long responseBytes = operation.getMaxResponseBytes();
-            if (responseBytes >= MIN_CHARGED_RESPONSE_BYTES
+            if (responseBytes >= StoreMethods.MIN_CHARGED_RESPONSE_BYTES
                     && !tryAcquire(responseMemory, workspaceKey, responseBytes, result)) {
                 throw createRefusal("the workspace holds its share of the store's memory for large responses");
             }

@@ -5,6 +5,7 @@ import com.google.protobuf.MessageLite;
 import com.worthwise.gateway.metrics.GatewayMetrics;
 import com.worthwise.protocol.ChunkHash;
 import com.worthwise.protocol.ChunkList;
+import com.worthwise.protocol.StoreMethods;
 import com.worthwise.protocol.message.Candidate;
 import com.worthwise.protocol.message.CheckVersionsResponse;
 import com.worthwise.protocol.message.ChunkReference;
@@ -25,8 +26,10 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,6 +61,8 @@ final class CandidateJoin {
     private final Map<ByteString, DocumentState> documentsByKey = new HashMap<>();
     private final Set<Long> missingShardIds = new HashSet<>();
     private final List<Freshness> freshnessLimits = new ArrayList<>();
+    private final AtomicReference<CompletableFuture<?>> lastLargeRead =
+            new AtomicReference<>(CompletableFuture.completedFuture(null));
     private @Nullable CheckVersionsResponse latestCheck;
     private long latestCheckMillis;
 
@@ -236,21 +241,31 @@ final class CandidateJoin {
             ShardDescriptor shard, List<DocumentState> group, long minVersion, long readDeadlineMillis, long maxBytes) {
         memory.reserveMetadata(maxBytes);
         AtomicLong requiredBytes = new AtomicLong();
-        return readShard(
-                        shard,
-                        ShardRequest.forMetadata(listKeys(group), filter, maxBytes),
-                        minVersion,
-                        readDeadlineMillis,
-                        response -> {
-                            requiredBytes.set(response.getRequiredBytes());
-                            for (int index = 0; index < response.getRowsCount(); index++) {
-                                group.get(index).row = response.getRows(index);
-                                group.get(index).freshness = response.getFreshness();
-                            }
-                        })
+        Supplier<CompletableFuture<?>> read = () -> readShard(
+                shard,
+                ShardRequest.forMetadata(listKeys(group), filter, maxBytes),
+                minVersion,
+                readDeadlineMillis,
+                response -> {
+                    requiredBytes.set(response.getRequiredBytes());
+                    for (int index = 0; index < response.getRowsCount(); index++) {
+                        group.get(index).row = response.getRows(index);
+                        group.get(index).freshness = response.getFreshness();
+                    }
+                });
+        return (maxBytes < StoreMethods.MIN_CHARGED_RESPONSE_BYTES ? read.get() : enqueueLargeRead(read))
                 .thenCompose(_ -> requiredBytes.get() == 0
                         ? CompletableFuture.completedFuture(null)
                         : readRows(shard, group, minVersion, readDeadlineMillis, requiredBytes.get() * 9 / 8));
+    }
+
+    /** A store admits only one read above its budget at a time, so concurrent reads of one search would refuse each other. */
+    private CompletableFuture<?> enqueueLargeRead(Supplier<CompletableFuture<?>> read) {
+        CompletableFuture<Boolean> finished = new CompletableFuture<>();
+        return lastLargeRead
+                .getAndSet(finished)
+                .thenCompose(_ -> read.get())
+                .whenComplete((_, _) -> finished.complete(true));
     }
 
     private CompletableFuture<?> readTexts(List<ChunkState> chunks, long readDeadlineMillis, boolean waiting) {

@@ -336,6 +336,17 @@ class RecoveryAfterMissedSplitTest {
 
     @Test
     void childThatASecondRecoveryBringsBackAssignsNoVersionOfTheFirst() {
+        assertSecondRecoveryBringsBackTheChild(0);
+    }
+
+    @Test
+    @ExpectedToFail("The cached location of the lost child supersedes the recovered one")
+    void childThatASecondRecoveryBringsBackReplacesALostChild() {
+        assertSecondRecoveryBringsBackTheChild(1);
+    }
+
+    /** The parent splits {@code laterSplitCount} times between the recoveries. */
+    private void assertSecondRecoveryBringsBackTheChild(int laterSplitCount) {
         startCluster(3);
         String workspaceId = WORKSPACE_IDS.get(6);
         cluster.killNode(survivorName);
@@ -346,6 +357,9 @@ class RecoveryAfterMissedSplitTest {
         cluster.killNode(secondSurvivorName);
         cluster.destroyNode(lostNames.getLast());
         recoverAtSurvivor();
+        for (int index = 0; index < laterSplitCount; index++) {
+            split.splitPartition(workspaceId);
+        }
         long lostVersion = split.writePage(workspaceId);
         cluster.waitFor(Duration.ofSeconds(3));
         lostNames = List.of(survivorName, lostNames.getLast());

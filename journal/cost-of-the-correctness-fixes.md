@@ -1,0 +1,38 @@
+# What the correctness fixes cost
+
+## Speed
+
+Release `e4d6857` and the fixed code (`439a1094`) ran alternately, three times each, on one otherwise idle virtual machine with 32 AMD EPYC cores.
+The one later change to the system affects only metadata reads from 2 MiB.
+
+```sh
+bin/worthwise bench --nodes all=3 --set node.memory=8GiB --size small --rate 2500 --warmup 30s --duration 45s
+```
+
+| Median and range | `e4d6857` | Fixed |
+|---|---|---|
+| Chunks/s in the bulk load | 91,055 (84,193 to 91,501) | 84,429 (79,625 to 89,683) |
+| Server µs for an edit | 1,171 (1,161 to 1,268) | 1,234 (1,161 to 1,405) |
+| Write p99 in ms | 63.9 (63.9 to 64.8) | 64.4 (64.4 to 64.5) |
+| Search p99 in ms | 34.8 (34.3 to 39.7) | 35.1 (34.5 to 37.5) |
+| From acknowledged to searchable, p99 in ms | 297 (208 to 306) | 304 (296 to 306) |
+| Disk bytes for a chunk after the run | 3,963 (3,960 to 4,049) | 4,015 (4,006 to 4,029) |
+
+No run had an error or a wrong answer, and each met every rule but the duration of 5 minutes. The ranges overlap, but the bulk load was slower in each pair,
+by 7% at the median. An earlier comparison at 500,000 chunks gave 1,365 µs for an edit against 1,210. So the fixes probably cost 5% to 13% more CPU.
+Each group commit now takes two fsyncs in a row, which this machine's disk hides; a slow disk will not.
+
+## Availability
+
+Where the system used to guess, it now waits and names the cause. Each `bug-*.md` file has its own cost. The largest are:
+
+- One voter with a low disk stops the puts of every partition that it votes in.
+- A cluster waits for an operator after all data directories were emptied or restored, and so does a new one with a copied secret.
+- A group waits for an operator if one WAL entry is damaged on a majority, or if the source of an empty replica loses its disk during the copy.
+- A revocation gets 504 while a gateway is down and not drained.
+- A search is `partial` whenever a lagging store cannot resolve one of its candidates.
+
+## Formats
+
+The node protocol, the log's rows and record files, the controller's rows and the keyword postings have new versions. So the upgrade stops the whole cluster,
+rebuilds the postings, and cannot be undone without a copy of the data. The [changelog](../CHANGELOG.md) has the steps.
