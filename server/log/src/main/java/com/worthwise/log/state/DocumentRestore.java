@@ -57,6 +57,7 @@ final class DocumentRestore {
             BooleanSupplier textEqual) {
         Restore restore = operation.getRestore();
         boolean unchanged = stored.getVersion() != 0 && !LostSources.isMarkAdded(stored, restore);
+        Outcome refusal = null;
         for (Field field : Field.values()) {
             long restoredVersion = getSourceVersion(restore, field);
             long storedVersion = SourceOrder.getSourceVersion(stored, field);
@@ -74,18 +75,19 @@ final class DocumentRestore {
             if (restoredVersion > storedVersion) {
                 unchanged = false;
             } else if (!dropped && !hasEqualValue(operation, field, stored, textEqual)) {
-                if (!mayReplace) {
-                    return WriteResult.newBuilder()
-                            .setOutcome(
-                                    restoredVersion < storedVersion
-                                            ? Outcome.STALE_SOURCE_VERSION
-                                            : Outcome.SOURCE_VERSION_CONFLICT)
-                            .build();
+                // A conflict takes precedence, because an import can patch the readers of a stale record.
+                if (!mayReplace && refusal != Outcome.SOURCE_VERSION_CONFLICT) {
+                    refusal = restoredVersion < storedVersion
+                            ? Outcome.STALE_SOURCE_VERSION
+                            : Outcome.SOURCE_VERSION_CONFLICT;
                 }
                 unchanged = false;
             } else if (field == Field.ATTRIBUTES && isCurrentFormat && mayReplace && !dropped) {
                 unchanged &= hasEqualNotation(operation, stored);
             }
+        }
+        if (refusal != null) {
+            return WriteResult.newBuilder().setOutcome(refusal).build();
         }
         if (!unchanged
                 && restore.hasIfUnchangedSince()

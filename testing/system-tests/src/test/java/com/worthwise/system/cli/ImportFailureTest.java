@@ -281,6 +281,26 @@ final class ImportFailureTest {
     }
 
     @Test
+    void staleTitleDoesNotHideAConflictOfTheAttributes() throws IOException {
+        String sourceId = ClusterExtension.createWorkspaceId();
+        for (String id : List.of(sourceId, workspaceId)) {
+            client.putDocument(id, "a", new DocumentWrite("text", "Old", List.of("ann"), Map.of("salary", 9), 1L));
+        }
+        client.patchDocument(
+                workspaceId, "a", DocumentWrite.EMPTY.withTitle("New").withSourceVersion(2));
+        client.patchDocument(sourceId, "a", DocumentWrite.EMPTY.withAttributes(Map.of()));
+        client.patchDocument(
+                sourceId, "a", DocumentWrite.EMPTY.withReaders(List.of("guest")).withSourceVersion(3));
+        String lines = CommandResult.runOnCluster(cluster, "export", "--workspace", sourceId)
+                .requireOutput();
+
+        CommandResult result = importPath(Files.writeString(directory.resolve("in.jsonl"), lines));
+
+        assertThat(client.getDocument(workspaceId, "a").orElseThrow().readers()).containsExactly("ann");
+        assertThat(result.errors()).contains("source_version_conflict", "its readers were not applied");
+    }
+
+    @Test
     void olderReadersDoNotReplaceThoseOfAnInvalidLine() throws IOException {
         String lines = """
                 {"document_id": "a", "text": "two", "source_version": 2, "readers": ["*"]}
