@@ -27,8 +27,7 @@ been shown are in the [README](../README.md#known-issues).
 ## Clients and gateway
 
 - A backup does not carry `readers_unversioned`, so the repeat of an undone put may get 200 in the copy instead of 409. The documents stayed equal.
-- In `writeBatch`, an operation that got 429 in a reopened workspace can end as 412 if a later one of its document is acknowledged first. It is not applied either way.
-- `export` gives up after one retry timeout of 429s, which a node of 512 MiB can cause. A search with `min_version` may hold its reserved memory while it waits.
+- A search with `min_version` may hold its reserved memory while it waits.
 - A paused upload may be the one request that exceeds its share of memory, so that [another tenant's largest requests](bug-paused-uploads-refuse-large-requests.md) get 429.
 - `GET /v1/admin/keys` failed once on a saturated machine, right after 140 large keys were created and revoked. Its status was not recorded.
   140 listings during such a rotation on 2 cores all succeeded within 0.7 s. By reading, it gets a retryable 503 if four attempts of 2 s each fail to fetch the 4 MiB list.

@@ -19,3 +19,6 @@ The directory was renamed for about 15 s, with one put.
 
 **`import` misreads variants of its input.** Of 84 variants of a JSON Lines, a Markdown and a text file (line ends, byte order marks, encodings, Unicode forms and
 malformed JSON), none was misread. Texts are kept byte for byte, and each rejection named its line and cause.
+
+**`export` gives up after one retry timeout of 429s.** It does, as [the manual](../docs/cli.md) says of `--retry-timeout`, which raises that time. Behind a proxy that
+refused every listing, it printed the 429 and exited with 1, so it does not pass for a complete backup.

@@ -157,14 +157,18 @@ function addDeletionConditions({ deletedVersions }: GatewayPool, batch: Entry[])
 
 /** Returns true if a condition changed. That of an entry with an unknown outcome never does. */
 function correctDeletionConditions({ deletedVersions }: GatewayPool, entries: Entry[]): boolean {
-  let corrected = false;
+  const correctedVersions = new Map<string, number>();
   for (const entry of entries) {
     const { workspaceId, result, ifDeletedVersion: sentVersion } = entry;
     if (sentVersion === undefined || result === undefined || "version" in result) continue;
-    entry.ifDeletedVersion = deletedVersions.correctVersion(workspaceId, sentVersion, result);
-    corrected ||= entry.ifDeletedVersion !== sentVersion;
+    const version = deletedVersions.correctVersion(workspaceId, sentVersion, result);
+    if (version !== sentVersion) correctedVersions.set(workspaceId, version);
   }
-  return corrected;
+  for (const entry of entries) {
+    const version = correctedVersions.get(entry.workspaceId);
+    if (version !== undefined && !entry.mayHaveApplied) entry.ifDeletedVersion = version;
+  }
+  return correctedVersions.size > 0;
 }
 
 /** Returns the entries to resend. Only source versions let one follow a later operation on its document. */

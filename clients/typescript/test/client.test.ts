@@ -90,6 +90,21 @@ test("follows a reopening only before an unknown outcome", async (context) => {
   assert.deepEqual(sentVersions, ["0", "4", "4", "4", "8", "8"]);
 });
 
+test("follows a reopening with every refused operation of its workspace", async (context) => {
+  const reopening = { ...createProblem(412), code: "workspace_reopened", deleted_version: 4 };
+  const { client, requests } = await startGateway(context, [
+    { status: 200, body: { results: [createProblem(429), reopening, createProblem(504), createProblem(429)] } },
+    { status: 200, body: { results: Array(4).fill({ status: 200, version: 1 }) } },
+  ]);
+  await client.writeBatch([
+    createPut("a"),
+    { op: "delete", workspace_id: "w", document_id: "a" },
+    { ...createPut("b"), source_version: 1 },
+    { op: "delete", workspace_id: "other", document_id: "a", source_version: 1 },
+  ]);
+  assert.deepEqual(requests[1]?.body.match(/(?<="if_deleted_version":)\d+/g), ["4", "4", "0", "0"]);
+});
+
 test("skips a gateway that refuses connections", async (context) => {
   const [stopped, running] = [await startGateway(context, []), await startGateway(context, [ACK])];
   await once(stopped.server.close(), "close");

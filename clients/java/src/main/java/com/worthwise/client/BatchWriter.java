@@ -149,16 +149,22 @@ final class BatchWriter {
 
     /** Returns true if a condition changed. That of an entry with an unknown outcome never does. */
     private boolean correctDeletionConditions(List<BatchEntry> entries) {
-        boolean corrected = false;
+        Map<String, Long> correctedVersions = new HashMap<>();
         for (BatchEntry entry : entries) {
             if (entry.ifDeletedVersion != null && entry.result != null) {
-                long sentVersion = entry.ifDeletedVersion;
-                entry.ifDeletedVersion = gateways.getDeletedVersions()
-                        .correctVersion(entry.key.workspaceId(), sentVersion, entry.result.toProblem());
-                corrected |= entry.ifDeletedVersion != sentVersion;
+                long version = gateways.getDeletedVersions()
+                        .correctVersion(entry.key.workspaceId(), entry.ifDeletedVersion, entry.result.toProblem());
+                if (version != entry.ifDeletedVersion) {
+                    correctedVersions.put(entry.key.workspaceId(), version);
+                }
             }
         }
-        return corrected;
+        for (BatchEntry entry : entries) {
+            if (!entry.mayHaveApplied && correctedVersions.containsKey(entry.key.workspaceId())) {
+                entry.ifDeletedVersion = correctedVersions.get(entry.key.workspaceId());
+            }
+        }
+        return !correctedVersions.isEmpty();
     }
 
     private static List<BatchResult> extractResults(GatewayPool.Attempt<BatchResponse> attempt, int operationCount) {

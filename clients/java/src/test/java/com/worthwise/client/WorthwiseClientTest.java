@@ -175,6 +175,23 @@ final class WorthwiseClientTest {
     }
 
     @Test
+    void batchFollowsAReopeningWithEveryRefusedOperationOfItsWorkspace() {
+        replies.add(createReply("{\"results\": ["
+                + String.join(",", formatProblem(429), formatReopening(4), formatProblem(504), formatProblem(429))
+                + "]}"));
+        replies.add(createBatchAck(4));
+
+        client.writeBatch(List.of(
+                createPut("a"),
+                WriteOperation.delete("w", "a"),
+                createPut("b").withSourceVersion(1),
+                WriteOperation.delete("other", "a").withSourceVersion(1)));
+
+        assertThat(requests.get(1).body.replaceAll(".*?if_deleted_version\":(\\d+,)|.+", "$1"))
+                .isEqualTo("4,4,0,0,");
+    }
+
+    @Test
     void skipsGatewayThatRefusesConnections() throws IOException {
         replies.add(ACK);
         // A bound socket that does not listen refuses connections.
