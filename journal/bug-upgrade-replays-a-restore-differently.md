@@ -10,7 +10,7 @@ restore unchanged, and assigned no version.
 
 **Fix.** An entry without `tracks_lost_sources` reads, compares and writes all retained fields. Erasure rewrites the tombstone later, as it does any old one.
 
-**Limit,** by reading. A replica that erases such a tombstone before it has applied an old restore of it can still compare differently.
+Erasure and state copies needed [a second fix](bug-tombstone-erased-before-old-restore.md).
 
 **Test.** `SourceOrderTest.restoresOfAnEarlierReleaseCompareTheUnusableTitleOfATombstone`. The tester's script passes in both variants.
 

@@ -100,9 +100,11 @@ final class PartitionEraser implements ErasureTarget {
         results.failAll(new RpcException(RpcStatus.UNAVAILABLE, "the replica is closed"));
     }
 
+    /** A restore of an earlier release that assigned no version compares the fields that erasure removes from a tombstone. */
     private boolean hasApplied(GetPartitionResponse leader) {
         AppliedState applied = state.getApplied();
         return !applied.copying()
+                && applied.position().getAppliedIndex() >= leader.getAppliedIndex()
                 && applied.getAppliedVersion() >= leader.getAppliedVersion()
                 && applied.partition().getEpoch() >= leader.getPartition().getEpoch();
     }

@@ -236,6 +236,7 @@ final class PartitionReads {
         return GetPartitionResponse.newBuilder()
                 .setPartition(applied.partition())
                 .setAppliedVersion(applied.getAppliedVersion())
+                .setAppliedIndex(applied.position().getAppliedIndex())
                 .addAllMemberAddresses(group.getMembership().listAddresses())
                 .setLeaderAddress(group.getLeaderAddress())
                 .build();

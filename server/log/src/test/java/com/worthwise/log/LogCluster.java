@@ -54,6 +54,7 @@ final class LogCluster {
     private final Settings settings;
     private final SimulatedNode client;
     private final PartitionRouter router;
+    private final Map<String, LogService> servicesByAddress = new TreeMap<>();
     private final Map<String, HeartbeatRequest> heartbeatsByAddress = new TreeMap<>();
     private final Map<Long, PartitionReplicaStatus> leaderStatusesByPartition = new TreeMap<>();
 
@@ -77,11 +78,11 @@ final class LogCluster {
         NodeContext context = createContext(node);
         RegisterNodeResponse registration =
                 RegisterNodeResponse.newBuilder().setNodeEpoch(1).build();
-        new LogService(
-                        context,
-                        new RaftHost(
-                                node, context.fileTransfers(), _ -> CompletableFuture.completedFuture(registration)))
-                .start();
+        LogService service = new LogService(
+                context,
+                new RaftHost(node, context.fileTransfers(), _ -> CompletableFuture.completedFuture(registration)));
+        servicesByAddress.put(address, service);
+        service.start();
         context.controllerLink().start();
     }
 
@@ -92,6 +93,10 @@ final class LogCluster {
 
     SimulatedNode getNode(String address) {
         return simulation.findRunningNode(address);
+    }
+
+    LogService getService(String address) {
+        return servicesByAddress.get(address);
     }
 
     void waitUntil(String description, BooleanSupplier condition) {

@@ -50,6 +50,32 @@ final class LogServiceTest {
     }
 
     @Test
+    void erasureWaitsForAnEntryThatAssignedNoVersion() {
+        cluster.write(PARTITION_ID, createPut(KEY, "text"));
+        String follower = cluster.listFollowers(PARTITION_ID).getFirst();
+        cluster.simulation.runFor(Duration.ofSeconds(2));
+        cluster.simulation.getNetwork().setInterceptor((message, deliver) -> {
+            if (message.response() || !message.receiver().equals(follower)) {
+                deliver.accept(message.payload());
+            }
+        });
+        cluster.write(
+                PARTITION_ID,
+                createPut(KEY, "text").toBuilder().setIfVersion(99).build());
+
+        CompletableFuture<?> erasure = cluster.getService(follower).listErasureTargets().stream()
+                .filter(PartitionEraser.class::isInstance)
+                .findFirst()
+                .orElseThrow()
+                .eraseRemovedContent();
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(erasure).isNotDone();
+        cluster.simulation.getNetwork().removeInterceptor();
+        assertThat(cluster.waitForFailure(erasure)).isNull();
+    }
+
+    @Test
     void restartedReplicaCatchesUpWhileWritesExceedTheCopyRate() {
         LogCluster limited = new LogCluster(
                 1, new Settings(Map.of("copy.max_bytes_per_second", "2MiB", "raft.max_retained_bytes", "4MiB")));

@@ -211,19 +211,7 @@ final class SourceOrderTest {
                 addSourceVersion(Operations.createPatch(key, "first"), 3),
                 addSourceVersion(Operations.createDelete(key), 2)));
         for (String title : List.of("first", "second", "second", "")) {
-            WriteOperation.Builder restore = Operations.createDelete(key).toBuilder();
-            restore.getRestoreBuilder()
-                    .setOverwrite(true)
-                    .getTombstoneBuilder()
-                    .getHeaderBuilder()
-                    .setTitle(title);
-            LongStream.of(2, 3, 0, 2)
-                    .forEach(sourceVersion -> restore.getRestoreBuilder()
-                            .addSources(
-                                    sourceVersion == 0
-                                            ? FieldSource.newBuilder()
-                                            : FieldSource.newBuilder().setSourceVersion(sourceVersion)));
-            operations.add(restore.build());
+            operations.add(createTombstoneRestore(key, title));
         }
 
         assertThat(operations.stream()
@@ -231,6 +219,38 @@ final class SourceOrderTest {
                                 .getFirst()
                                 .getVersion()))
                 .containsExactly(1L, 2L, 3L, 3L, 4L, 4L, 5L);
+    }
+
+    @Test
+    void copiedReplicaReplaysARestoreOfAnEarlierReleaseAsItsSourceDoes() {
+        ByteString key = Operations.createKey(0, "page");
+        PreparedWrite restore = replica.prepareWrite(List.of(createTombstoneRestore(key, "title")));
+        replica.applyWrite(
+                replica.prepareWrite(List.of(
+                        addSourceVersion(Operations.createPut(key, "text"), 1),
+                        addSourceVersion(Operations.createPatch(key, "title"), 3),
+                        addSourceVersion(Operations.createDelete(key), 2))),
+                false);
+        TestReplica copy = new TestReplica(TestReplica.createSimulatedDisk(), "copy", Operations.PARTITION_ID);
+        assertThat(copy.copyBatch(replica)).isTrue();
+
+        assertThat(copy.applyWrite(restore, false)).isEqualTo(replica.applyWrite(restore, false));
+    }
+
+    private static WriteOperation createTombstoneRestore(ByteString key, String title) {
+        WriteOperation.Builder restore = Operations.createDelete(key).toBuilder();
+        restore.getRestoreBuilder()
+                .setOverwrite(true)
+                .getTombstoneBuilder()
+                .getHeaderBuilder()
+                .setTitle(title);
+        LongStream.of(2, 3, 0, 2)
+                .forEach(sourceVersion -> restore.getRestoreBuilder()
+                        .addSources(
+                                sourceVersion == 0
+                                        ? FieldSource.newBuilder()
+                                        : FieldSource.newBuilder().setSourceVersion(sourceVersion)));
+        return restore.build();
     }
 
     private ByteString deleteBelowPatch(long patchSourceVersion) {

@@ -197,8 +197,9 @@ public final class CopyReader {
     }
 
     private void addDocument(IndexEntry entry) {
-        DocumentRow row = readRow(() -> LogTables.decodeDocument(
-                snapshot.getValue(LogTables.ROWS, entry.key().toByteArray())));
+        // The receiver may still replay restores of an earlier release, which compare every retained field.
+        DocumentRow row = readRow(() -> LogTables.decodeWholeDocument(LogTables.wrapValue(
+                snapshot.getValue(LogTables.ROWS, entry.key().toByteArray()))));
         CopyBatch.Document document;
         if (row == null) {
             document = createDocument(
