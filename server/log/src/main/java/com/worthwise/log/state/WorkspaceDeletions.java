@@ -17,6 +17,11 @@ public final class WorkspaceDeletions {
         return row.getDeletionRestored() ? row.getRestoredDeletedVersion() : row.getDeletedVersion();
     }
 
+    /** Returns the version that the request of the latest deletion returned, or 0. */
+    static long getAcknowledgedVersion(WorkspaceRow row) {
+        return row.getAcknowledgedDeletedVersion() != 0 ? row.getAcknowledgedDeletedVersion() : getPublicVersion(row);
+    }
+
     /** Returns true if the workspace has had neither {@code deletion} nor a later one. */
     static boolean hasMissed(WorkspaceRow row, DeleteWorkspace deletion) {
         boolean sameWithoutTime =
@@ -45,14 +50,26 @@ public final class WorkspaceDeletions {
                 && (hasMissed(row, deletion) || deletion.getExportedVersion() > getHighestPublicVersion(row));
     }
 
-    /** Returns {@code row} with the identity of {@code deletion}, whose public version no earlier deletion has had. */
-    static WorkspaceRow.Builder addIdentity(WorkspaceRow row, DeleteWorkspace deletion) {
-        WorkspaceRow.Builder result = row.toBuilder().setDeletionRestored(deletion.getExportedVersion() != 0);
+    /**
+     * Returns {@code row} with the identity of {@code deletion}, whose public version is above that of every earlier deletion, also
+     * in an exported cluster.
+     *
+     * @param version the partition's version of the deletion
+     */
+    static WorkspaceRow.Builder addIdentity(WorkspaceRow row, DeleteWorkspace deletion, long version) {
+        long highestVersion = getHighestPublicVersion(row);
+        WorkspaceRow.Builder result = row.toBuilder()
+                .clearAcknowledgedDeletedVersion()
+                .setDeletionRestored(deletion.getExportedVersion() != 0);
         if (deletion.getTimeMillis() != 0 || row.getDeletedTimeMillis() != 0) {
             result.setDeletedTimeMillis(raiseAbove(deletion.getTimeMillis(), row.getDeletedTimeMillis()));
         }
         if (result.getDeletionRestored()) {
-            result.setRestoredDeletedVersion(raiseAbove(deletion.getExportedVersion(), getHighestPublicVersion(row)));
+            result.setRestoredDeletedVersion(raiseAbove(deletion.getExportedVersion(), highestVersion));
+        } else if (version <= highestVersion && highestVersion < MAX_JSON_INTEGER) {
+            result.setDeletionRestored(true)
+                    .setRestoredDeletedVersion(highestVersion + 1)
+                    .setAcknowledgedDeletedVersion(version);
         }
         return result;
     }

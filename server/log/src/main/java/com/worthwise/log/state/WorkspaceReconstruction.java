@@ -48,6 +48,7 @@ final class WorkspaceReconstruction {
             row.setDeletedVersion(entry.getVersion())
                     .setDeletedLogTimeMillis(entry.getLogTimeMillis())
                     .clearDeletionRestored()
+                    .clearAcknowledgedDeletedVersion()
                     .clearDeletedTimeMillis()
                     .clearImported()
                     .clearDocumentCount()

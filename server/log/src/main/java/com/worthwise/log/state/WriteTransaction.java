@@ -191,7 +191,8 @@ final class WriteTransaction {
         PutWorkspace put = operation.getPutWorkspace();
         boolean missedDeletion = put.hasDeletion() && WorkspaceDeletions.hasMissed(row, put.getDeletion());
         if (Changes.isDeleted(row)) {
-            if (operation.getIfVersion() != WorkspaceDeletions.getPublicVersion(row)) {
+            if (operation.getIfVersion() != WorkspaceDeletions.getPublicVersion(row)
+                    && operation.getIfVersion() != WorkspaceDeletions.getAcknowledgedVersion(row)) {
                 return createResult(Outcome.WORKSPACE_DELETED, WorkspaceDeletions.getPublicVersion(row));
             }
         } else if (row.getLatestVersion() == 0) {
@@ -225,7 +226,11 @@ final class WriteTransaction {
         if (!deleted || WorkspaceDeletions.replacesDeletion(row, operation.getDeleteWorkspace())) {
             applyDeletion(operation.getDeleteWorkspace(), workspace);
         }
-        return createResult(Outcome.APPLIED, WorkspaceDeletions.getPublicVersion(workspace.row));
+        return createResult(
+                Outcome.APPLIED,
+                operation.getDeleteWorkspace().getExportedVersion() == 0
+                        ? WorkspaceDeletions.getAcknowledgedVersion(workspace.row)
+                        : WorkspaceDeletions.getPublicVersion(workspace.row));
     }
 
     /** Applies the deletion, and the reopening after it, that {@code hinted} shows and that a lost entry had. */
@@ -239,6 +244,9 @@ final class WriteTransaction {
                         .setExportedVersion(WorkspaceDeletions.getPublicVersion(hinted))
                         .build(),
                 workspace);
+        workspace.row = workspace.row.toBuilder()
+                .setAcknowledgedDeletedVersion(hinted.getAcknowledgedDeletedVersion())
+                .build();
         if (!Changes.isDeleted(hinted)) {
             openWorkspace(
                     WriteOperation.newBuilder()
@@ -251,7 +259,7 @@ final class WriteTransaction {
     private void applyDeletion(DeleteWorkspace deletion, Workspace workspace) {
         // A write from before this deletion can name the version of the restored one.
         lastVersion += lastVersion + 1 == workspace.row.getRestoredDeletedVersion() ? 2 : 1;
-        workspace.row = WorkspaceDeletions.addIdentity(workspace.row, deletion)
+        workspace.row = WorkspaceDeletions.addIdentity(workspace.row, deletion, lastVersion)
                 .setLatestVersion(lastVersion)
                 .setDeletedVersion(lastVersion)
                 .setDeletedLogTimeMillis(logTimeMillis)

@@ -8,6 +8,7 @@ import com.worthwise.client.WorthwiseClient;
 import com.worthwise.client.model.BatchResult;
 import com.worthwise.client.model.DocumentPage;
 import com.worthwise.client.model.DocumentWrite;
+import com.worthwise.client.model.WorkspaceDeletion;
 import com.worthwise.client.model.WriteOperation;
 import com.worthwise.launcher.LocalCluster;
 import com.worthwise.system.ClusterExtension;
@@ -32,7 +33,6 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Import and export while requests are lost or delayed, and while other clients write. */
 @ExtendWith(ClusterExtension.class)
@@ -340,7 +340,6 @@ final class TransferFaultTest {
     }
 
     @Test
-    @ExpectedToFail("A deletion after a restore has a version of the new cluster")
     void deletionAfterARestoreHasNoVersionThatAnOlderDeletionCouldHave() throws IOException {
         long exportedVersion = 1L << 52;
         importLines(
@@ -352,6 +351,28 @@ final class TransferFaultTest {
         deleteAndReopen(workspaceId);
 
         assertThat(readDeletedVersion(workspaceId)).isGreaterThan(exportedVersion);
+    }
+
+    @Test
+    void deletionAfterARestoreReturnsAVersionOfItsClusterThatAdmitsNoLateWrite() throws IOException {
+        long exportedVersion = 1L << 52;
+        client.restoreDeletion(workspaceId, new WorkspaceDeletion(exportedVersion, 1), null);
+        client.reopenWorkspace(workspaceId, exportedVersion);
+
+        for (int deletionCount = 1; deletionCount <= 2; deletionCount++) {
+            long version = client.deleteWorkspace(workspaceId).version();
+            assertThat(client.deleteWorkspace(workspaceId).version()).isEqualTo(version);
+            assertThat(importLines("{'workspace_id': '%s', 'deleted': true}".formatted(workspaceId), FORWARD_ALL)
+                            .requireOutput())
+                    .contains("0 applied");
+            assertThat(client.reopenWorkspace(workspaceId, deletionCount == 1 ? version : exportedVersion + 2)
+                            .version())
+                    .isGreaterThan(version);
+
+            assertThat(sendLatePut(version)).isEqualTo(412);
+            assertThat(sendLatePut(exportedVersion + deletionCount - 1)).isEqualTo(412);
+            assertThat(sendLatePut(readDeletedVersion(workspaceId))).isEqualTo(200);
+        }
     }
 
     @ParameterizedTest

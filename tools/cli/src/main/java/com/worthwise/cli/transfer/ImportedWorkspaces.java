@@ -100,7 +100,9 @@ final class ImportedWorkspaces {
                 ? deleteWorkspace(record, 0, record.deleted() && overwrite)
                 : storedDeletedVersion;
         if (record.deleted()) {
-            recordDeletion(record, deletedVersion, deletedVersion == storedDeletedVersion);
+            boolean keepsStoredDeletion =
+                    storedDeletedVersion != 0 && record.deletion().version() == 0;
+            recordDeletion(record, deletedVersion, keepsStoredDeletion || deletedVersion == storedDeletedVersion);
         } else if (deletedVersion != 0) {
             recordSuccess(record, reopenWorkspace(workspaceId, deletedVersion), false);
         } else {
