@@ -26,7 +26,6 @@ been shown are in the [README](../README.md#known-issues).
 
 ## Clients and gateway
 
-- A backup does not carry `readers_unversioned`, so the repeat of an undone put may get 200 in the copy instead of 409. The documents stayed equal.
 - A search with `min_version` may hold its reserved memory while it waits.
 - A paused upload may be the one request that exceeds its share of memory, so that [another tenant's largest requests](bug-paused-uploads-refuse-large-requests.md) get 429.
 - `GET /v1/admin/keys` failed once on a saturated machine, right after 140 large keys were created and revoked. Its status was not recorded.

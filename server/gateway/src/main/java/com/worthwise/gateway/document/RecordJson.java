@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>{@code field_sources} has {@code "VERSION:DIGEST"} or {@code "none"} for each field whose source differs from the
  * one that a single put or delete of the record would give it. {@code "lost"} marks a row whose sources damage has destroyed.
+ * The suffix {@code ":unversioned"} stands for {@link FieldSource#getUnversioned}.
  */
 final class RecordJson {
     /** In the order of {@link Restore#getSourcesList}. */
@@ -39,7 +40,8 @@ final class RecordJson {
     private static final int READERS_INDEX = FIELD_NAMES.indexOf("readers");
     private static final String NO_SOURCE = "none";
     private static final String LOST_SOURCE = "lost";
-    private static final Pattern SOURCE = Pattern.compile("(\\d{1,16}):(|[0-9a-f]{32})");
+    private static final String UNVERSIONED_SUFFIX = ":unversioned";
+    private static final Pattern SOURCE = Pattern.compile("(\\d{1,16}):(|[0-9a-f]{32})(" + UNVERSIONED_SUFFIX + ")?");
 
     private final Map<String, FieldSource> sourcesByField = new HashMap<>();
     private boolean deleted;
@@ -146,7 +148,8 @@ final class RecordJson {
         FieldSource.Builder source = FieldSource.newBuilder();
         if (matcher.matches()) {
             source.setSourceVersion(Long.parseLong(matcher.group(1)))
-                    .setOperationDigest(ByteString.fromHex(matcher.group(2)));
+                    .setOperationDigest(ByteString.fromHex(matcher.group(2)))
+                    .setUnversioned(matcher.group(3) != null);
         } else if (!value.equals(NO_SOURCE)) {
             throw ApiException.ofInvalidRequest(name + " in field_sources must be a value from an export, but is "
                     + ApiException.quoteInput(value));
@@ -158,6 +161,7 @@ final class RecordJson {
         return source.hasSourceVersion()
                 ? source.getSourceVersion() + ":"
                         + HexFormat.of().formatHex(source.getOperationDigest().toByteArray())
+                        + (source.getUnversioned() ? UNVERSIONED_SUFFIX : "")
                 : NO_SOURCE;
     }
 

@@ -31,15 +31,24 @@ final class DocumentRestore {
         if (SourceOrder.findHighestSourceVersion(row).isEmpty()) {
             return List.of();
         }
-        return Stream.of(Field.values())
-                .map(field -> SourceOrder.getSource(row, field))
-                .map(source -> source.getUnset()
-                        ? FieldSource.getDefaultInstance()
-                        : FieldSource.newBuilder()
-                                .setSourceVersion(source.getSourceVersion())
-                                .setOperationDigest(source.getOperationDigest())
-                                .build())
-                .toList();
+        return Stream.of(Field.values()).map(field -> exportSource(row, field)).toList();
+    }
+
+    private static FieldSource exportSource(DocumentRow row, Field field) {
+        SourceVersion source = SourceOrder.getSource(row, field);
+        if (source.getUnset()) {
+            return FieldSource.getDefaultInstance();
+        }
+        // The flag affects only the repeat of a write whose source version is below the readers' and at least the
+        // text's.
+        boolean unversioned = field == Field.READERS
+                && row.getReadersUnversioned()
+                && source.getSourceVersion() > SourceOrder.getSourceVersion(row, Field.TEXT);
+        return FieldSource.newBuilder()
+                .setSourceVersion(source.getSourceVersion())
+                .setOperationDigest(source.getOperationDigest())
+                .setUnversioned(unversioned)
+                .build();
     }
 
     /**
@@ -126,6 +135,10 @@ final class DocumentRestore {
                                     .setFirstVersion(row.getVersion())
                                     .build()
                             : SourceOrder.getSource(stored, field));
+            if (getSourceVersion(restore, Field.READERS) >= SourceOrder.getSourceVersion(stored, Field.READERS)) {
+                row.setReadersUnversioned(
+                        restore.getSources(Field.READERS.ordinal()).getUnversioned());
+            }
         }
     }
 

@@ -377,6 +377,35 @@ final class TransferFaultTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
+    void copyRefusesTheRepeatOfAnUndoneRestriction(boolean hasOlderCopy) throws IOException {
+        DocumentWrite restriction =
+                DocumentWrite.ofText("text").withReaders(List.of("hr")).withSourceVersion(1);
+        DocumentWrite publicReaders = DocumentWrite.EMPTY.withReaders(List.of("*"));
+        List<String> documentIds = List.of("unversioned", "versioned");
+        documentIds.forEach(id -> client.putDocument(sourceId, id, restriction));
+        if (hasOlderCopy) {
+            importLines(exportSource(() -> {}), FORWARD_ALL).requireOutput();
+        }
+        client.patchDocument(
+                sourceId, "unversioned", DocumentWrite.EMPTY.withTitle("Title").withSourceVersion(2));
+        client.patchDocument(sourceId, "unversioned", publicReaders);
+        client.patchDocument(sourceId, "versioned", publicReaders.withSourceVersion(2));
+
+        importLines(exportSource(() -> {}), FORWARD_ALL).requireOutput();
+
+        for (String id : List.of(sourceId, workspaceId)) {
+            assertThat(client.writeBatch(documentIds.stream()
+                            .map(documentId -> WriteOperation.put(id, documentId, restriction))
+                            .toList()))
+                    .extracting(BatchResult::status)
+                    .containsExactly(409, 200);
+        }
+        assertThat(client.listIntactRecords(workspaceId, 10, null).records())
+                .isEqualTo(client.listIntactRecords(sourceId, 10, null).records());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
     void restoredWorkspaceAcceptsOnlyWritesFromAfterItsLastDeletion(boolean reopenedBeforeExport) throws IOException {
         deleteAndReopen(sourceId);
         long olderVersion = readDeletedVersion(sourceId);
