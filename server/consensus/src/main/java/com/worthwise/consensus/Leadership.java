@@ -197,8 +197,26 @@ final class Leadership {
         }
     }
 
-    /** Transfers the leadership to the most advanced voter. The future completes at once if there is nothing to do. */
-    CompletableFuture<Object> handOver(RaftEngine engine) {
+    /** Prefers a voter with disk space even if it lags, because one with a nearly full disk would hand over again. */
+    void handOverForDisk(RaftEngine engine) {
+        handOver(engine, Comparator.comparing(this::hasDiskSpace).thenComparingLong(engine.replication::getMatchIndex));
+    }
+
+    /** A stop has one attempt, so it takes the most advanced voter, and ends a transfer that still waits for its target. */
+    CompletableFuture<Object> handOverForStop(RaftEngine engine) {
+        if (transfer != null && !transfer.draining) {
+            failTransfer("the node is stopping");
+        }
+        return handOver(
+                engine, Comparator.comparingLong(engine.replication::getMatchIndex).thenComparing(this::hasDiskSpace));
+    }
+
+    private boolean hasDiskSpace(Member voter) {
+        return !contacts.isDiskNearlyFull(voter.getAddress());
+    }
+
+    /** Transfers the leadership to the last responsive voter in {@code order}. The future completes at once if there is nothing to do. */
+    private CompletableFuture<Object> handOver(RaftEngine engine, Comparator<Member> order) {
         if (transfer != null) {
             return transfer.outcome;
         }
@@ -206,9 +224,7 @@ final class Leadership {
         if (engine.isLeader()) {
             context.getContent().getLatestMembership().getVotersList().stream()
                     .filter(voter -> !voter.equals(context.self()) && contacts.isFollowerResponsive(voter.getAddress()))
-                    // A voter with a nearly full disk would hand over again.
-                    .max(Comparator.<Member, Boolean>comparing(voter -> !contacts.isDiskNearlyFull(voter.getAddress()))
-                            .thenComparingLong(engine.replication::getMatchIndex))
+                    .max(order)
                     .ifPresent(target -> startTransfer(engine, target, outcome));
         }
         advanceTransfer(engine);

@@ -267,7 +267,7 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
         CompletableFuture<Object> handover = CompletableFuture.completedFuture(true);
         if (engine != null) {
             engine.forbidCampaigns();
-            handover = leadership.handOver(engine);
+            handover = leadership.handOverForStop(engine);
         }
         handover.whenComplete((_, _) -> context.loop().execute(() -> {
             SnapshotManifest manifest = createManifest();
@@ -371,7 +371,7 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
         if (leadership.isActive() && nowMillis >= nextHandoverMillis && shouldHandOverForDisk()) {
             // Another voter may have a disk that works.
             nextHandoverMillis = nowMillis + OVERLOAD_HANDOVER_INTERVAL_MILLIS;
-            leadership.handOver(current);
+            leadership.handOverForDisk(current);
         }
     }
 

@@ -19,7 +19,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @ParameterizedClass
 @MethodSource("com.worthwise.consensus.RaftCluster#listSeeds")
@@ -233,13 +235,7 @@ final class DiskFaultTest {
     @Test
     void keepsItsLeaderAndTakesSmallCommandsWhileEveryDiskHasOnlyItsReserve() {
         cluster.runFor(3000);
-        for (String address : FOUNDERS) {
-            try (DiskFile ballast = cluster.getNode(address).getDisk().openFile("ballast")) {
-                ballast.write(0, ByteBuffer.allocate(64 << 20));
-            }
-            SimulatedDisk disk = cluster.simulation.getDisk(address);
-            disk.setTotalBytes(disk.getUsedBytes() + (1 << 20));
-        }
+        fillDisksToTheirReserve(FOUNDERS);
         cluster.runFor(15_000);
         String leader = cluster.awaitLeader(GROUP);
         long term = cluster.getGroup(leader).getStatus().term();
@@ -255,16 +251,27 @@ final class DiskFaultTest {
     @Test
     void leadershipMovesToTheOnlyVoterWhoseDiskHasSpace() {
         cluster.moveLeadership(GROUP, A);
-        for (String address : List.of(A, B)) {
-            try (DiskFile ballast = cluster.getNode(address).getDisk().openFile("ballast")) {
-                ballast.write(0, ByteBuffer.allocate(64 << 20));
-            }
-            SimulatedDisk disk = cluster.simulation.getDisk(address);
-            disk.setTotalBytes(disk.getUsedBytes() + (1 << 20));
-        }
+        fillDisksToTheirReserve(List.of(A, B));
         cluster.runFor(40_000);
 
         assertThat(cluster.awaitLeader(GROUP)).isEqualTo(FOUNDERS.getLast());
+    }
+
+    /** In the first case, the leader is still trying to hand over to the lagging voter. */
+    @ParameterizedTest
+    @ValueSource(ints = {1200, 5000})
+    void stoppingLeaderHandsOverAlthoughTheOnlyVoterWithDiskSpaceLags(int stopDelayMillis) {
+        fillDisksToTheirReserve(List.of(B));
+        cluster.setWalStalled(C, true);
+        cluster.writeCommands(GROUP, 5);
+        cluster.runFor(3000);
+        fillDisksToTheirReserve(List.of(A));
+        cluster.runFor(stopDelayMillis);
+        assertThat(cluster.findLeader(GROUP)).isEqualTo(A);
+
+        cluster.simulation.waitForResult(cluster.getReplicas(A).stopGracefully());
+
+        assertThat(cluster.getGroup(B).getLeaderAddress()).isEqualTo(B);
     }
 
     @Test
@@ -295,5 +302,15 @@ final class DiskFaultTest {
         return disk.listPaths().stream()
                 .filter(path -> path.startsWith("raft/wal/"))
                 .toList();
+    }
+
+    private void fillDisksToTheirReserve(List<String> addresses) {
+        for (String address : addresses) {
+            try (DiskFile ballast = cluster.getNode(address).getDisk().openFile("ballast")) {
+                ballast.write(0, ByteBuffer.allocate(64 << 20));
+            }
+            SimulatedDisk disk = cluster.simulation.getDisk(address);
+            disk.setTotalBytes(disk.getUsedBytes() + (1 << 20));
+        }
     }
 }
