@@ -10,6 +10,7 @@ import com.worthwise.protocol.message.OperationStatus;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 
@@ -93,7 +94,22 @@ final class DrainOperation extends Operation {
         if (node != null) {
             requireRemainingNodes(cluster.registry(), node.descriptor, drainingAddresses.get());
         }
-        setDetail("moving " + replicaCount + " replicas off node " + name);
+        setDetail("moving " + replicaCount + " replicas off node " + name + describeFullNodes());
+    }
+
+    /** Returns an empty string if every other running node has disk space for a replica. */
+    private String describeFullNodes() {
+        List<String> names = cluster.registry().getNodes().stream()
+                .filter(node -> !node.descriptor.getAddress().equals(address)
+                        && cluster.registry()
+                                .getHealth(node.descriptor.getAddress())
+                                .isUp()
+                        && node.freeDiskBytes < cluster.context().limits.getReservedDiskBytes(node.totalDiskBytes))
+                .map(node -> node.descriptor.getName())
+                .toList();
+        return names.isEmpty()
+                ? ""
+                : "; these nodes are below placement.min_free_disk and take none: " + String.join(", ", names);
     }
 
     @Override

@@ -267,6 +267,22 @@ class ControllerServiceTest {
     }
 
     @Test
+    void explainsADrainThatWaitsForDiskSpace() {
+        FakeCluster cluster = FakeCluster.startCluster(4, SETTINGS);
+        for (int index = 0; index < 3; index++) {
+            String address = FakeCluster.getAddress(index);
+            cluster.nodes.get(address).getDisk().writeRecord("ballast", new byte[32 << 20]);
+            SimulatedDisk disk = cluster.simulation.getDisk(address);
+            disk.setTotalBytes(disk.getUsedBytes() + (3 << 20));
+        }
+        cluster.simulation.runFor(Duration.ofSeconds(15));
+        String operationId = cluster.startOperation(createDrain("node3"));
+        cluster.simulation.runFor(Duration.ofSeconds(30));
+
+        assertThat(cluster.getOperation(operationId).getDetail()).contains("placement.min_free_disk", "node0");
+    }
+
+    @Test
     void splitsToSpreadShardsOnlyOnceNodesStopJoining() {
         FakeCluster cluster = FakeCluster.startCluster(3, SETTINGS);
         cluster.model

@@ -380,7 +380,7 @@ final class NodePool {
     }
 
     private long getReservedBytes(NodeLoad load) {
-        return Math.min(limits.minFreeDiskBytes(), load.node.totalDiskBytes() / 10);
+        return limits.getReservedDiskBytes(load.node.totalDiskBytes());
     }
 
     private int getCopyLimit(Priority priority) {

@@ -48,6 +48,11 @@ public record PlannerLimits(
                 StoreTrait.SCANS.appliesTo(store) ? VECTOR_SHARD_CHUNKS : KEYED_SHARD_CHUNKS);
     }
 
+    /** Returns the free space below which a node takes no replica. */
+    public long getReservedDiskBytes(long totalDiskBytes) {
+        return Math.min(minFreeDiskBytes, totalDiskBytes / 10);
+    }
+
     /** Returns the number of replicas of a partition or shard, given enough nodes. */
     public static int getReplicationFactor(Role role) {
         return role == Role.LOG ? 3 : 2;
