@@ -1,20 +1,37 @@
-# Open: nodes that were declared lost keep serving after a network partition has healed
+# Nodes that were declared lost kept serving after a network partition has healed
 
 **Found by** an independent tester of the core (a model), on real processes.
 
 **How it showed.** One of four nodes was cut off until the others had replaced it. An operator declared those three lost there, with `--accept-data-loss`. After the
 network healed, all four were ready. The three returned a page that had been deleted at the first, and acknowledged puts that it never had.
 
-**Cause.** A node learns of its declaration only from a heartbeat response, and the three send their heartbeats to their own controller.
+**Cause.** A node learned of its declaration only from a heartbeat response, and the three sent their heartbeats to their own controller.
 
-**Test.** `LostNodeRecoveryTest.lostNodesWithAControllerOfTheirOwnHaltWhenTheNetworkHeals`, expected to fail.
+**Fix.** The controller stores the wall clock of its founding, its last recovery or its last declaration, and the leader sends that to each lost log node.
+`LostNodeGuard` halts the node under two conditions:
 
-## Two attempts, neither merged
+| Condition | Without it |
+|---|---|
+| That time is later than its own controller's, also after subtracting what the sender's clock is ahead | The survivor of an earlier recovery, or an old disk, would halt the current cluster |
+| Each of its partitions has at most one undeclared member | Undeclared nodes would join the recovered cluster, and delete the only copies of their writes |
+
+My first version only halted. The restarted nodes then saw the forced memberships and deleted their replicas, and systemd restarts them after 2 s. So the halt now
+leaves the file `declared-lost`, and a node with that file exits before it opens a replica.
+
+**Tests.** `LostNodeRecoveryTest.lostNodesWithAControllerOfTheirOwnHaltWhenTheNetworkHeals` failed before the fix. `CompetingRecoveriesTest` has the two conditions, the restart and the
+case of the attempts below. On real processes, all four nodes took puts 30 s after the partition before the fix. After it, the three exited within 1 s, and later served
+their own write. The survivor of an earlier recovery exited at three starts of three, each time by a heartbeat response, and the other kept serving.
+
+**Cost.** One more field in the controller's state and commands, and four messages a second to each lost log node's address.
+
+**Still open,** each with a test that is expected to fail: if a condition does not hold, both clusters serve, and the notified node only logs an error.
+By reading, a clock that was ahead during a recovery, by more than the time until the next, and was corrected since, halts the wrong cluster. Its data stays.
+
+## Two earlier attempts, neither merged
 
 | Attempt | The tester's case | Two recoveries, each of which declared the other's survivor lost |
 |---|---|---|
 | The leader sends each lost address the term of the controller's membership every 2 s. A log node exits if its own leader reports a lower one | Passed on real processes | Another tester (a model) showed that the earlier recovery can have the higher term. It halted the cluster that had replaced it, and told the operator to empty its disk |
 | The same, but a node ignores a controller with a member that its own lists as lost | Passed on real processes | The right node kept serving, but the outdated one did not exit in three runs of three. It had exited in that tester's one run without either attempt. I had no time to find out why |
 
-Forced terms do not order two recoveries, since each is 10,000 above what its own survivor knew. A fix needs an order for the controller like
-[that of the partitions](bug-recovery-repeats-a-missed-recovery.md), taken from the nodes that keep running.
+Forced terms do not order two recoveries, since each is 10,000 above what its own survivor knew.

@@ -208,7 +208,8 @@ final class Leadership {
             failTransfer("the node is stopping");
         }
         return handOver(
-                engine, Comparator.comparingLong(engine.replication::getMatchIndex).thenComparing(this::hasDiskSpace));
+                engine,
+                Comparator.comparingLong(engine.replication::getMatchIndex).thenComparing(this::hasDiskSpace));
     }
 
     private boolean hasDiskSpace(Member voter) {

@@ -145,7 +145,8 @@ final class ClusterBootstrap {
         }
         planning = true;
         context.handleOutcome(
-                context.proposeCommand(command.setHighestKnownId(lastId)),
+                context.proposeCommand(
+                        command.setHighestKnownId(lastId).setRecoveryMillis(context.getWallClockMillis())),
                 _ -> advancePlacement(),
                 _ -> planning = false);
     }

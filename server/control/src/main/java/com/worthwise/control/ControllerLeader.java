@@ -4,6 +4,7 @@ import com.google.protobuf.Empty;
 import com.worthwise.consensus.Membership;
 import com.worthwise.consensus.ReplicaStatus;
 import com.worthwise.control.message.ControllerCommand;
+import com.worthwise.control.message.NodeRecord;
 import com.worthwise.control.message.PartitionRecord;
 import com.worthwise.control.planner.ClusterView;
 import com.worthwise.control.planner.ClusterView.PartitionView;
@@ -23,6 +24,7 @@ import com.worthwise.protocol.message.GroupMembership;
 import com.worthwise.protocol.message.HeartbeatRequest;
 import com.worthwise.protocol.message.HeartbeatResponse;
 import com.worthwise.protocol.message.KeyRange;
+import com.worthwise.protocol.message.LostNodeNotice;
 import com.worthwise.protocol.message.NodeDescriptor;
 import com.worthwise.protocol.message.OperationStatus;
 import com.worthwise.protocol.message.RegisterNodeRequest;
@@ -95,7 +97,10 @@ final class ControllerLeader {
                 if (!registry.isLostNodeWithReplicas(heartbeat)) {
                     throw new RpcException(RpcStatus.UNAVAILABLE, "node " + node.getAddress() + " has just joined");
                 }
-                return HeartbeatResponse.newBuilder().setDeclaredLost(true).build();
+                return HeartbeatResponse.newBuilder()
+                        .setDeclaredLost(true)
+                        .setLostNodeNotice(createLostNodeNotice())
+                        .build();
             });
         }
         registry.recordHeartbeat(heartbeat);
@@ -118,6 +123,7 @@ final class ControllerLeader {
                             .addAllMembers(controllers.listMembers()))
                     .setNodeEpoch(context.state.getEpochs().getEpoch(node.getAddress()))
                     .putAllSilentNodeEpochs(silentNodeEpochs)
+                    .setLastRecoveryMillis(context.state.getLastRecoveryMillis())
                     .addAllDeclaredLostAddresses(declaredLostAddresses);
         }
         Long sentVersion = sentVersionsByAddress.put(node.getAddress(), context.state.getDirectoryVersion());
@@ -182,7 +188,8 @@ final class ControllerLeader {
                                 + ": start its other members, and run the command again");
             }
         }
-        ControllerCommand.Builder command = ControllerCommand.newBuilder();
+        ControllerCommand.Builder command =
+                ControllerCommand.newBuilder().setRecoveryMillis(context.getWallClockMillis());
         command.addNodesBuilder().setNode(node).setDrained(true).setLost(true);
         return context.proposeCommand(command).thenApply(_ -> {
             registry.removeNode(node.getAddress());
@@ -227,6 +234,25 @@ final class ControllerLeader {
         context.sendToNode(address, ControlMethods.ANNOUNCE_CONTROLLER, addresses);
     }
 
+    private LostNodeNotice createLostNodeNotice() {
+        return LostNodeNotice.newBuilder()
+                .setLeaderAddress(context.getAddress())
+                .setSentMillis(context.getWallClockMillis())
+                .setLastRecoveryMillis(context.state.getLastRecoveryMillis())
+                .addAllDeclaredLostAddresses(declaredLostAddresses)
+                .build();
+    }
+
+    /** Lost nodes that have a controller of their own send no heartbeat to this one. */
+    private void notifyLostNodes() {
+        LostNodeNotice notice = createLostNodeNotice();
+        context.state.getNodes().stream()
+                .map(NodeRecord::getNode)
+                .filter(node ->
+                        node.getRolesList().contains(Role.LOG) && declaredLostAddresses.contains(node.getAddress()))
+                .forEach(node -> context.sendToNode(node.getAddress(), ControlMethods.NOTIFY_LOST_NODE, notice));
+    }
+
     private void runRound() {
         context.schedule(PLANNING_INTERVAL, this::runRound);
         cluster.controllerGroup()
@@ -244,6 +270,7 @@ final class ControllerLeader {
                 .map(record -> record.getNode().getAddress())
                 .filter(registry::isDeclaredLost)
                 .toList();
+        notifyLostNodes();
         if (!registry.isLivenessKnown()) {
             return;
         }

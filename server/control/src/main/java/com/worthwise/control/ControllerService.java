@@ -84,6 +84,7 @@ public final class ControllerService implements RoleService {
 
     @Override
     public void start() {
+        new LostNodeGuard(context).start();
         host.observeControllerMembership(seedHistory.readMembership());
         replicas = host.openControllerReplicas(new Factory(), seedGuard);
         createSeedReplica();
@@ -219,7 +220,7 @@ public final class ControllerService implements RoleService {
 
         @Override
         public ControllerStateMachine createStateMachine(RaftGroup group, Database database) {
-            return new ControllerStateMachine(group, database, this);
+            return new ControllerStateMachine(group, database, environment.getClock(), this);
         }
 
         @Override

@@ -128,6 +128,10 @@ final class ControllerState {
         return counters.getDirectoryVersion();
     }
 
+    long getLastRecoveryMillis() {
+        return counters.getLastRecoveryMillis();
+    }
+
     EpochTable getEpochs() {
         return epochs;
     }
@@ -222,6 +226,7 @@ final class ControllerState {
                             .setApiKey(command.getApiKey().toBuilder().setRevoked(revoked)));
             next.setDirectoryVersion(index);
         }
+        next.setLastRecoveryMillis(Math.max(counters.getLastRecoveryMillis(), command.getRecoveryMillis()));
         long lastId = Math.max(counters.getLastAllocatedId(), command.getHighestKnownId());
         putRow(
                 batch,

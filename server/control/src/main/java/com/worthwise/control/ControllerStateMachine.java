@@ -6,10 +6,12 @@ import com.worthwise.consensus.RaftGroup;
 import com.worthwise.consensus.StateMachine;
 import com.worthwise.control.message.ControllerCommand;
 import com.worthwise.control.message.StateCopy;
+import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import java.nio.ByteBuffer;
+import java.util.List;
 
 /** Connects {@link ControllerState} to its Raft replica. The state is small, so a state copy is a single batch. */
 final class ControllerStateMachine implements StateMachine {
@@ -18,6 +20,7 @@ final class ControllerStateMachine implements StateMachine {
 
     private final RaftGroup group;
     private final Database database;
+    private final Clock clock;
     private final LeadershipListener listener;
     private volatile ControllerState state;
 
@@ -28,9 +31,10 @@ final class ControllerStateMachine implements StateMachine {
         void onLeadershipLost();
     }
 
-    ControllerStateMachine(RaftGroup group, Database database, LeadershipListener listener) {
+    ControllerStateMachine(RaftGroup group, Database database, Clock clock, LeadershipListener listener) {
         this.group = group;
         this.database = database;
+        this.clock = clock;
         this.listener = listener;
         state = new ControllerState(database);
     }
@@ -103,11 +107,24 @@ final class ControllerStateMachine implements StateMachine {
 
     @Override
     public ByteString createRecoveryCommand() {
+        return createRecoveryBuilder().build().toByteString();
+    }
+
+    /** Two replicas of one state can each continue alone. They would skip to the same ID, so IDs continue above the wall clock. */
+    @Override
+    public ByteString createForcedRecoveryCommand(
+            List<ByteString> stateDescriptions, List<ByteString> recoveredDescriptions) {
+        return createRecoveryBuilder()
+                .setHighestKnownId(Math.max(0, clock.getWallClockMillis()))
+                .build()
+                .toByteString();
+    }
+
+    private ControllerCommand.Builder createRecoveryBuilder() {
         return ControllerCommand.newBuilder()
                 .setRaiseEpochs(true)
                 .setAllocatedIdCount(SKIPPED_ID_COUNT)
-                .build()
-                .toByteString();
+                .setRecoveryMillis(clock.getWallClockMillis());
     }
 
     @Override

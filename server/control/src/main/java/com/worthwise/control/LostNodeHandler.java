@@ -14,7 +14,6 @@ import com.worthwise.protocol.message.GetClusterStatusRequest;
 import com.worthwise.protocol.message.GroupMembership;
 import com.worthwise.protocol.message.KnownNodes;
 import com.worthwise.protocol.message.NodeDescriptor;
-import com.worthwise.protocol.message.PartitionLocation;
 import com.worthwise.protocol.message.RecoverLostNodeRequest;
 import com.worthwise.protocol.message.RecoverLostNodeResponse;
 import com.worthwise.protocol.message.Role;
@@ -216,8 +215,15 @@ final class LostNodeHandler {
             known.getNodesList().stream()
                     .filter(node -> node.getRolesList().contains(Role.LOG))
                     .forEach(node -> logAddresses.add(node.getAddress()));
+            Set<Long> recordedIds = known.getPartitionMembershipsList().stream()
+                    .map(GroupMembership::getGroupId)
+                    .collect(Collectors.toSet());
             List<ByteString> recoveredDescriptions = survey.recoveredPartitionsById().values().stream()
-                    .map(PartitionLocation::toByteString)
+                    .map(location -> location.toBuilder()
+                            .setMissingFromDirectory(
+                                    !recordedIds.isEmpty() && !recordedIds.contains(location.getPartitionId()))
+                            .build()
+                            .toByteString())
                     .toList();
             return new Discovery(
                     known,

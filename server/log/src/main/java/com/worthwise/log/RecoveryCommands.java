@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 
 /** Builds the command of a forced recovery, from what the surviving partitions report about themselves. */
 final class RecoveryCommands {
-    /** The controller allocates IDs from 1 upward. A recovery runs without it, so it draws from far above those. */
+    /** The controller allocates consecutive IDs. A recovery runs without it, so it draws from a wide range. */
     private static final long MIN_RANDOM_ID = 1L << 40;
 
     private static final long MAX_RANDOM_ID = 1L << 52;
@@ -72,7 +72,9 @@ final class RecoveryCommands {
                         currentLocations.stream(), parseLocations(recoveredDescriptions).stream())
                 .toList();
         LogCommand.Builder command = LogCommand.newBuilder().setSkipVersions(true);
+        // An owner that only caches know was lost together with the controller that had created it.
         if (knownLocations.stream()
+                .filter(owner -> !owner.getMissingFromDirectory())
                 .anyMatch(owner -> isSupersededBy(partition, owner)
                         && !survivesWithoutKey(owner, range.getStartKey(), currentLocations))) {
             // With a higher recovery count it would take its keys back, and hide the writes that their owner has

@@ -14,6 +14,7 @@ import com.worthwise.protocol.message.HeartbeatRequest;
 import com.worthwise.protocol.message.HeartbeatResponse;
 import com.worthwise.protocol.message.KnownNodes;
 import com.worthwise.protocol.message.LocatePartitionRequest;
+import com.worthwise.protocol.message.LostNodeNotice;
 import com.worthwise.protocol.message.OperationStatus;
 import com.worthwise.protocol.message.PartitionLocation;
 import com.worthwise.protocol.message.PeerAddresses;
@@ -94,6 +95,10 @@ public final class ControlMethods {
     /** Any node, even while it opens its replicas. */
     public static final RpcMethod<Empty, PeerAddresses> LIST_PEER_ADDRESSES =
             new RpcMethod<>(329, "list_peer_addresses", Empty.parser(), PeerAddresses.parser());
+
+    /** One-way, from the leader to each log node that was declared lost. */
+    public static final RpcMethod<LostNodeNotice, Empty> NOTIFY_LOST_NODE =
+            new RpcMethod<>(330, "notify_lost_node", LostNodeNotice.parser(), Empty.parser());
 
     private ControlMethods() {}
 }

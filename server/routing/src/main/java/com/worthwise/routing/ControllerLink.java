@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.message.HeartbeatRequest;
 import com.worthwise.protocol.message.HeartbeatResponse;
+import com.worthwise.protocol.message.LostNodeNotice;
 import com.worthwise.protocol.message.NodeDescriptor;
 import com.worthwise.protocol.message.RegisterNodeRequest;
 import com.worthwise.protocol.message.RegisterNodeResponse;
@@ -50,6 +51,9 @@ public final class ControllerLink {
         default void handleHeartbeatResponse(HeartbeatResponse response) {}
 
         default void handleHeartbeatFailure() {}
+
+        /** Called before the node halts, because the controller that answered has declared it lost. */
+        default void handleLostNodeNotice(LostNodeNotice notice) {}
     }
 
     /** {@code seedAddresses} are the first members of the controller group. */
@@ -107,6 +111,8 @@ public final class ControllerLink {
                 loop,
                 response -> {
                     if (response.getDeclaredLost()) {
+                        participants.forEach(
+                                participant -> participant.handleLostNodeNotice(response.getLostNodeNotice()));
                         environment.halt(
                                 "node " + node.getName() + " was declared lost by `worthwise recover` and cannot rejoin"
                                         + " with its old data: start it with an empty data directory",

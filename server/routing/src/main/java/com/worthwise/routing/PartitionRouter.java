@@ -79,6 +79,11 @@ public final class PartitionRouter implements ControllerLink.Participant {
         return routeIndex.findPartition(key);
     }
 
+    /** Returns the cached routes that are not superseded. */
+    public List<PartitionRoute> listRoutes() {
+        return List.copyOf(routeIndex.getPartitionsByStartKey().values());
+    }
+
     /** Returns true if a forced recovery has returned the keys of {@code route} to an ancestor. */
     public synchronized boolean isSuperseded(PartitionRoute route) {
         return routeIndex.isSuperseded(route);

@@ -21,7 +21,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The requests of {@code worthwise recover} in a whole simulated cluster, under checked traffic. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -184,7 +183,6 @@ class LostNodeRecoveryTest {
     }
 
     @Test
-    @ExpectedToFail("A node learns of its declaration only from the controller to which it sends heartbeats")
     void lostNodesWithAControllerOfTheirOwnHaltWhenTheNetworkHeals() {
         loaded = new LoadedCluster(1, "all=4", Map.of());
         cluster = loaded.cluster;

@@ -336,17 +336,33 @@ class RecoveryAfterMissedSplitTest {
 
     @Test
     void childThatASecondRecoveryBringsBackAssignsNoVersionOfTheFirst() {
-        assertSecondRecoveryBringsBackTheChild(0);
+        assertSecondRecoveryBringsBackTheChild(List.of());
     }
 
     @Test
-    @ExpectedToFail("The cached location of the lost child supersedes the recovered one")
     void childThatASecondRecoveryBringsBackReplacesALostChild() {
-        assertSecondRecoveryBringsBackTheChild(1);
+        assertSecondRecoveryBringsBackTheChild(List.of(6));
     }
 
-    /** The parent splits {@code laterSplitCount} times between the recoveries. */
-    private void assertSecondRecoveryBringsBackTheChild(int laterSplitCount) {
+    @ParameterizedTest
+    @ValueSource(ints = {3, 9})
+    void childThatASecondRecoveryBringsBackReplacesALostChildWithAnotherStartKey(int workspaceIndex) {
+        assertSecondRecoveryBringsBackTheChild(List.of(workspaceIndex));
+    }
+
+    @Test
+    void splitsAfterASecondRecoveryReuseNoIdOfTheFirst() {
+        List<String> lostIds = assertSecondRecoveryBringsBackTheChild(List.of(9, 6, 3));
+
+        split.splitPartition(WORKSPACE_IDS.get(2));
+        split.splitPartition(WORKSPACE_IDS.get(10));
+
+        assertThat(listChildIds()).doesNotContainAnyElementsOf(lostIds);
+        assertServes(4);
+    }
+
+    /** The parent splits at the workspaces of {@code laterSplitIndexes} between the recoveries. Returns those children's IDs. */
+    private List<String> assertSecondRecoveryBringsBackTheChild(List<Integer> laterSplitIndexes) {
         startCluster(3);
         String workspaceId = WORKSPACE_IDS.get(6);
         cluster.killNode(survivorName);
@@ -357,9 +373,8 @@ class RecoveryAfterMissedSplitTest {
         cluster.killNode(secondSurvivorName);
         cluster.destroyNode(lostNames.getLast());
         recoverAtSurvivor();
-        for (int index = 0; index < laterSplitCount; index++) {
-            split.splitPartition(workspaceId);
-        }
+        laterSplitIndexes.forEach(index -> split.splitPartition(WORKSPACE_IDS.get(index)));
+        List<String> lostIds = listChildIds();
         long lostVersion = split.writePage(workspaceId);
         cluster.waitFor(Duration.ofSeconds(3));
         lostNames = List.of(survivorName, lostNames.getLast());
@@ -371,6 +386,14 @@ class RecoveryAfterMissedSplitTest {
         split.textsByWorkspace.putAll(textsAfterSplit);
         assertThat(split.writePage(workspaceId)).isGreaterThan(lostVersion);
         assertServes(2);
+        return lostIds;
+    }
+
+    private List<String> listChildIds() {
+        return split.listPartitions("").stream()
+                .skip(1)
+                .map(ClusterStatus.Shard::shardId)
+                .toList();
     }
 
     /** The first recovery removes the survivor without a loss, or continues from another replica alone. */

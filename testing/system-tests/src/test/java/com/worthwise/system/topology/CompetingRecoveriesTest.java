@@ -1,0 +1,207 @@
+package com.worthwise.system.topology;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.worthwise.protocol.ControlMethods;
+import com.worthwise.protocol.message.HeartbeatRequest;
+import com.worthwise.protocol.message.RecoverLostNodeRequest;
+import com.worthwise.runtime.settings.Settings;
+import com.worthwise.simulator.SimulatedNode;
+import com.worthwise.system.simulation.SimulatedCluster;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Log nodes that were declared lost return with a controller of their own. */
+@Execution(ExecutionMode.CONCURRENT)
+class CompetingRecoveriesTest {
+    private SplitCluster split;
+    private SimulatedCluster cluster;
+    private String firstName;
+    private String secondName;
+    private String thirdName;
+
+    @Test
+    void survivorOfTheEarlierRecoveryHaltsAtEachStart() {
+        recoverTwice(0, 0);
+
+        for (int attempt = 0; attempt < 3; attempt++) {
+            startAndWait(List.of(firstName));
+            assertThat(cluster.findProcess(firstName)).isNull();
+        }
+
+        split.assertPagesReadable();
+        split.writePages(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 1", "-1, -1", "0, 1", "0, -1"})
+    void laterRecoveryContinuesAlthoughTheEarlierSurvivorHasAWrongClock(
+            int recoveryOffsetHours, int returnOffsetHours) {
+        recoverTwice(recoveryOffsetHours, returnOffsetHours);
+
+        startAndWait(List.of(firstName));
+
+        assertThat(cluster.findProcess(secondName)).isNotNull();
+    }
+
+    @Test
+    @ExpectedToFail("Only wall clocks order two recoveries")
+    void earlierSurvivorHaltsAlthoughItsClockIsAhead() {
+        recoverTwice(1, 1);
+
+        startAndWait(List.of(firstName));
+
+        assertThat(cluster.findProcess(firstName)).isNull();
+    }
+
+    @Test
+    void oldDiskOfTheSurvivorHaltsNoNodeThatHasJoinedAgain() {
+        startCluster(3);
+        List<String> lostNames = List.of(secondName, thirdName);
+        lostNames.forEach(cluster::killNode);
+        declareLost(firstName, lostNames);
+        cluster.saveDisk(firstName);
+        lostNames.forEach(cluster::emptyDisk);
+        startAndWait(lostNames);
+        split.operator.waitUntilHealthy();
+        cluster.killNode(firstName);
+        cluster.restoreDisk(firstName);
+
+        startAndWait(List.of(firstName));
+
+        assertThat(lostNames).allMatch(name -> cluster.findProcess(name) != null, "running");
+    }
+
+    @Test
+    void haltedNodesKeepTheirWritesAndServeOnlyWithoutTheOtherCluster() {
+        List<String> lostNames = isolateFirstNode(4);
+        declareLost(firstName, lostNames);
+        split.writePages(1);
+        cluster.healPartitions();
+        List.of("text", "metadata", "vector", "gateway").forEach(role -> blockFirstNode(cluster.listNodes(role)));
+
+        cluster.waitFor(Duration.ofSeconds(5));
+        assertThat(lostNames).allMatch(name -> cluster.findProcess(name) == null, "halted");
+        startAndWait(lostNames);
+        assertThat(lostNames).allMatch(name -> cluster.findProcess(name) == null, "halted");
+
+        cluster.killNode(firstName);
+        lostNames.forEach(this::deleteMarker);
+        startAndWait(lostNames);
+        split.assertPagesReadable();
+    }
+
+    @Test
+    void nodeContinuesIfItsClusterHasWritesOnlyOnUndeclaredNodes() {
+        declareOneOfThreeLost();
+
+        assertThat(cluster.findProcess(secondName)).isNotNull();
+    }
+
+    @Test
+    @ExpectedToFail("The undeclared nodes would join the recovered cluster, and delete the only copies of their writes")
+    void secondClusterStopsAlthoughMostOfItsNodesAreUndeclared() {
+        declareOneOfThreeLost();
+
+        assertThat(split.tryWritePage("w0")).isFalse();
+    }
+
+    /** Afterwards the recovered node reaches only the declared one. */
+    private void declareOneOfThreeLost() {
+        isolateFirstNode(4);
+        declareLost(firstName, List.of(secondName));
+        cluster.healPartitions();
+        blockFirstNode(listOtherNodes().stream()
+                .filter(name -> !name.equals(secondName))
+                .toList());
+        cluster.waitFor(Duration.ofSeconds(5));
+    }
+
+    /** Returns the other log nodes, once they have replaced the first. */
+    private List<String> isolateFirstNode(int logNodeCount) {
+        startCluster(logNodeCount);
+        blockFirstNode(listOtherNodes());
+        cluster.waitFor(Duration.ofSeconds(40));
+        return listOtherNodes().stream()
+                .filter(cluster.listNodes("log")::contains)
+                .toList();
+    }
+
+    private List<String> listOtherNodes() {
+        return Stream.of("log", "text", "metadata", "vector", "gateway")
+                .flatMap(role -> cluster.listNodes(role).stream())
+                .filter(name -> !name.equals(firstName))
+                .toList();
+    }
+
+    private void blockFirstNode(List<String> names) {
+        for (String name : names) {
+            cluster.blockLink(firstName, name);
+            cluster.blockLink(name, firstName);
+        }
+    }
+
+    /** Each recovery declares the other's survivor lost. The offsets apply to the clock of the first, which stays stopped. */
+    private void recoverTwice(int recoveryOffsetHours, int returnOffsetHours) {
+        startCluster(3);
+        cluster.killNode(secondName);
+        cluster.destroyNode(thirdName);
+        cluster.jumpClock(firstName, Duration.ofHours(recoveryOffsetHours));
+        declareLost(firstName, List.of(secondName, thirdName));
+        split.writePages(1);
+        cluster.killNode(firstName);
+        cluster.jumpClock(firstName, Duration.ofHours(returnOffsetHours - recoveryOffsetHours));
+        cluster.startNode(secondName);
+        declareLost(secondName, List.of(firstName, thirdName));
+        split.writePages(1);
+        // A starting node can reach either controller first. Here it is its own.
+        String firstAddress = SimulatedCluster.getAddress(firstName);
+        cluster.getSimulation().getNetwork().setInterceptor((message, deliver) -> {
+            if (!(message.payload() instanceof HeartbeatRequest)
+                    || !message.sender().equals(firstAddress)
+                    || message.receiver().equals(firstAddress)) {
+                deliver.accept(message.payload());
+            }
+        });
+    }
+
+    private void startCluster(int logNodeCount) {
+        split = new SplitCluster(logNodeCount, Map.of("repair.delay", "5s"));
+        cluster = split.cluster;
+        firstName = split.leaderName;
+        secondName = split.followerNames.getFirst();
+        thirdName = split.followerNames.getLast();
+        cluster.getSimulation().allowHalts(cause -> cause.getMessage().contains("declared lost"));
+    }
+
+    private void deleteMarker(String name) {
+        SimulatedNode node = cluster.getSimulation().startNode(SimulatedCluster.getAddress(name), Settings.DEFAULTS);
+        node.getDisk().deletePath("declared-lost");
+        node.kill();
+    }
+
+    private void startAndWait(List<String> names) {
+        names.forEach(cluster::startNode);
+        cluster.waitFor(Duration.ofSeconds(10));
+    }
+
+    private void declareLost(String calledName, List<String> lostNames) {
+        for (String name : lostNames) {
+            cluster.callNode(
+                    calledName,
+                    ControlMethods.RECOVER_LOST_NODE,
+                    RecoverLostNodeRequest.newBuilder()
+                            .setNode(name)
+                            .setAcceptDataLoss(true)
+                            .build());
+        }
+    }
+}
