@@ -10,6 +10,6 @@
 
 **Cost.** If a slow link fails altogether, the detection takes longer by that link's latency.
 
-**Limit,** by reading. With or without the controller, a stalled partition's writes wait for a probe of its leader, which [times out after 2 s](bug-slow-link-refuses-writes-after-a-timeout.md).
+**The same mistake** was in the [probe of a stalled partition's leader](bug-slow-link-refuses-writes-after-a-timeout.md).
 
 **Test.** `SlowLinkSimulationTest`.

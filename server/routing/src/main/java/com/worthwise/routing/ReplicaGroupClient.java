@@ -59,7 +59,7 @@ public final class ReplicaGroupClient {
         }
     }
 
-    void updateLeader(String address) {
+    public void updateLeader(String address) {
         if (!address.isEmpty()) {
             leaderAddress = address;
         }

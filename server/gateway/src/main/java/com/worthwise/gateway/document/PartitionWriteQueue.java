@@ -76,6 +76,7 @@ final class PartitionWriteQueue {
     private long queuedBytes;
     private int inFlightRequestCount;
     private boolean holding;
+    private long holdStartMillis;
     private @Nullable CompletableFuture<GetPartitionResponse> leaderProbe;
 
     PartitionWriteQueue(
@@ -356,7 +357,10 @@ final class PartitionWriteQueue {
             if (call.response().isDone()) {
                 return;
             }
-            holding = true;
+            if (!holding) {
+                holding = true;
+                holdStartMillis = getNowMillis();
+            }
         }
         String address = call.currentAddress().get();
         CompletableFuture<Boolean> responsive = context.environment()
@@ -388,21 +392,48 @@ final class PartitionWriteQueue {
             }
             leaderProbe = probe;
         }
-        probe.whenComplete((_, failure) -> {
-            synchronized (this) {
-                leaderProbe = null;
-                holding &= failure != null && RpcException.fromFailure(failure).getStatus() != RpcStatus.OVERLOADED;
-            }
-            requestFlush();
-        });
         GetPartitionRequest request = GetPartitionRequest.newBuilder()
                 .setPartitionId(route.getPartitionId())
                 .setLinearizable(true)
                 .build();
+        probe.whenComplete((_, failure) -> {
+            boolean stillHolding;
+            synchronized (this) {
+                leaderProbe = null;
+                holding &= failure != null && RpcException.fromFailure(failure).getStatus() != RpcStatus.OVERLOADED;
+                stillHolding = holding;
+            }
+            if (stillHolding) {
+                route.getClient().getMemberAddresses().forEach(address -> probeSlowMember(address, request));
+            }
+            requestFlush();
+        });
         Futures.forwardOutcome(
                 reader.readFromLeader(
                         route.getRange().getStartKey(), LogMethods.GET_PARTITION, PROBE_TIMEOUT_MILLIS, _ -> request),
                 probe);
         return probe;
+    }
+
+    /**
+     * Waits for {@code address} as long as a write would, because its link can be slower than the attempts of {@link
+     * #probeLeader}. Those stay short, so that a lost message delays no failover.
+     */
+    private void probeSlowMember(String address, GetPartitionRequest request) {
+        long sentMillis = getNowMillis();
+        context.environment()
+                .getTransport()
+                .call(address, LogMethods.GET_PARTITION, request, timeout)
+                .thenRun(() -> {
+                    synchronized (this) {
+                        // The response says nothing about a stall that began after its request.
+                        if (!holding || holdStartMillis > sentMillis) {
+                            return;
+                        }
+                        route.getClient().updateLeader(address);
+                        holding = false;
+                    }
+                    requestFlush();
+                });
     }
 }

@@ -6,7 +6,6 @@ import com.worthwise.protocol.ControlMethods;
 import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A gateway without a controller, whose log nodes answer later than the timeout of a ping. */
 class SlowLinkSimulationTest {
@@ -32,7 +31,6 @@ class SlowLinkSimulationTest {
     }
 
     @Test
-    @ExpectedToFail("Each attempt of the probe of a stalled partition's leader times out after 2 s")
     void slowLogNodesGetWritesAfterAWriteHasTimedOut() {
         long version = api.workspace.putText("page", "apple");
         api.simulation.getNetwork().setInterceptor((message, deliver) -> {
