@@ -5,17 +5,20 @@ import com.google.protobuf.Empty;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.worthwise.protocol.ApiKeys;
 import com.worthwise.protocol.ControlMethods;
+import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.ApiKey;
 import com.worthwise.protocol.message.ApiKeyList;
 import com.worthwise.protocol.message.ClusterDirectory;
 import com.worthwise.protocol.message.HeartbeatRequest;
 import com.worthwise.protocol.message.HeartbeatResponse;
+import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.PartitionLocation;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -228,16 +231,22 @@ public final class DirectoryCache implements ControllerLink.Participant {
         coversAllKeys = coversAllKeys || isEveryKeyCovered();
     }
 
-    /** The first partitions enter the directory one by one. An empty end key is followed by the empty start key. */
+    /** The first partitions enter the directory one by one. Ranges overlap after a forced recovery has undone a split. */
     private boolean isEveryKeyCovered() {
-        Set<ByteString> startKeys = new HashSet<>();
-        locationsById
-                .values()
-                .forEach(location -> startKeys.add(location.getRange().getStartKey()));
-        return !startKeys.isEmpty()
-                && locationsById.values().stream()
-                        .allMatch(location ->
-                                startKeys.contains(location.getRange().getEndKey()));
+        List<KeyRange> ranges = locationsById.values().stream()
+                .map(PartitionLocation::getRange)
+                .sorted(Comparator.comparing(KeyRange::getStartKey, Keys::compareKeys))
+                .toList();
+        ByteString firstUncoveredKey = ByteString.EMPTY;
+        for (KeyRange range : ranges) {
+            if (KeyRanges.containsKey(range, firstUncoveredKey)) {
+                if (range.getEndKey().isEmpty()) {
+                    return true;
+                }
+                firstUncoveredKey = range.getEndKey();
+            }
+        }
+        return false;
     }
 
     private synchronized void installKeys() {
