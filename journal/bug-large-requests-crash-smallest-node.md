@@ -22,5 +22,28 @@ then uses another replica, or gets 429. `ReadTest.boundsTheMemoryOfLargeMetadata
 
 **Cost.** Fewer such searches run at once: 97 succeeded in 170 s, against 127 in 150 s.
 
-**The second is open.** A bound would refuse valid requests for good on a small node, and needs an error that clients do not retry. We had no time to try it.
-`MemoryPlanTest.oneRequestCannotTakeTheHeapOfTheSmallestNode` is expected to fail.
+**Fixes of the second,** from two further heap dumps:
+
+| What held the heap | Fix | Test |
+|---|---|---|
+| The contiguous copy of a response, 39 MiB | `HttpResponse` carries the encoder's segments to the socket | `JsonOutputTest` |
+| The last response of each idle connection to the embedder, 9 MiB | A connection drops it | `NodeServerTest.idleClientConnection*` |
+| Rows of concurrent metadata reads, 47 MiB. Only the thread count, which follows the 32 cores, bounds reads below 2 MiB | A node below 768 MiB sizes its pools for at most 4 cores | `LocalClusterTest.smallestNodeSizes*` |
+| By reading: the last growth of a request body could copy nearly all of it, uncharged | It copies at most half | `BodyBufferTest` |
+
+One run each at 512 MiB, on a busy machine. Titles of control characters made a search's response 41 MB; with 21 MB no node exited even before.
+
+| Load | Code | Result | Most heap after a full collection |
+|---|---|---|---|
+| The mix, 11 clients | Before | A node exited after 19 s | |
+| The same | Without the core limit | No exit in 150 s | 144 MiB |
+| Also puts of 4 MiB and vector searches with 10 MB of principals, 30 clients with 5 keys | Without the core limit | A node exited after 28 s, and none in a second run of 200 s | 207 and 196 MiB |
+| The same | With 4 cores, as a JVM option | No exit in 200 s | 161 MiB |
+| Also reads of 50 MB and batches of 30 MB of readers | Every fix | No exit in 200 s | 166 MiB |
+| 28 clients, 3,000 pages instead of 1,000, and the searches with principals are hybrid | Every fix | **A node exited after 74 s** | 206 MiB |
+
+**Cost.** A node below 768 MiB cannot keep many cores busy. We did not measure its throughput.
+
+**Still open.** In that last dump, eight copies of principal lists took 77 MiB: in the gateway, in the requests to the stores, and in the terms and ranges of the
+keyword filter. Each role admits one request above its budget, and nothing bounds their sum. A bound would refuse valid requests for good on a small node,
+so the copies must go instead. `MemoryPlanTest.oneRequestCannotTakeTheHeapOfTheSmallestNode` is expected to fail.

@@ -37,7 +37,7 @@ final class ForwardedSearchHandler implements RpcHandler<RunSearchRequest, RunSe
                     if (failure != null) {
                         ApiException error = ApiException.fromFailure(failure);
                         result.setErrorCode(error.getCode().name()).setErrorDetail(String.valueOf(error.getMessage()));
-                    } else if (response.body().length <= message.getMaxResponseBytes()) {
+                    } else if (response.getBodyLength() <= message.getMaxResponseBytes()) {
                         result.setBody(UnsafeByteOperations.unsafeWrap(response.body()));
                     }
                     return result.build();

@@ -41,8 +41,9 @@ public record NodeResources(long machineMemoryBytes, int coreCount, int nodeCoun
         List<String> options = new ArrayList<>(readDefaultOptions());
         // Load is uneven, so a node sizes its pools for four times its share of the cores.
         int activeCoreCount = Math.min(coreCount, Math.max(2, 4 * coreCount / nodeCount));
-        options.addAll(MemoryPlan.computeJavaOptions(memoryBytes, machineMemoryBytes, activeCoreCount));
         options.add("-XX:ActiveProcessorCount=" + activeCoreCount);
+        // These follow, because they can lower that count.
+        options.addAll(MemoryPlan.computeJavaOptions(memoryBytes, machineMemoryBytes, activeCoreCount));
         options.add("-D" + ProcessEnvironment.OWN_CORE_COUNT_PROPERTY + "=" + coreCount / nodeCount);
         return options;
     }

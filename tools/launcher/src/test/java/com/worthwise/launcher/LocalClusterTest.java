@@ -19,6 +19,13 @@ final class LocalClusterTest {
     Path directory;
 
     @Test
+    void smallestNodeSizesItsThreadPoolsForFourCores() {
+        assertThat(new NodeResources(64L << 30, 32, 3, 3).computeJavaOptions(512L << 20))
+                .filteredOn(option -> option.startsWith("-XX:ActiveProcessorCount="))
+                .endsWith("-XX:ActiveProcessorCount=4");
+    }
+
+    @Test
     void assignsNamesAndPortsAroundTheEmbedder() {
         ClusterLayout layout =
                 ClusterLayout.createLayout(ClusterSpec.parseNodes("log=5,text+metadata=60,vector=60,gateway=2"), 7400);

@@ -90,7 +90,7 @@ public final class BatchApi {
                 headers.putAll(failed.error().getRetryHeaders());
             }
         }
-        return new HttpResponse(200, headers, response.body());
+        return new HttpResponse(200, headers, response.bodySegments());
     }
 
     private void writeOutcome(JsonGenerator json, WriteOutcome outcome) throws IOException {

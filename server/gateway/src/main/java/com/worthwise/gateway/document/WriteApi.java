@@ -12,6 +12,7 @@ import com.worthwise.protocol.message.WriteOperation;
 import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -113,7 +114,7 @@ public final class WriteApi {
 
     /** These bodies hold only integers, and setting up a JSON generator would cost more than the rest of the response. */
     private static HttpResponse createResponse(long version, String body) {
-        return JsonOutput.createVersionedResponse(version, body.getBytes(StandardCharsets.US_ASCII));
+        return JsonOutput.createVersionedResponse(version, List.of(body.getBytes(StandardCharsets.US_ASCII)));
     }
 
     private static OperationFields parseFields(ApiRequest request) {

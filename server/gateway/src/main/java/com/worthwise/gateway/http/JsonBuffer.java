@@ -3,7 +3,6 @@ package com.worthwise.gateway.http;
 import com.fasterxml.jackson.core.util.BufferRecycler;
 import com.google.protobuf.ByteString;
 import java.io.OutputStream;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -63,14 +62,12 @@ final class JsonBuffer extends OutputStream implements BufferRecycler.Gettable {
         write('"');
     }
 
-    byte[] copyBytes() {
-        if (fullSegments.isEmpty()) {
-            return Arrays.copyOf(bytes, length);
-        }
-        ByteBuffer result = ByteBuffer.allocate(length
-                + fullSegments.stream().mapToInt(segment -> segment.length).sum());
-        fullSegments.forEach(result::put);
-        return result.put(bytes, 0, length).array();
+    /** Returns the output in arrays that this buffer does not reuse. */
+    List<byte[]> listSegments() {
+        List<byte[]> segments = new ArrayList<>(fullSegments.size() + 1);
+        segments.addAll(fullSegments);
+        segments.add(Arrays.copyOf(bytes, length));
+        return segments;
     }
 
     void clear() {
@@ -98,8 +95,7 @@ final class JsonBuffer extends OutputStream implements BufferRecycler.Gettable {
             int segmentBytes = length;
             length = 0;
             if (admission != null) {
-                // The segment, and its copy in the response.
-                admission.reserveBytes(2L * segmentBytes);
+                admission.reserveBytes(segmentBytes);
             }
             fullSegments.add(Arrays.copyOf(bytes, segmentBytes));
         }

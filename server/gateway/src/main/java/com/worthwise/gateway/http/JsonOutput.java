@@ -35,23 +35,24 @@ public final class JsonOutput {
     private JsonOutput() {}
 
     public static HttpResponse createResponse(int status, FieldWriter writer) {
-        return HttpResponse.ofJson(status, encodeObject(writer));
+        return HttpResponse.ofJson(status, encodeObject(null, writer));
     }
 
     /** Returns a 200 response with {@code version} as its ETag. */
-    public static HttpResponse createVersionedResponse(long version, byte[] body) {
-        return new HttpResponse(200, Map.of("content-type", "application/json", "etag", "\"" + version + "\""), body);
+    public static HttpResponse createVersionedResponse(long version, List<byte[]> bodySegments) {
+        return new HttpResponse(
+                200, Map.of("content-type", "application/json", "etag", "\"" + version + "\""), bodySegments);
     }
 
     public static byte[] encodeObject(FieldWriter writer) {
-        return encodeObject(null, writer);
+        return createResponse(200, writer).body();
     }
 
     /**
-     * Charges a large result to {@code admission} as it grows, or throws the refusal. {@code writer} must not call this
-     * method, because a thread has one buffer.
+     * Returns the segments of the object, and charges a large one to {@code admission} as it grows, or throws the refusal.
+     * {@code writer} must not call this method, because a thread has one buffer.
      */
-    public static byte[] encodeObject(@Nullable Admission admission, FieldWriter writer) {
+    public static List<byte[]> encodeObject(@Nullable Admission admission, FieldWriter writer) {
         JsonBuffer output = BUFFERS.get();
         output.setAdmission(admission);
         try (JsonGenerator json = FACTORY.createGenerator(output)) {
@@ -59,7 +60,7 @@ public final class JsonOutput {
             writer.writeFields(json);
             json.writeEndObject();
             json.flush();
-            return output.copyBytes();
+            return output.listSegments();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         } finally {

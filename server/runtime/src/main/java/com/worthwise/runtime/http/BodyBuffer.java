@@ -27,9 +27,15 @@ final class BodyBuffer {
         if (neededLength <= HttpHandler.MAX_BODY_BYTES) {
             maxLength = Math.min(maxLength, HttpHandler.MAX_BODY_BYTES);
         }
-        return neededLength <= bytes.length
-                ? 0
-                : Math.max(neededLength, Math.min(maxLength, 2 * neededLength)) - bytes.length;
+        if (neededLength <= bytes.length) {
+            return 0;
+        }
+        // Only the new array is charged while the old one is copied, so that one has at most half of its length.
+        int newLength = Math.max(neededLength, maxLength);
+        while (newLength / 2 >= neededLength) {
+            newLength /= 2;
+        }
+        return newLength - bytes.length;
     }
 
     void appendContent(ByteBuf content) {

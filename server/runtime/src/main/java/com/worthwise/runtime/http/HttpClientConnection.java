@@ -129,7 +129,10 @@ final class HttpClientConnection extends SimpleChannelInboundHandler<HttpObject>
         head = null;
         idleSinceNanos = System.nanoTime();
         closed |= !HttpUtil.isKeepAlive(response);
-        result.complete(new HttpResponse(response.status().code(), headers, content));
+        // An idle connection must not keep the response reachable.
+        CompletableFuture<HttpResponse> finishedResult = result;
+        result = new CompletableFuture<>();
+        finishedResult.complete(new HttpResponse(response.status().code(), headers, content));
     }
 
     private void failRequest(RpcStatus statusIfSent, String reason) {

@@ -1,14 +1,46 @@
 package com.worthwise.runtime.http;
 
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Map;
 
-/** A whole response. Header names are in lower case, and the server adds {@code content-length}. */
-public record HttpResponse(int status, Map<String, String> headers, byte[] body) {
+/**
+ * A whole response. Header names are in lower case, and the server adds {@code content-length}.
+ *
+ * @param bodySegments the consecutive parts of the body, so that a large one needs neither a copy nor contiguous heap
+ */
+public record HttpResponse(int status, Map<String, String> headers, List<byte[]> bodySegments) {
     private static final Map<String, String> JSON_HEADERS = Map.of("content-type", "application/json");
 
+    public HttpResponse(int status, Map<String, String> headers, byte[] body) {
+        this(status, headers, List.of(body));
+    }
+
+    /** Returns the body in one array, which is a copy if it has several segments. */
+    public byte[] body() {
+        if (bodySegments.size() == 1) {
+            return bodySegments.getFirst();
+        }
+        ByteBuffer body = ByteBuffer.allocate(getBodyLength());
+        bodySegments.forEach(body::put);
+        return body.array();
+    }
+
+    public int getBodyLength() {
+        int length = 0;
+        for (byte[] segment : bodySegments) {
+            length += segment.length;
+        }
+        return length;
+    }
+
     public static HttpResponse ofJson(int status, byte[] body) {
-        return new HttpResponse(status, JSON_HEADERS, body);
+        return ofJson(status, List.of(body));
+    }
+
+    public static HttpResponse ofJson(int status, List<byte[]> bodySegments) {
+        return new HttpResponse(status, JSON_HEADERS, bodySegments);
     }
 
     public static HttpResponse ofText(int status, String text) {

@@ -15,6 +15,9 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.stream.ChunkedStream;
 import io.netty.handler.stream.ChunkedWriteHandler;
 import java.io.ByteArrayInputStream;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.util.Collections;
 import java.util.function.LongSupplier;
 
 /** Writes a response, whose body stays charged until the socket has taken it. */
@@ -33,24 +36,24 @@ final class ResponseWriter {
             boolean keepAlive,
             FairPool.Lease memory,
             FairPool unadmittedPool) {
-        byte[] body = response.body();
+        int bodyLength = response.getBodyLength();
         HttpResponseStatus status = HttpResponseStatus.valueOf(response.status());
-        DefaultHttpResponse message = body.length <= PART_BYTES
-                ? new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(body))
+        DefaultHttpResponse message = bodyLength <= PART_BYTES
+                ? new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(response.body()))
                 : new DefaultHttpResponse(HttpVersion.HTTP_1_1, status);
         response.headers().forEach(message.headers()::add);
-        message.headers().setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
+        message.headers().setInt(HttpHeaderNames.CONTENT_LENGTH, bodyLength);
         // A client of HTTP/1.0 waits for the connection to close unless the response says otherwise.
         HttpUtil.setKeepAlive(message.headers(), keepAlive ? requestVersion : HttpVersion.HTTP_1_1, keepAlive);
         ChannelFuture write;
-        LongSupplier sentBytes = () -> body.length;
-        if (body.length <= PART_BYTES) {
+        LongSupplier sentBytes = () -> bodyLength;
+        if (bodyLength <= PART_BYTES) {
             write = context.writeAndFlush(message);
         } else {
             if (context.pipeline().get(ChunkedWriteHandler.class) == null && !context.isRemoved()) {
                 context.pipeline().addBefore(context.name(), null, new ChunkedWriteHandler());
             }
-            ChunkedStream parts = new ChunkedStream(new ByteArrayInputStream(body), PART_BYTES);
+            ChunkedStream parts = new ChunkedStream(openBody(response), PART_BYTES);
             sentBytes = parts::transferredBytes;
             context.write(message);
             write = context.writeAndFlush(new HttpChunkedInput(parts));
@@ -60,8 +63,8 @@ final class ResponseWriter {
         } else {
             FairPool.Lease unadmittedMemory = unadmittedPool.openLease();
             if (memory.hasTenant()) {
-                memory.setAmount(body.length);
-            } else if (!unadmittedMemory.tryGrow(body.length)) {
+                memory.setAmount(bodyLength);
+            } else if (!unadmittedMemory.tryGrow(bodyLength)) {
                 context.close();
             }
             TransferDeadline deadline = new TransferDeadline(context.executor(), sentBytes, context::close);
@@ -72,5 +75,10 @@ final class ResponseWriter {
             });
         }
         write.addListener(keepAlive ? ChannelFutureListener.CLOSE_ON_FAILURE : ChannelFutureListener.CLOSE);
+    }
+
+    private static InputStream openBody(HttpResponse response) {
+        return new SequenceInputStream(Collections.enumeration(
+                response.bodySegments().stream().map(ByteArrayInputStream::new).toList()));
     }
 }

@@ -43,6 +43,11 @@ public record MemoryPlan(Settings settings, long totalBytes, long heapBytes, Set
     /** Below this, a node has no slack for the free memory that malloc retains. */
     private static final long FREQUENT_TRIM_NODE_BYTES = 768 * MIB;
 
+    /** Below this, the heap has no room for the rows and buffers that each of many threads holds outside the budgets. */
+    private static final long CORE_LIMIT_NODE_BYTES = 768 * MIB;
+
+    private static final int LIMITED_CORE_COUNT = 4;
+
     private static final long SMALL_NODE_BYTES = 3400 * MIB;
     /** Below this, the cache that {@link MemoryGovernor} can withhold does not cover the peaks of the overhead. */
     private static final long MINIMAL_NODE_BYTES = 1400 * MIB;
@@ -106,6 +111,9 @@ public record MemoryPlan(Settings settings, long totalBytes, long heapBytes, Set
             // Otherwise each thread keeps a native buffer of the size of its largest read or write.
             options.add("-Djdk.nio.maxCachedBufferSize=32768");
             options.add("-XX:-UseTransparentHugePages");
+        }
+        if (totalBytes < CORE_LIMIT_NODE_BYTES && coreCount > LIMITED_CORE_COUNT) {
+            options.add("-XX:ActiveProcessorCount=" + LIMITED_CORE_COUNT);
         }
         return options;
     }

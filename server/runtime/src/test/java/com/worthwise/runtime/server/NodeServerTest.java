@@ -22,6 +22,7 @@ import io.netty.util.concurrent.EventExecutor;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.lang.ref.WeakReference;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -232,6 +233,18 @@ class NodeServerTest {
             assertThat(postBody(client, HttpHandler.MAX_BODY_BYTES + 1).status())
                     .isEqualTo(413);
             assertThat(postBody(client, HttpHandler.MAX_BODY_BYTES).body()).hasSize(HttpHandler.MAX_BODY_BYTES);
+        }
+    }
+
+    @Test
+    void idleClientConnectionDoesNotRetainItsLastResponse() {
+        try (NettyHttpClient client = new NettyHttpClient(URI.create("http://" + address), threads, 4, null)) {
+            WeakReference<HttpResponse> response = new WeakReference<>(postBody(client, 1 << 20));
+            threads.getGroup().forEach(loop -> loop.submit(() -> {}).syncUninterruptibly());
+
+            System.gc();
+
+            assertThat(response.refersTo(null)).isTrue();
         }
     }
 
