@@ -5,7 +5,6 @@ been shown are in the [README](../README.md#known-issues).
 
 ## Log and controller
 
-- `DirectoryCache.isEveryKeyCovered` includes superseded children. One whose end key starts no published partition may keep a restarted gateway from loading.
 - After `recover --partition` of a child, two former voters that still have to replay the parent's split may create a trusted child with the old membership.
 - A forced recovery takes a child's epoch from its database, which after a kill can lack the child's own last forced recovery. An overlapping parent then takes its range.
   The simulator shows that only with altered messages. No way is known to get such a pair of partitions otherwise.
