@@ -69,6 +69,11 @@ public final class EmbeddingException extends RuntimeException {
         return status == 424 || status == 500;
     }
 
+    /** Returns true if the response is one that a content filter can give, and suggests neither an outage nor overload. */
+    public boolean isRefusal() {
+        return kind != Kind.RETRYABLE && !isModelFailure();
+    }
+
     /** Returns the delay that the server requested, or null if it requested none. */
     public @Nullable Duration getRetryDelay() {
         return retryDelay;

@@ -2,8 +2,10 @@ package com.worthwise.vector;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import com.worthwise.embedder.EmbeddingException;
 import com.worthwise.embedder.EmbeddingException.Kind;
+import com.worthwise.embedder.RefusalCheck;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.Freshness;
 import com.worthwise.runtime.settings.Settings;
@@ -85,14 +87,7 @@ class DegradedEmbedderTest {
         ownerEmbedder.faults = _ -> new EmbeddingException(kind, "injected", retryDelay, status);
         // A call without a status has timed out.
         ownerEmbedder.latency = status == 0 ? Duration.ofSeconds(30) : ownerEmbedder.latency;
-        cluster.getReplica(1).node.kill();
-        TestReplica owner = new TestReplica(
-                cluster.simulation.startNode(VectorCluster.getAddress(1), Settings.DEFAULTS),
-                1,
-                cluster.log,
-                ownerEmbedder);
-        owner.handle.shard = cluster.getReplica(2).handle.shard;
-        owner.openStore();
+        restartOwner(ownerEmbedder);
         cluster.importDocuments("w", 100, 4);
 
         cluster.runFor(45_000);
@@ -361,7 +356,6 @@ class DegradedEmbedderTest {
     }
 
     @Test
-    @ExpectedToFail("After an outage, only a successful probe lets chunks be sent")
     void serverThatRefusesTheProbeTextEmbedsAgainAfterAnOutage() {
         cluster.embedder.faults = _ -> new EmbeddingException(Kind.RETRYABLE, "502");
         cluster.importDocuments("w", 10, 4);
@@ -372,6 +366,110 @@ class DegradedEmbedderTest {
                 : null;
 
         cluster.assertConverged();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"INPUT, false", "INPUT, true", "CONFIGURATION, false", "CONFIGURATION, true"})
+    void serverThatRefusedEveryTextEmbedsAgainWithoutAcceptingAProbe(Kind kind, boolean followerDown) {
+        cluster.embedder.faults = _ -> new EmbeddingException(kind, "refused");
+        cluster.importDocuments("w", 500, 4);
+        cluster.runFor(45_000);
+        if (followerDown) {
+            cluster.getReplica(2).node.kill();
+        }
+        cluster.runFor(300_000);
+        assertThat(cluster.readFreshness(1, "w").getRejectedChunkCount()).isZero();
+
+        cluster.embedder.faults = inputs -> isProbe(inputs) ? new EmbeddingException(kind, "refused") : null;
+
+        cluster.assertConverged();
+        assertThat(cluster.embedder.embeddedTexts).hasSize(2000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"INPUT", "CONFIGURATION"})
+    void refusedChunkWhoseProbesAreRefusedStopsNoOtherWorkspace(Kind kind) {
+        cluster.embedder.faults =
+                inputs -> isProbe(inputs) || hasFailingInput(inputs) ? new EmbeddingException(kind, "refused") : null;
+        putFailingPage(1);
+        cluster.runFor(120_000);
+
+        cluster.importDocuments("other", 100, 4);
+        cluster.runFor(180_000);
+
+        assertThat(cluster.listHashes(2, "other")).hasSize(400);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"INPUT", "CONFIGURATION"})
+    void ownerWhoseCallsAreRefusedSendsNoChunkWhileItsPeerEmbeds(Kind kind) {
+        ScriptedEmbedder ownerEmbedder = new ScriptedEmbedder(cluster.simulation);
+        ownerEmbedder.faults = _ -> new EmbeddingException(kind, "refused");
+        restartOwner(ownerEmbedder);
+        cluster.importDocuments("w", 10, 4);
+        cluster.runFor(45_000);
+        ownerEmbedder.calls.clear();
+
+        assertThat(countLateEdits(100)).isZero();
+        assertThat(ownerEmbedder.calls).isNotEmpty().allMatch(DegradedEmbedderTest::isProbe);
+    }
+
+    @Test
+    @ExpectedToFail("A probe that fails as in an outage starts no trial")
+    void serverThatAnswersOnlyProbesWithStatus500EmbedsAgainAfterAnOutage() {
+        EmbeddingException failure = new EmbeddingException(Kind.INPUT, "failed", null, 500);
+        cluster.embedder.faults = _ -> failure;
+        cluster.importDocuments("w", 10, 4);
+        cluster.runFor(90_000);
+
+        cluster.embedder.faults = inputs -> isProbe(inputs) ? failure : null;
+
+        cluster.assertConverged();
+    }
+
+    @Test
+    @ExpectedToFail("Each short probe succeeds, so the owner never counts its embedder as unavailable")
+    void followerEmbedsWhileOnlyLongCallsOfTheOwnerFail() {
+        ScriptedEmbedder ownerEmbedder = new ScriptedEmbedder(cluster.simulation);
+        ownerEmbedder.faults = inputs ->
+                String.join("", inputs).length() > 400 ? new EmbeddingException(Kind.RETRYABLE, "reset") : null;
+        restartOwner(ownerEmbedder);
+        cluster.runFor(5000);
+        cluster.log.putDocument("w", "page", "word ".repeat(150));
+
+        cluster.runFor(600_000);
+
+        assertThat(cluster.listHashes(2, "w")).hasSize(1);
+    }
+
+    @Test
+    @ExpectedToFail("The backoff of a workspace holds only the chunks of pages that have failed")
+    void newPagesOfAWorkspaceWithRecentCrashesCrashTheServerRarely() {
+        crashOnFailingInputs();
+        for (int index = 0; index < 60; index++) {
+            cluster.log.putDocument("w", "page" + index, "failing " + index);
+            cluster.runFor(10_000);
+        }
+
+        assertThat(cluster.embedder.calls.stream()
+                        .filter(DegradedEmbedderTest::hasFailingInput)
+                        .count())
+                .isLessThan(40);
+    }
+
+    private void restartOwner(ScriptedEmbedder ownerEmbedder) {
+        cluster.getReplica(1).node.kill();
+        TestReplica owner = new TestReplica(
+                cluster.simulation.startNode(VectorCluster.getAddress(1), Settings.DEFAULTS),
+                1,
+                cluster.log,
+                ownerEmbedder);
+        owner.handle.shard = cluster.getReplica(2).handle.shard;
+        owner.openStore();
+    }
+
+    private static boolean isProbe(List<String> inputs) {
+        return RefusalCheck.isProbeText(ByteString.copyFromUtf8(inputs.getFirst()));
     }
 
     private void crashOnFailingInputs() {

@@ -5,13 +5,21 @@ import java.util.concurrent.CopyOnWriteArrayList;
 
 /**
  * Tells by probes whether the embedder fails every input. The lock of the {@link EmbeddingScheduler} guards it, except for
- * the listeners and {@link #isUnavailable}.
+ * the listeners, {@link #isUnavailable} and {@link #isInTrial}.
+ *
+ * <p>A server that refuses a probe may refuse only that text. So a refusal starts a trial, in which calls with chunks alternate with
+ * the probes.
  */
 final class EmbedderHealth {
     private static final long UNAVAILABLE_AFTER_MILLIS = 30_000;
+    private static final long TRIAL_DURATION_MILLIS = 3000;
+
+    /** Longer than a handover, so that a peer embeds before the second trial starts. */
+    private static final long TRIAL_INTERVAL_MILLIS = 2 * UNAVAILABLE_AFTER_MILLIS;
+
     private static final long NEVER = Long.MAX_VALUE;
 
-    /** They run under the scheduler's lock whenever {@link #isUnavailable} changes. */
+    /** They run under the scheduler's lock whenever {@link #isUnavailable} changes or a trial fails. */
     final List<Runnable> listeners = new CopyOnWriteArrayList<>();
 
     private boolean probeRequested;
@@ -19,8 +27,12 @@ final class EmbedderHealth {
     private long failingSinceMillis = NEVER;
     private long throttledSinceMillis = NEVER;
     private volatile boolean unavailable;
+    private volatile boolean inTrial;
+    private boolean trialCallDue;
+    private long trialEndMillis = NEVER;
+    private long nextTrialMillis = Long.MIN_VALUE;
 
-    /** Returns true from a failed probe until a call succeeds. Only probes should be sent meanwhile. */
+    /** Returns true from a failed probe until a call succeeds. Only probes and trial calls should be sent meanwhile. */
     boolean isFailing() {
         return failingSinceMillis != NEVER;
     }
@@ -28,6 +40,33 @@ final class EmbedderHealth {
     /** Returns true if the embedder has failed for so long that another node should try. */
     boolean isUnavailable() {
         return unavailable;
+    }
+
+    boolean isInTrial() {
+        return inTrial;
+    }
+
+    /** Returns true if a batch of chunks should replace the due probe. */
+    boolean isTrialCallDue() {
+        return inTrial && trialCallDue;
+    }
+
+    void startTrialCall(long nowMillis) {
+        trialCallDue = false;
+        trialEndMillis = Math.min(trialEndMillis, nowMillis + TRIAL_DURATION_MILLIS);
+    }
+
+    /** Starts, continues or ends a trial after a failed probe. */
+    void updateTrial(boolean probeRefused, long nowMillis) {
+        trialCallDue = probeRefused;
+        if (inTrial && (!probeRefused || nowMillis >= trialEndMillis)) {
+            inTrial = false;
+            nextTrialMillis = nowMillis + TRIAL_INTERVAL_MILLIS;
+            listeners.forEach(Runnable::run);
+        } else if (!inTrial && probeRefused && nowMillis >= nextTrialMillis) {
+            inTrial = true;
+            trialEndMillis = NEVER;
+        }
     }
 
     boolean isProbeDue() {
@@ -64,6 +103,8 @@ final class EmbedderHealth {
     void recordSuccess() {
         throttledSinceMillis = NEVER;
         failingSinceMillis = NEVER;
+        inTrial = false;
+        nextTrialMillis = Long.MIN_VALUE;
         setUnavailable(false);
     }
 

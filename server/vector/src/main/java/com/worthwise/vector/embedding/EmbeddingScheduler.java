@@ -184,8 +184,15 @@ public final class EmbeddingScheduler {
             return null;
         }
         List<EmbeddingTask> batch = List.of();
-        if (health.isProbeDue()) {
+        boolean healthCheck = health.isProbeDue();
+        if (healthCheck) {
             health.startProbe();
+            if (health.isTrialCallDue()) {
+                batch = takeBatch(reserved, nowMillis);
+            }
+            if (!batch.isEmpty()) {
+                health.startTrialCall(nowMillis);
+            }
         } else {
             batch = takeBatch(reserved, nowMillis);
             if (batch.isEmpty()) {
@@ -200,6 +207,7 @@ public final class EmbeddingScheduler {
                 nowMillis,
                 slots.getCallCount() + 1,
                 batch.isEmpty() || batch.getFirst().isProbing(),
+                healthCheck,
                 batch.stream().anyMatch(this::isSuspect),
                 reserved,
                 lastCallSucceeded,
@@ -351,7 +359,7 @@ public final class EmbeddingScheduler {
 
     private void releaseSlot(Call call) {
         slots.removeCall(call);
-        if (call.tasks.isEmpty()) {
+        if (call.healthCheck) {
             health.finishProbe();
         }
     }
@@ -526,6 +534,7 @@ public final class EmbeddingScheduler {
 
     private List<EmbeddingTask> recordProbeFailure(Call call, EmbeddingException exception, long nowMillis) {
         health.recordProbeFailure(nowMillis, nowMillis);
+        health.updateTrial(exception.isRefusal(), nowMillis);
         if (!exception.isRateLimited()) {
             crashBackoff.recordOutage(nowMillis);
         }
@@ -589,12 +598,16 @@ public final class EmbeddingScheduler {
         });
     }
 
-    /** A {@code probe} has one task that needs it, or none if {@link EmbedderHealth} does. {@code afterSuccess} is true if the server seemed to work when the call began. */
+    /**
+     * A {@code probe} has one task that needs it, or none if {@link EmbedderHealth} does. A {@code healthCheck} is that probe or the
+     * trial call that replaces it. {@code afterSuccess} is true if the server seemed to work when the call began.
+     */
     record Call(
             List<EmbeddingTask> tasks,
             long startMillis,
             int concurrentCount,
             boolean probe,
+            boolean healthCheck,
             boolean suspect,
             boolean reserved,
             boolean afterSuccess,

@@ -208,7 +208,7 @@ final class PeerGroup {
         long timeoutMillis = turnCount * context.ownerTimeout().toMillis();
         if (mode == Mode.FOLLOWER
                 && replica.hasCaughtUp()
-                && !context.scheduler().health.isUnavailable()
+                && mayUseEmbedder()
                 && replica.getShard().getEpoch() >= fencingEpoch
                 && peers.stream().noneMatch(peer -> peer.modelMismatched)
                 && clock.getMonotonicMillis() - ownerSilentSinceMillis >= timeoutMillis) {
@@ -216,6 +216,13 @@ final class PeerGroup {
             substitutionVersion = replica.getAppliedVersion();
             changeMode(Mode.SUBSTITUTE);
         }
+    }
+
+    /** A trial never takes the work from a peer that embeds. */
+    private boolean mayUseEmbedder() {
+        EmbedderHealth health = context.scheduler().health;
+        return !health.isUnavailable()
+                || (health.isInTrial() && peers.stream().noneMatch(peer -> peer.embedding && !hasTimedOut(peer)));
     }
 
     /** Sends {@code request} to {@code peer}. {@code callback} runs on the loop, with null if the call failed. */
@@ -237,6 +244,7 @@ final class PeerGroup {
                 response -> {
                     peer.failingSinceMillis = NEVER;
                     peer.modelMismatched = false;
+                    peer.embedding = response.getEmbedding();
                     callback.accept(response);
                 },
                 failure -> {
@@ -329,6 +337,7 @@ final class PeerGroup {
     static final class Peer {
         private final Replica replica;
         private boolean ahead;
+        private boolean embedding;
         private boolean awaitingProbe;
         private boolean probeScheduled;
         private boolean modelMismatched;
