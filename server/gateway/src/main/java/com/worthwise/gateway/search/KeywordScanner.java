@@ -20,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
 final class KeywordScanner implements ShardScanner {
     private final ShardPlan plan;
     private final SearchQuery query;
-    /** The shards that returned no statistics. They are not asked again, unless that holds for all. */
+    /** The shards that returned no statistics. They are not searched, because their scores would not be comparable. */
     private final Map<Long, ShardAnswer<SearchKeywordsResponse>> missingAnswersByShardId = new HashMap<>();
 
     private SearchKeywordsRequest template;
@@ -56,17 +56,20 @@ final class KeywordScanner implements ShardScanner {
                 .clearExcludedDocumentKeys()
                 .addAllExcludedDocumentKeys(excludedKeys)
                 .build();
-        CompletableFuture<?> statistics = CompletableFuture.completedFuture(null);
+        CompletableFuture<List<ShardAnswer<SearchKeywordsResponse>>> reads;
         if (shards.size() > 1 && !template.hasStatistics()) {
             missingAnswersByShardId.clear();
             long halfwayMillis = (plan.context().getNowMillis() + deadlineMillis) / 2;
-            statistics = readShards(shards, 0, halfwayMillis).thenAccept(this::sumStatistics);
+            reads = readShards(shards, 0, halfwayMillis)
+                    .thenAccept(this::sumStatistics)
+                    .thenCompose(_ -> readShards(shards, candidateCount, deadlineMillis))
+                    .thenCompose(answers -> retryMissingShards(shards, answers, candidateCount, deadlineMillis));
+        } else {
+            reads = readShards(shards, candidateCount, deadlineMillis);
         }
-        return statistics
-                .thenCompose(_ -> readShards(shards, candidateCount, deadlineMillis))
-                .thenApply(answers -> answers.stream()
-                        .map(answer -> answer.mapResponse(this::recordScan))
-                        .toList());
+        return reads.thenApply(answers -> answers.stream()
+                .map(answer -> answer.mapResponse(this::recordScan))
+                .toList());
     }
 
     @Override
@@ -84,11 +87,55 @@ final class KeywordScanner implements ShardScanner {
         return terms.matchesText(hit.parseHeader().getTitleBytes()) || terms.matchesText(hit.text());
     }
 
+    /**
+     * Reads the missing statistics again, and with them searches all {@code shards} again. Completes with {@code firstAnswers} unless
+     * more shards answer that search.
+     */
+    private CompletableFuture<List<ShardAnswer<SearchKeywordsResponse>>> retryMissingShards(
+            List<ShardDescriptor> shards,
+            List<ShardAnswer<SearchKeywordsResponse>> firstAnswers,
+            int candidateCount,
+            long scanDeadlineMillis) {
+        List<ShardDescriptor> silentShards = firstAnswers.stream()
+                .filter(ShardRanking::isSilent)
+                .map(ShardAnswer::shard)
+                .filter(shard -> missingAnswersByShardId.containsKey(shard.getShardId()))
+                .toList();
+        long nowMillis = plan.context().getNowMillis();
+        if (silentShards.isEmpty() || countResponses(firstAnswers) == 0 || nowMillis >= scanDeadlineMillis) {
+            return CompletableFuture.completedFuture(firstAnswers);
+        }
+        // With min_version, scanDeadlineMillis leaves no time for the join.
+        long deadlineMillis = query.getMinVersion() == 0 ? scanDeadlineMillis : (nowMillis + scanDeadlineMillis) / 2;
+        SearchKeywordsRequest firstTemplate = template;
+        silentShards.forEach(shard -> missingAnswersByShardId.remove(shard.getShardId()));
+        return readShards(silentShards, 0, deadlineMillis)
+                .thenCompose(statistics -> {
+                    sumStatistics(statistics);
+                    return countResponses(statistics) == 0 || plan.context().getNowMillis() >= deadlineMillis
+                            ? CompletableFuture.completedFuture(firstAnswers)
+                            : readShards(shards, candidateCount, deadlineMillis);
+                })
+                .thenApply(answers -> {
+                    if (countResponses(answers) > countResponses(firstAnswers)) {
+                        return answers;
+                    }
+                    template = firstTemplate;
+                    return firstAnswers;
+                });
+    }
+
+    private static long countResponses(List<ShardAnswer<SearchKeywordsResponse>> answers) {
+        return answers.stream().filter(answer -> answer.response() != null).count();
+    }
+
+    /** Reads only the statistics if {@code candidateCount} is 0. */
     private CompletableFuture<List<ShardAnswer<SearchKeywordsResponse>>> readShards(
             List<ShardDescriptor> shards, int candidateCount, long deadlineMillis) {
         buildWaitEndMillis = Math.min(buildWaitEndMillis, (plan.context().getNowMillis() + deadlineMillis) / 2);
-        SearchKeywordsRequest request =
-                template.toBuilder().setCandidateCount(candidateCount).build();
+        SearchKeywordsRequest request = candidateCount == 0
+                ? template.toBuilder().clearStatistics().build()
+                : template.toBuilder().setCandidateCount(candidateCount).build();
         List<CompletableFuture<ShardAnswer<SearchKeywordsResponse>>> reads = new ArrayList<>();
         for (ShardDescriptor shard : shards) {
             ShardAnswer<SearchKeywordsResponse> missing = missingAnswersByShardId.get(shard.getShardId());

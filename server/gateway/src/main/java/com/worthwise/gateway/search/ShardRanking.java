@@ -189,7 +189,7 @@ final class ShardRanking implements Ranking {
         }
     }
 
-    private static boolean isSilent(ShardAnswer<?> answer) {
+    static boolean isSilent(ShardAnswer<?> answer) {
         RpcException failure = answer.failure();
         return answer.response() == null && (failure == null || failure.getStatus() != RpcStatus.OVERLOADED);
     }

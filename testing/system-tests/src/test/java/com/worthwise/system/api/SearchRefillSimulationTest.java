@@ -2,16 +2,19 @@ package com.worthwise.system.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.worthwise.protocol.message.SearchKeywordsRequest;
 import com.worthwise.protocol.message.SearchVectorsRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Searches that need several scans of a shard. All times are virtual. */
 class SearchRefillSimulationTest {
@@ -68,6 +71,53 @@ class SearchRefillSimulationTest {
         Reply reply = api.client.waitForReply(search);
         assertThat(reply.listHitValues("document_id")).hasSize(10);
         assertThat(reply.isPartial()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"keyword", "hybrid"})
+    void textShardThatMissesTheStatisticsReadIsSearchedWithTheSameScores(String mode) {
+        writeShortPages(200);
+        api.splitShard("text");
+        Map<String, Object> query = Map.of("query", "apple 7", "mode", mode, "top_k", 200, "timeout_ms", 10_000);
+        List<String> expectedScores = workspace.searchDocuments(query).listHitValues("score");
+        long resumeMillis = api.getNowMillis() + 3000;
+        dropKeywordReadsOfOneShard(_ -> api.getNowMillis() < resumeMillis);
+
+        Reply reply = workspace.searchDocuments(query);
+
+        assertThat(reply.isPartial()).isFalse();
+        assertThat(reply.listHitValues("score")).hasSize(200).isEqualTo(expectedScores);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"keyword, false", "keyword, true", "hybrid, false"})
+    void textShardThatIsSilentAgainLeavesTheHitsOfTheOther(String mode, boolean returnsStatistics) {
+        writeShortPages(200);
+        api.splitShard("text");
+        api.waitUntilSettled();
+        long resumeMillis = returnsStatistics ? api.getNowMillis() + 3000 : Long.MAX_VALUE;
+        dropKeywordReadsOfOneShard(request -> api.getNowMillis() < resumeMillis || request.getCandidateCount() > 0);
+
+        Reply reply = workspace.searchDocuments(Map.of("query", "apple", "mode", mode, "timeout_ms", 10_000));
+
+        assertThat(reply.isPartial()).isTrue();
+        assertThat(reply.listHitValues("document_id")).hasSize(10);
+    }
+
+    /** Leaves each shard one replica. The one that gets the first read always answers. */
+    private void dropKeywordReadsOfOneShard(Predicate<SearchKeywordsRequest> selector) {
+        api.cluster.killNode("text-2");
+        long[] answeringReplicaId = {0};
+        api.dropMessages(message -> {
+            if (!(message.payload() instanceof SearchKeywordsRequest request)
+                    || !message.receiver().startsWith("text-1")) {
+                return false;
+            }
+            if (answeringReplicaId[0] == 0) {
+                answeringReplicaId[0] = request.getTarget().getReplicaId();
+            }
+            return request.getTarget().getReplicaId() != answeringReplicaId[0] && selector.test(request);
+        });
     }
 
     @Test
