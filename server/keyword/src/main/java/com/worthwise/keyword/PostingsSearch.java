@@ -6,6 +6,7 @@ import com.worthwise.protocol.message.Candidate;
 import com.worthwise.protocol.message.KeywordStatistics;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -61,6 +62,9 @@ public final class PostingsSearch {
     private final int workspaceNumber;
     private final BooleanSupplier isExpired;
     private final List<Term> terms;
+    /** Its frequency in a chunk is one more than the chunk's term count. */
+    private final Term workspaceTerm;
+
     private final List<TermStates> termStates = new ArrayList<>();
     /** The segments that have chunks of the workspace. */
     private final List<LeafReaderContext> leaves = new ArrayList<>();
@@ -89,7 +93,7 @@ public final class PostingsSearch {
         terms = queryTerms.getTerms().stream()
                 .map(term -> new Term(ChunkFields.TEXT, ChunkFields.createTerm(workspaceNumber, term.toByteArray())))
                 .toList();
-        Term workspaceTerm =
+        workspaceTerm =
                 new Term(ChunkFields.WORKSPACE, ChunkFields.createTerm(workspaceNumber, ChunkFields.EMPTY_TERM));
         TermStates workspace =
                 findTerms(List.of(workspaceTerm), readerContext.leaves()).getFirst();
@@ -109,6 +113,34 @@ public final class PostingsSearch {
     /** They include the workspace's deleted chunks until a merge removes those. */
     public KeywordStatistics getStatistics() {
         return statistics;
+    }
+
+    /** Returns {@link #getStatistics} less the chunks of the documents {@code documentKeys}. */
+    public KeywordStatistics computeStatisticsWithout(Set<ByteString> documentKeys) {
+        List<Term> documentTerms = documentKeys.stream()
+                .map(key -> ChunkFields.createDocumentTerm(workspaceNumber, key))
+                .toList();
+        KeywordStatistics.Builder remainder = statistics.toBuilder();
+        try {
+            List<TermStates> documentStates = findTerms(documentTerms, leaves);
+            for (LeafReaderContext leaf : leaves) {
+                IntArrayList chunkIds = new IntArrayList();
+                for (int index = 0; index < documentTerms.size(); index++) {
+                    if (documentStates.get(index).get(leaf) != null) {
+                        PostingsEnum postings = leaf.reader().postings(documentTerms.get(index), PostingsEnum.NONE);
+                        while (postings.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {
+                            chunkIds.add(postings.docID());
+                        }
+                    }
+                }
+                if (!chunkIds.isEmpty()) {
+                    subtractChunks(leaf, chunkIds.intStream().sorted().toArray(), remainder);
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return remainder.build();
     }
 
     /**
@@ -146,6 +178,36 @@ public final class PostingsSearch {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private void subtractChunks(LeafReaderContext leaf, int[] sortedIds, KeywordStatistics.Builder remainder)
+            throws IOException {
+        remainder.setChunkCount(remainder.getChunkCount() - sortedIds.length);
+        for (int frequency : readFrequencies(leaf, workspaceTerm, sortedIds)) {
+            remainder.setTermCount(remainder.getTermCount() - (frequency - 1));
+        }
+        for (int index = 0; index < terms.size(); index++) {
+            if (termStates.get(index).get(leaf) != null) {
+                int matchCount = readFrequencies(leaf, terms.get(index), sortedIds).length;
+                remainder.setMatchCounts(index, remainder.getMatchCounts(index) - matchCount);
+            }
+        }
+    }
+
+    /** Returns the frequency of {@code term}, which must occur in {@code leaf}, for each of {@code sortedIds} that has it. */
+    private int[] readFrequencies(LeafReaderContext leaf, Term term, int[] sortedIds) throws IOException {
+        requireNotExpired();
+        IntArrayList frequencies = new IntArrayList();
+        PostingsEnum postings = leaf.reader().postings(term, PostingsEnum.FREQS);
+        for (int id : sortedIds) {
+            if (postings.docID() < id) {
+                postings.advance(id);
+            }
+            if (postings.docID() == id) {
+                frequencies.add(postings.freq());
+            }
+        }
+        return frequencies.toIntArray();
     }
 
     /** Requests the dictionary blocks of many terms and segments before it waits for the first. */

@@ -44,12 +44,10 @@ public final class TextScan {
         matchedTermIndexes = new int[matchCounts.length];
     }
 
-    /** A document that does not pass the filter still counts for the statistics, as it does in postings. */
-    public void addDocument(KeywordDocument document) {
-        addChunks(document, () -> false);
-    }
-
-    /** Adds the chunks of {@code document} until {@code mustStop} is true. Returns false if that omitted any. */
+    /**
+     * Adds the chunks of {@code document} until {@code mustStop} is true. Returns false if that omitted any. A document that does not
+     * pass the filter still counts for the statistics, as it does in postings.
+     */
     public boolean addChunks(KeywordDocument document, BooleanSupplier mustStop) {
         MetadataRow metadata = document.metadata();
         boolean visible = matcher.matchesDocument(

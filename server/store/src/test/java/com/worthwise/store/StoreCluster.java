@@ -31,6 +31,7 @@ import com.worthwise.protocol.message.VerificationCounts;
 import com.worthwise.protocol.message.VerifyReplicaRequest;
 import com.worthwise.protocol.message.VerifyReplicaResponse;
 import com.worthwise.routing.NodeContext;
+import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.runtime.disk.Disk;
@@ -66,6 +67,9 @@ final class StoreCluster {
 
     final Simulation simulation;
     final FakeLog log;
+
+    /** Each read of a node's monotonic clock advances it by this, so that time passes within a task. */
+    Duration clockStep = Duration.ZERO;
 
     private final Settings settings;
     private final Function<SimulatedNode, Disk> diskProvider;
@@ -133,7 +137,7 @@ final class StoreCluster {
     void startNode(long replicaId) {
         SimulatedNode node = simulation.startNode(getAddress(replicaId), settings);
         NodeContext context = NodeContext.createContext(
-                replaceDisk(node, diskProvider.apply(node)),
+                replaceDiskAndClock(node, diskProvider.apply(node), new SteppingClock(node)),
                 NodeDescriptor.newBuilder().setAddress(node.getAddress()).build(),
                 List.of(FakeLog.CONTROLLER_ADDRESS));
         StoreService service = new StoreService(
@@ -331,11 +335,35 @@ final class StoreCluster {
         this.storeVeto = storeVeto;
     }
 
-    private static NodeEnvironment replaceDisk(SimulatedNode node, Disk disk) {
+    private static NodeEnvironment replaceDiskAndClock(SimulatedNode node, Disk disk, Clock clock) {
         return (NodeEnvironment) Proxy.newProxyInstance(
                 NodeEnvironment.class.getClassLoader(),
                 new Class<?>[] {NodeEnvironment.class},
-                (_, method, arguments) -> method.getName().equals("getDisk") ? disk : method.invoke(node, arguments));
+                (_, method, arguments) -> switch (method.getName()) {
+                    case "getDisk" -> disk;
+                    case "getClock" -> clock;
+                    default -> method.invoke(node, arguments);
+                });
+    }
+
+    private final class SteppingClock implements Clock {
+        private final Clock delegate;
+        private long offsetNanos;
+
+        SteppingClock(Clock delegate) {
+            this.delegate = delegate;
+        }
+
+        @Override
+        public long getMonotonicNanos() {
+            offsetNanos += clockStep.toNanos();
+            return delegate.getMonotonicNanos() + offsetNanos;
+        }
+
+        @Override
+        public long getWallClockMillis() {
+            return delegate.getWallClockMillis();
+        }
     }
 
     /** Records the handle of each store that it opens, and adds the veto. */

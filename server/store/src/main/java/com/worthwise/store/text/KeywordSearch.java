@@ -189,7 +189,9 @@ final class KeywordSearch {
 
     private void scanDocument(KeywordDocument document) {
         requireNotExpired();
-        scan.addDocument(document);
+        if (!scan.addChunks(document, this::isExpired)) {
+            throw createTimeoutFailure();
+        }
         context.scannedChunks.increment(document.text().getChunks().getChunkCount());
     }
 
@@ -209,7 +211,7 @@ final class KeywordSearch {
             response.setStatistics(
                     postings == null
                             ? scan.getStatistics()
-                            : Bm25.addStatistics(scan.getStatistics(), postings.getStatistics()));
+                            : Bm25.addStatistics(scan.getStatistics(), postings.computeStatisticsWithout(queuedKeys)));
         }
         for (int termIndex = 0; queueSkipped && termIndex < request.getTermsCount(); termIndex++) {
             // The highest possible score must include a term that occurs in the queue only.
@@ -256,7 +258,11 @@ final class KeywordSearch {
 
     private void requireNotExpired() {
         if (isExpired()) {
-            throw new RpcException(RpcStatus.TIMEOUT, "the scan exceeded timeout_millis=" + request.getTimeoutMillis());
+            throw createTimeoutFailure();
         }
+    }
+
+    private RpcException createTimeoutFailure() {
+        return new RpcException(RpcStatus.TIMEOUT, "the scan exceeded timeout_millis=" + request.getTimeoutMillis());
     }
 }

@@ -81,6 +81,25 @@ class KeywordIndexSimulationTest {
         assertThat(sumCounter("scanned.chunks")).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void queuedDocumentsCountOnceInTheStatistics(boolean spansShards) {
+        startCluster(1, 128);
+        if (spansShards) {
+            api.splitShard("text");
+        }
+        List<Double> expectedScores = listScores();
+        String documentId = pagesById.keySet().stream()
+                .filter(id -> pagesById.get(id).paragraphs.size() == 1)
+                .findFirst()
+                .orElseThrow();
+
+        workspace.patchDocument(documentId, "{'attributes': {'size': 11}}").requireSuccess();
+
+        assertThat(listScores()).isEqualTo(expectedScores);
+        assertThat(sumCounter("scanned.chunks")).isPositive();
+    }
+
     @Test
     void indexesOnlyChangedChunksAndOnlyOnceASearchNeedsThem() {
         startCluster(1, 256);
@@ -247,6 +266,27 @@ class KeywordIndexSimulationTest {
                         .listHitValues("document_id"))
                 .startsWith("kept")
                 .doesNotContain("renamed", "hidden", "deleted", "filled");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {256, 16_384})
+    void replacedTitleScoresOnlyWhileItsChangeIsReportedAsLag(int threshold) {
+        startCluster(1, threshold);
+        workspace
+                .putDocument("renamed", "{'title': 'apollo', 'text': 'apollo'}")
+                .requireSuccess();
+        workspace.putText("other", "apollo apollo");
+        api.waitUntilSettled();
+        api.stallFeed("text");
+        long version = workspace.patchDocument("renamed", "{'title': 'gemini'}").getVersion();
+        String query = "{'mode': 'keyword', 'query': 'apollo'}";
+
+        Reply reply = workspace.searchDocuments(query);
+        assertThat(reply.listHitValues("document_id")).containsExactly("renamed", "other");
+        assertThat(reply.getFreshness("searchable_version")).isLessThan(version);
+
+        api.simulation.getNetwork().removeInterceptor();
+        assertThat(workspace.searchLatest(query).listHitValues("document_id")).containsExactly("other", "renamed");
     }
 
     private void startCluster(long seed, int threshold) {
