@@ -135,11 +135,17 @@ final class Journal {
 
     /** Completes a checkpoint of the rows at {@code targetPath}. No log may have been released since it was created. */
     void copyLogs(String targetPath) {
-        logsByFileId.forEach((fileId, log) -> {
-            try (DiskFile file = context.disk.openFile(getFilePath(targetPath, fileId))) {
-                appendParts(file, log.listBytesAfter(0));
-            }
-        });
+        long sizeBytes = logsByFileId.values().stream()
+                .flatMap(log -> log.listBytesAfter(0).stream())
+                .mapToLong(ByteBuffer::remaining)
+                .sum();
+        try (var _ = context.disk.getSpace().reserveForRewrite(sizeBytes, "copy the vector journal")) {
+            logsByFileId.forEach((fileId, log) -> {
+                try (DiskFile file = context.disk.openFile(getFilePath(targetPath, fileId))) {
+                    appendParts(file, log.listBytesAfter(0));
+                }
+            });
+        }
     }
 
     synchronized void close() {

@@ -232,6 +232,20 @@ class ExtentDatabaseTest {
     }
 
     @Test
+    void checkpointWhoseJournalDoesNotFitWritesNoneOfIt() {
+        startReplica(0, 8 << 20);
+        replica.importDocuments("w", 1000);
+        replica.database.flush();
+        SimulatedDisk disk = simulation.getDisk(ADDRESS);
+        disk.setTotalBytes(disk.getUsedBytes() + disk.readPath(JOURNAL_DIRECTORY + "/1").length - 1);
+
+        assertThatThrownBy(() -> replica.database.createCheckpoint("copy")).hasMessageContaining("requiredBytes=");
+
+        assertThat(disk.listPaths()).noneMatch(path -> path.startsWith("copy/journal"));
+        replica.assertWorkspace("w", "*");
+    }
+
+    @Test
     void snapshotKeepsBufferedVectorsWhileTheirMemoryCouldBeReused() {
         startReplica(0, 100_000);
         replica.importDocuments("w", 10);
