@@ -28,8 +28,12 @@ final class RepeatedFailures {
     private long lastDefectMillis;
     private boolean rebuiltForDefect;
 
+    static boolean isFileError(DiskException failure) {
+        return FILE_ERROR.matcher(String.valueOf(failure.getMessage())).find();
+    }
+
     Recovery recordFailure(DiskException failure, long nowMillis) {
-        if (FILE_ERROR.matcher(String.valueOf(failure.getMessage())).find()) {
+        if (isFileError(failure)) {
             return ++fileErrorCount >= MAX_FAILURE_COUNT ? Recovery.REBUILD_FROM_PEER_OR_LOG : Recovery.REOPEN;
         }
         // A defect that has outlasted one rebuild would outlast the next.

@@ -51,6 +51,7 @@ final class ReplicaRegistry implements StoreReplica.Listener {
     private final Map<Role, StoreContext> stores;
     private final ReplicaFiles files;
     private final EventLoop loop;
+    private final DiskProbe diskProbe;
     private final Map<Long, Entry> entries = new ConcurrentSkipListMap<>();
     private final List<Entry> entriesWithoutRole = new CopyOnWriteArrayList<>();
     private final Set<Long> confirmingPartitionIds = new HashSet<>();
@@ -85,6 +86,7 @@ final class ReplicaRegistry implements StoreReplica.Listener {
         this.stores = stores;
         files = new ReplicaFiles(node.environment().getDisk());
         loop = node.environment().createEventLoop("store-registry");
+        diskProbe = new DiskProbe(node.environment(), loop);
     }
 
     /** Reads the manifests and starts to open the replicas. */
@@ -266,6 +268,7 @@ final class ReplicaRegistry implements StoreReplica.Listener {
             files.writeManifest(manifest);
         } catch (DiskException e) {
             LOGGER.error("cannot create a replica: replicaId={} {}", manifest.getReplicaId(), e.getMessage());
+            diskProbe.recordFailure(e);
             return;
         }
         entries.put(manifest.getReplicaId(), new Entry(manifest, null));
@@ -295,6 +298,7 @@ final class ReplicaRegistry implements StoreReplica.Listener {
         }
         entries.put(replicaId, new Entry(manifest, null));
         getContext(manifest).metrics().diskFailures.increment();
+        diskProbe.recordFailure(failure);
         LOGGER.error(
                 "closed a replica after a disk failure: replicaId={} kind={} {}",
                 replicaId,
