@@ -11,17 +11,15 @@ been shown are in the [README](../README.md#known-issues).
 
 ## Stores, search and embedder
 
-- If only long probes fail on one node, it never hands over.
 - `KeywordIndexer.runStep` flushes and commits on the indexing threads that all text replicas share, so slow fsyncs may delay keyword freshness. With 32
   replicas on 3 cores of an overloaded machine, the reported lag had a p99 of 21 s, and once reached 107 s after faults. On a quiet machine the p99 was 2.2 s,
   with and without commits. `GET W` does not include that lag.
 - Repeated outages with status 500 may count as crashes of a harmless workspace, if the first failed chunk is replaced or embedded by another node.
-- A last text replica with permanent EIO, and one damaged text in the log, may leave the whole shard unavailable.
+- A last text replica with permanent EIO, and one damaged text in the log, may leave the whole shard unavailable. By reading, that is the
+  [intended wait](bug-io-errors-delete-last-text-copy.md), and the node logs its cause.
 - `WriteStallLimits.setLimits` writes an OPTIONS file on a nearly full disk. By reading, that happens only before a flush or just after opening, which write files too.
 - Under faults, a history check of `e4d6857` noted `lag_ms` over 5 s too high 33 times and 1,305 chunks that were embedded again. Nobody has compared
   those with the documented exceptions.
-- After a title edit, a keyword hit may keep the replaced title's score.
-- A text shard that misses the statistics read is not asked again, so a search may be `partial` well before its timeout. `KeywordSearch` may count queued documents twice in its statistics.
 
 ## Clients and gateway
 
