@@ -5,6 +5,8 @@ been shown are in the [README](../README.md#known-issues).
 
 ## Log and controller
 
+- After two recoveries that declared each other's survivor lost, the current one may start while the outdated one runs. If its first heartbeat goes there, it exits and asks for an empty data directory.
+- A clock that was ahead during the first of those recoveries, and was corrected since, may [halt the wrong cluster](bug-lost-nodes-serve-after-a-partition.md).
 - After `recover --partition` of a child, two former voters that still have to replay the parent's split may create a trusted child with the old membership.
 - A forced recovery takes a child's epoch from its database, which after a kill can lack the child's own last forced recovery. An overlapping parent then takes its range.
   The simulator shows that only with altered messages. No way is known to get such a pair of partitions otherwise.
