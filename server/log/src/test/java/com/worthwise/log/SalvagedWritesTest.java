@@ -71,6 +71,76 @@ final class SalvagedWritesTest {
         assertThat(readRow().hasHeader()).isFalse();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void conditionalWorkspaceDeletionsHaveTheirOriginalOutcomes(boolean isWrittenAfterTheGap) {
+        writeBeforeTheGap(Operations.createPut(KEY, "text"));
+        loseWrite(Operations.createPut(OTHER_KEY, "lost"));
+        long version = isWrittenAfterTheGap ? salvageWrite(Operations.createPut(KEY, "new")) : 2;
+
+        salvageWrite(addIfVersion(Operations.createWorkspaceDeletion(0), version - 1));
+        salvageWrite(addIfVersion(Operations.createWorkspaceDeletion(0), version));
+
+        assertThat(readRow().hasHeader()).isFalse();
+    }
+
+    @Test
+    void workspaceDeletionThatAConcurrentWriteOvertookStaysRefused() {
+        loseWrite(Operations.createPut(OTHER_KEY, "lost"));
+        PreparedWrite unrelated =
+                original.prepareWrite(List.of(Operations.createPut(Operations.createKey(1, "page"), "text")));
+        PreparedWrite put = original.prepareWrite(List.of(Operations.createPut(KEY, "text")));
+        salvagePreparedWrite(unrelated);
+        long version = salvagePreparedWrite(put);
+        PreparedWrite deletion =
+                original.prepareWrite(List.of(addIfVersion(Operations.createWorkspaceDeletion(0), version)));
+
+        salvagePreparedWrite(put);
+        salvagePreparedWrite(deletion);
+
+        assertThat(readRow().hasHeader()).isTrue();
+    }
+
+    @Test
+    void conditionalWritesOfARowWithoutAHintHaveTheirOriginalOutcomes() {
+        WriteOperation.Builder put = Operations.createPut(KEY, "text").toBuilder();
+        IntStream.range(0, 1000)
+                .forEach(index -> put.getPutBuilder().getReadersBuilder().addValues("r".repeat(100) + index));
+        loseWrite(Operations.createPut(OTHER_KEY, "lost"));
+        long version = salvageWrite(put.build(), put.build());
+
+        for (long ifVersion : List.of(version - 1, version + 1, version)) {
+            salvageWrite(addIfVersion(Operations.createDelete(KEY), ifVersion));
+        }
+
+        assertThat(readRow().hasHeader()).isFalse();
+    }
+
+    @Test
+    void conditionalRestoresHaveTheirOriginalOutcomes() {
+        loseWrite(Operations.createPut(OTHER_KEY, "lost"));
+        long version = salvageWrite(Operations.createPut(KEY, "text"));
+
+        for (long ifUnchangedSince : List.of(version - 1, version)) {
+            salvageWrite(Operations.createDelete(KEY).toBuilder()
+                    .setRestore(Restore.newBuilder().setIfUnchangedSince(ifUnchangedSince))
+                    .build());
+        }
+
+        assertThat(readRow().hasHeader()).isFalse();
+    }
+
+    @Test
+    void repeatedDeleteLeavesATombstoneWithoutReaders() {
+        writeBeforeTheGap(Operations.createDelete(KEY));
+        loseWrite(Operations.createPut(OTHER_KEY, "lost"));
+
+        salvageWrite(Operations.createDelete(KEY));
+        salvageWrite(Operations.createPut(KEY, "text"));
+
+        assertThat(readRow().getReaders().getValuesList()).containsExactly("*");
+    }
+
     @Test
     void batchThatReplacesTheReadersAndThenEditsKeepsThem() {
         writeBeforeTheGap(Operations.createPut(KEY, "text"));
@@ -170,6 +240,10 @@ final class SalvagedWritesTest {
         return operation.build();
     }
 
+    private static WriteOperation addIfVersion(WriteOperation operation, long version) {
+        return operation.toBuilder().setIfVersion(version).build();
+    }
+
     private String readText() {
         Change document = recovered
                 .read(reader -> PartitionQueries.getDocument(reader, KEY))
@@ -199,7 +273,10 @@ final class SalvagedWritesTest {
 
     /** Applies {@code operations} as one entry, and returns the original version of the last. */
     private long salvageWrite(WriteOperation... operations) {
-        PreparedWrite write = original.prepareWrite(List.of(operations));
+        return salvagePreparedWrite(original.prepareWrite(List.of(operations)));
+    }
+
+    private long salvagePreparedWrite(PreparedWrite write) {
         List<WriteResult> results = original.applyWrite(write);
         WriteResponse response = applySalvagedWrite(write);
 

@@ -2,6 +2,7 @@ package com.worthwise.log.state;
 
 import com.worthwise.log.message.DocumentRow;
 import com.worthwise.log.message.RowHint;
+import com.worthwise.log.message.WorkspaceRow;
 import com.worthwise.protocol.message.StringList;
 import com.worthwise.protocol.message.TextDelta;
 import com.worthwise.protocol.message.WriteOperation;
@@ -18,6 +19,52 @@ final class SalvagedWrites {
     static DocumentRow selectConditionRow(RowHint hint, DocumentRow stored) {
         DocumentRow hinted = LogTables.decodeDocument(hint.getDocument());
         return hinted.getVersion() != 0 && hinted.getLogTimeMillis() >= stored.getLogTimeMillis() ? hinted : stored;
+    }
+
+    /**
+     * Returns {@code operation} with the version of {@code row} in a condition that names its version from before the recovery. A
+     * hint decides {@code if_version} instead, through {@link #selectConditionRow}.
+     */
+    static WriteOperation renumberCondition(WriteOperation operation, RowHint hint, long hintVersion, DocumentRow row) {
+        WriteOperation.Builder renumbered = operation.toBuilder();
+        if (!hint.hasDocument()
+                && isOriginalVersion(
+                        operation.getIfVersion(), row.getVersion(), row.getMinOriginalVersion(), hintVersion)) {
+            renumbered.setIfVersion(row.getVersion());
+        }
+        if (isOriginalVersion(
+                operation.getRestore().getIfUnchangedSince(),
+                row.getVersion(),
+                row.getMinOriginalVersion(),
+                hintVersion)) {
+            renumbered.getRestoreBuilder().setIfUnchangedSince(row.getVersion());
+        }
+        return renumbered.build();
+    }
+
+    /** Returns true if {@code version} was the workspace's latest when the operation of {@code hint} first applied. */
+    static boolean wasLatestVersion(long version, RowHint hint, long hintVersion, WorkspaceRow row) {
+        boolean matchesRow = version == row.getLatestVersion()
+                || isOriginalVersion(version, row.getLatestVersion(), row.getMinOriginalVersion(), hintVersion);
+        if (!hint.hasWorkspace()) {
+            return matchesRow;
+        }
+        // The hint lacks concurrent writes, and the row lacks those of the lost entry.
+        return version
+                        == LogTables.parseMessage(WorkspaceRow.parser(), hint.getWorkspace())
+                                .getLatestVersion()
+                && (matchesRow || version > row.getLatestVersion());
+    }
+
+    /**
+     * Returns true if this recovery assigned {@code rowVersion}, and {@code version} is within the bounds of the original one. A
+     * client can know only versions up to {@code hintVersion}.
+     */
+    private static boolean isOriginalVersion(long version, long rowVersion, long minOriginalVersion, long hintVersion) {
+        return rowVersion > hintVersion
+                && minOriginalVersion != 0
+                && minOriginalVersion <= version
+                && version <= hintVersion;
     }
 
     /**

@@ -59,6 +59,7 @@ final class WriteTransaction {
     private final List<Change> changes = new ArrayList<>();
 
     private long lastVersion;
+    private long minOriginalVersion;
     private long rowBytes;
 
     WriteTransaction(DatabaseReader database, VersionMap versionMap, LogCommand command, PositionRow position) {
@@ -70,11 +71,16 @@ final class WriteTransaction {
         salvaged = command.getSalvaged();
         tracksLostSources = command.getTracksLostSources();
         hintVersion = command.getHintVersion();
+        minOriginalVersion = salvaged ? Math.max(position.getMinOriginalVersion(), hintVersion) : 0;
         hasHints = command.getHintsCount() > 0;
     }
 
     long getLastVersion() {
         return lastVersion;
+    }
+
+    long getMinOriginalVersion() {
+        return minOriginalVersion;
     }
 
     boolean isFull() {
@@ -100,7 +106,7 @@ final class WriteTransaction {
         if (workspace.key.size() == key.size()) {
             return operation.hasPutWorkspace()
                     ? openWorkspace(operation, workspace)
-                    : deleteWorkspace(operation, workspace);
+                    : deleteWorkspace(operation, hint, workspace);
         }
         Document document = documents.computeIfAbsent(key, _ -> loadDocument(key, workspace, hint));
         // The changes of one document share its header, but each has a list of the readers.
@@ -108,7 +114,15 @@ final class WriteTransaction {
                 + document.row.getReaders().getValuesCount()
                 + document.row.getHeader().getAttributesCount();
         WriteResult result = applyToDocument(
-                salvaged ? SalvagedWrites.rebaseDelta(operation, hint, document.row) : operation, hint, document);
+                salvaged
+                        ? SalvagedWrites.renumberCondition(
+                                SalvagedWrites.rebaseDelta(operation, hint, document.row),
+                                hint,
+                                hintVersion,
+                                document.row)
+                        : operation,
+                hint,
+                document);
         document.mayBeOutdated |= salvaged && result.getOutcome() == Outcome.BASE_REPLACED;
         return result;
     }
@@ -211,16 +225,20 @@ final class WriteTransaction {
         }
         workspace.row = workspace.row.toBuilder()
                 .setLatestVersion(++lastVersion)
+                .setMinOriginalVersion(advanceOriginalVersion())
                 .setOpenedVersion(lastVersion)
                 .setOpenedLogTimeMillis(logTimeMillis)
                 .build();
         return createResult(Outcome.APPLIED, lastVersion);
     }
 
-    private WriteResult deleteWorkspace(WriteOperation operation, Workspace workspace) {
+    private WriteResult deleteWorkspace(WriteOperation operation, RowHint hint, Workspace workspace) {
         WorkspaceRow row = workspace.row;
         boolean deleted = Changes.isDeleted(row);
-        if (!deleted && operation.hasIfVersion() && operation.getIfVersion() != row.getLatestVersion()) {
+        boolean unchanged = salvaged
+                ? SalvagedWrites.wasLatestVersion(operation.getIfVersion(), hint, hintVersion, row)
+                : operation.getIfVersion() == row.getLatestVersion();
+        if (!deleted && operation.hasIfVersion() && !unchanged) {
             return createResult(Outcome.VERSION_MISMATCH, row.getLatestVersion());
         }
         if (!deleted || WorkspaceDeletions.replacesDeletion(row, operation.getDeleteWorkspace())) {
@@ -238,6 +256,9 @@ final class WriteTransaction {
         if (hinted.getDeletedLogTimeMillis() <= workspace.row.getDeletedLogTimeMillis()) {
             return;
         }
+        // The original versions of these two changes precede the command.
+        long commandVersion = minOriginalVersion;
+        minOriginalVersion = hinted.getDeletedVersion() - 1;
         applyDeletion(
                 DeleteWorkspace.newBuilder()
                         .setTimeMillis(hinted.getDeletedTimeMillis())
@@ -254,6 +275,12 @@ final class WriteTransaction {
                             .build(),
                     workspace);
         }
+        minOriginalVersion = commandVersion;
+    }
+
+    /** Returns the {@code min_original_version} of the next change. */
+    private long advanceOriginalVersion() {
+        return salvaged ? ++minOriginalVersion : 0;
     }
 
     private void applyDeletion(DeleteWorkspace deletion, Workspace workspace) {
@@ -261,6 +288,7 @@ final class WriteTransaction {
         lastVersion += lastVersion + 1 == workspace.row.getRestoredDeletedVersion() ? 2 : 1;
         workspace.row = WorkspaceDeletions.addIdentity(workspace.row, deletion, lastVersion)
                 .setLatestVersion(lastVersion)
+                .setMinOriginalVersion(advanceOriginalVersion())
                 .setDeletedVersion(lastVersion)
                 .setDeletedLogTimeMillis(logTimeMillis)
                 .clearDocumentCount()
@@ -317,6 +345,7 @@ final class WriteTransaction {
                 .clearLost()
                 .setSourcesLost(tracksLostSources && LostSources.isLostAfter(previous, operation))
                 .setVersion(++lastVersion)
+                .setMinOriginalVersion(advanceOriginalVersion())
                 .setLogTimeMillis(logTimeMillis);
         SourceOrder.recordWrite(operation, ordersFields ? fields : EnumSet.allOf(Field.class), previous, row);
         applyFields(operation, fields, row);
@@ -327,7 +356,8 @@ final class WriteTransaction {
                 && !fields.contains(Field.READERS)
                 && !operation.getRestore().getTombstone().hasReaders()
                 && document.row.getVersion() == document.stored.getVersion()
-                && (row.hasReaders() || !hint.getDocument().isEmpty())) {
+                && (row.hasReaders()
+                        || LogTables.decodeDocument(hint.getDocument()).hasReaders())) {
             row.setReaders(SalvagedWrites.restrictReaders(hint, previous, row));
         }
         if (document.mayBeOutdated && row.hasHeader() && !fields.contains(Field.TEXT)) {
@@ -344,6 +374,7 @@ final class WriteTransaction {
         document.workspace.row = workspace.toBuilder()
                 .setImported((workspace.getImported() && operation.hasRestore()) || startsImport)
                 .setLatestVersion(lastVersion)
+                .setMinOriginalVersion(minOriginalVersion)
                 .setDocumentCount(
                         workspace.getDocumentCount() + countDocuments(document.row) - countDocuments(previous))
                 .setChunkCount(workspace.getChunkCount() + countChunks(document.row) - countChunks(previous))
